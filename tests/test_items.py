@@ -94,6 +94,18 @@ def test_added_items_are_served_once_and_outlast_every_process(
     assert_right(cluster, exports[0], 0)
     assert add_items(cluster, known) > position
 
+    segment = max(
+        (cluster.directory / "store/default/items/segments").glob("*/*"), key=lambda path: path.name
+    )
+    faults.flip_byte(segment)
+    cluster.kill(*cluster.nodes("replica"))
+    cluster.restart(*cluster.nodes("replica"))
+    cluster.wait_for_status(
+        "the damage to show", lambda status: "genpin items repair" in str(status["problems"])
+    )
+    assert "Gave up the additions" in cluster.run("items repair").stderr
+    cluster.wait_until_ready()
+
     cluster.refresh()
     copies = cluster.nodes("replica", shard=0)
     cluster.kill(*copies)

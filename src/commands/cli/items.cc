@@ -1,12 +1,14 @@
 #include <iostream>
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
 #include "commands/cli/progress_bar.h"
 #include "commands/input/s3_copies.h"
 #include "commands/items/add_items.h"
 #include "commands/items/set_items.h"
+#include "rollout/items/item_client.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/item_log.h"
 
@@ -26,6 +28,29 @@ absl::Status PrintPosition(Operator& cluster) {
   RETURN_IF_ERROR(cluster.ReadConfig().status());
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
   std::cout << head.position() << '\n';
+  return absl::OkStatus();
+}
+
+absl::Status Repair(Operator& cluster) {
+  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  const ItemLog log(cluster.catalog());
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadHead(cluster.etcd()));
+  uint64_t position = head.position();
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> lost, log.FindLost(stream));
+    if (lost.empty()) continue;
+    pb::ItemChange change;
+    change.set_training_run(stream.training_run());
+    change.mutable_lost()->Assign(lost.begin(), lost.end());
+    ASSIGN_OR_RETURN(position, ItemClient(cluster.etcd(), cluster.catalog(), RealEnvironment())
+                                   .Append(change, BootClock::now() + std::chrono::seconds(30)));
+    std::cerr << absl::StrFormat(
+        "Gave up the %s at these positions, and any that are missing just before them: %s. Repeat them.\n",
+        stream.training_run().empty() ? "changes of attributes" : "additions to " + stream.training_run(),
+        absl::StrJoin(lost, ", "));
+  }
+  if (position == head.position()) std::cerr << "The item log needs no repair.\n";
+  std::cout << position << '\n';
   return absl::OkStatus();
 }
 
@@ -94,6 +119,7 @@ const Command kItems(39, [](CLI::App& app) {
 
   OnCluster(*items.add_subcommand("position", "Print the log's position, for `index build --position`"),
             PrintPosition);
+  OnCluster(*items.add_subcommand("repair", "Give up the parts of the log that the store has lost"), Repair);
 });
 
 }  // namespace

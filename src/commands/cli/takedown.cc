@@ -10,6 +10,7 @@
 #include "commands/input/id_list.h"
 #include "commands/input/text_file.h"
 #include "roles/controller/cutover/rollout.h"
+#include "rollout/items/item_log.h"
 
 namespace genpin {
 namespace {
@@ -104,6 +105,8 @@ absl::Status SayHowManyAreServed(Operator& cluster, const std::vector<int64_t>& 
               << absl::StrJoin(std::span(missing).first(std::min(missing.size(), kMostShown)), ", ")
               << (missing.size() > kMostShown ? " and more" : "")
               << ", which will be kept out of later generations too.";
+    if (ItemLog(cluster.catalog()).ReadHead(cluster.etcd()).value_or(pb::ItemLogHead()).position() > 0)
+      std::cerr << " Items that were added since it was built are not counted, and are taken down as well.";
   }
   std::cerr << '\n';
   return absl::OkStatus();

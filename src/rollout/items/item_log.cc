@@ -21,9 +21,10 @@ constexpr size_t kShortDigest = 16;
 constexpr size_t kSegmentsAtOnce = 8;
 
 absl::Status Lost(std::string_view training_run, uint64_t position) {
-  return absl::DataLossError(absl::StrFormat(
-      "position %d of the item log is missing or damaged under %s in the store; restore it from a backup",
-      position, ItemLog::SegmentPrefix(training_run)));
+  return absl::DataLossError(
+      absl::StrFormat("position %d of the item log is missing or damaged under %s in the store; restore it "
+                      "from a backup, or run `genpin items repair`",
+                      position, ItemLog::SegmentPrefix(training_run)));
 }
 
 }  // namespace
@@ -94,8 +95,8 @@ absl::StatusOr<pb::ItemLogHead> ItemLog::Confirm(pb::ItemLogHead known) const {
     return known;
   // The usual case under a stream of changes, since an entry is stored before it is committed.
   if (next.ok() && absl::IsNotFound(ReadEntry(known.position() + 2).status())) return next;
-  ASSIGN_OR_RETURN(pb::ItemLogHead newest, ReadNewest());
-  return newest.position() > known.position() ? newest : known;
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> positions, catalog_.ListNumbers(kEntries));
+  return positions.empty() || positions.back() <= known.position() ? known : ReadEntry(positions.back());
 }
 
 absl::StatusOr<pb::ItemLogHead> ItemLog::ReadHead(Etcd& etcd) const {
@@ -104,8 +105,8 @@ absl::StatusOr<pb::ItemLogHead> ItemLog::ReadHead(Etcd& etcd) const {
   return Confirm(std::move(head));
 }
 
-absl::StatusOr<std::vector<SegmentName>> ItemLog::ListSegments(const pb::ItemStream& stream,
-                                                               uint64_t after) const {
+absl::StatusOr<std::vector<SegmentName>> ItemLog::ListSegments(const pb::ItemStream& stream, uint64_t after,
+                                                               std::vector<uint64_t>* lost) const {
   after = std::max(after, stream.trimmed());
   std::multimap<uint64_t, SegmentName> known;
   const auto note = [&](std::string_view text) {
@@ -120,15 +121,39 @@ absl::StatusOr<std::vector<SegmentName>> ItemLog::ListSegments(const pb::ItemStr
     ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog_.store().List(prefix));
     for (const StoredObject& object : objects) note(std::string_view(object.key).substr(prefix.size()));
   }
+  const auto given_up = [&](uint64_t position) { return std::ranges::count(stream.lost(), position) > 0; };
   while (chain.back().previous_position > after) {
-    const auto [first, end] = known.equal_range(chain.back().previous_position);
-    const auto found =
-        std::find_if(first, end, [&](const auto& one) { return chain.back().Follows(one.second); });
-    if (found == end) return Lost(stream.training_run(), chain.back().previous_position);
+    const uint64_t wanted = chain.back().previous_position;
+    const auto [first, end] = known.equal_range(wanted);
+    auto found = std::find_if(first, end, [&](const auto& one) { return chain.back().Follows(one.second); });
+    if (found == end) {
+      if (lost == nullptr && !given_up(wanted)) return Lost(stream.training_run(), wanted);
+      if (!given_up(wanted)) lost->push_back(wanted);
+      // Its name is gone with it. Whatever is stored before it was submitted by some client.
+      if (first == known.begin() || std::prev(first)->first <= after) break;
+      found = std::prev(first);
+    }
     chain.push_back(found->second);
   }
+  std::erase_if(chain, [&](const SegmentName& name) { return given_up(name.position); });
   std::ranges::reverse(chain);
   return chain;
+}
+
+absl::StatusOr<std::vector<uint64_t>> ItemLog::FindLost(const pb::ItemStream& stream) const {
+  std::vector<uint64_t> lost;
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> names, ListSegments(stream, 0, &lost));
+  absl::Mutex mutex;
+  const auto check = [&](const SegmentName& name) -> absl::StatusOr<pb::ItemSegment> {
+    const absl::Status status = ReadSegment(stream.training_run(), name).status();
+    if (!absl::IsDataLoss(status)) RETURN_IF_ERROR(status);
+    const absl::MutexLock lock(mutex);
+    if (!status.ok()) lost.push_back(name.position);
+    return pb::ItemSegment();
+  };
+  RETURN_IF_ERROR(FetchSegments(names, check, [](const pb::ItemSegment&) { return absl::OkStatus(); }));
+  std::ranges::sort(lost);
+  return lost;
 }
 
 absl::StatusOr<pb::ItemSegment> ItemLog::ReadSegment(std::string_view training_run,

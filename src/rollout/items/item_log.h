@@ -81,9 +81,11 @@ class ItemLog {
   // It has all that was acknowledged before the call.
   absl::StatusOr<pb::ItemLogHead> ReadHead(Etcd& etcd) const;
 
-  // The stream's segments with positions above `after` that are not trimmed, in order. It lists the store
-  // only for a reader that is far behind.
-  absl::StatusOr<std::vector<SegmentName>> ListSegments(const pb::ItemStream& stream, uint64_t after) const;
+  // The stream's segments with positions above `after` that are not trimmed or given up, in order. If `lost`
+  // is given, it gets the positions of those that the listing lacks, and they are passed over too. It lists
+  // the store only for a reader that is far behind.
+  absl::StatusOr<std::vector<SegmentName>> ListSegments(const pb::ItemStream& stream, uint64_t after,
+                                                        std::vector<uint64_t>* lost = nullptr) const;
   // Verifies it.
   absl::StatusOr<pb::ItemSegment> ReadSegment(std::string_view training_run, const SegmentName& name) const;
   // Calls `visit` for each in order. Several are fetched at a time.
@@ -92,6 +94,9 @@ class ItemLog {
                             Visitor visit) const;
   using Fetcher = absl::FunctionRef<absl::StatusOr<pb::ItemSegment>(const SegmentName&)>;
   static absl::Status FetchSegments(std::span<const SegmentName> names, Fetcher fetch, Visitor visit);
+
+  // Reads all of the stream. Returns the positions that are missing or damaged, and not given up yet.
+  absl::StatusOr<std::vector<uint64_t>> FindLost(const pb::ItemStream& stream) const;
 
  private:
   StoreLayout catalog_;

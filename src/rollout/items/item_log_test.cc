@@ -127,6 +127,26 @@ TEST_F(ItemLogTest, ADamagedOrMissingSegmentIsNotPassedOver) {
   EXPECT_EQ(Read("a", 1)->size(), 19);
 }
 
+TEST_F(ItemLogTest, WhatIsGivenUpIsPassedOverAndNothingElse) {
+  std::vector<int64_t> expected;
+  while (expected.size() < 30) Add("a", {expected.emplace_back(expected.size() + 1)});
+  const std::vector<StoredObject> segments = store.List(ItemLog::kSegments).value();
+  for (const int position : {1, 5, 6, 9, 30}) {
+    CHECK_OK(store.Delete(segments[position - 1].key));
+    std::erase(expected, position);
+  }
+  CHECK_OK(store.Create(segments[8].key, "damaged"));
+  const std::vector<uint64_t> lost = log.FindLost(StreamOf(Head(), "a")).value();
+  EXPECT_THAT(lost, ElementsAre(1, 6, 9, 30));
+  pb::ItemChange repair;
+  repair.set_training_run("a");
+  repair.mutable_lost()->Assign(lost.begin(), lost.end());
+  CHECK_OK(Append(repair));
+  Add("a", {expected.emplace_back(31)});
+  EXPECT_EQ(Read("a").value(), expected);
+  EXPECT_THAT(log.FindLost(StreamOf(Head(), "a")).value(), IsEmpty());
+}
+
 TEST_F(ItemLogTest, ARefusedChangeAddsNothing) {
   Add("a", {1});
   pb::ItemChange wider = Addition("a", {2});

@@ -31,7 +31,7 @@ class EntryComposer final : public LogComposer {
     pb::ItemChange change;
     if (!change.ParseFromString(bytes)) return absl::InvalidArgumentError("the change is malformed");
     RETURN_IF_ERROR(CheckFormat("the change", change.format(), kItemLogFormat));
-    if (change.trim() > 0) return Trim(change);
+    if (change.trim() > 0 || !change.lost().empty()) return Trim(change);
     const pb::ItemStream* const known = Find(change.training_run());
     if (change.training_run().empty() != (change.dim() == 0) || (known && known->dim() != change.dim()))
       return absl::InvalidArgumentError("the change's vectors have the wrong size");
@@ -75,6 +75,7 @@ class EntryComposer final : public LogComposer {
     if (pb::ItemStream* const stream = Find(change.training_run())) {
       const uint64_t through = std::min(change.trim(), LastSegmentOf(*stream).position);
       stream->set_trimmed(std::max(stream->trimmed(), through));
+      stream->mutable_lost()->MergeFrom(change.lost());
     }
     if (change.forget()) forgotten_.insert(change.training_run());
     return absl::OkStatus();

@@ -7,7 +7,7 @@ namespace genpin {
 namespace {
 
 // The mean size of a list. Each ends in a tile that is half empty.
-constexpr size_t kPartListItems = 1024;
+constexpr size_t kPartListItems = 2048;
 // A part is merged with the later ones once it is no more than so many times their size.
 constexpr size_t kMergeRatio = 3;
 // A merge holds its items twice.

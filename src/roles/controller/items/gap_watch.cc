@@ -6,6 +6,11 @@
 #include "base/status.h"
 
 namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kEtcdTimeout{3};
+
+}  // namespace
 
 std::string GapWatch::SubjectOf(const pb::Record& record) {
   return absl::StrCat(record.floor().id(), " ", record.staged().id(), " ", record.staged().manifest());
@@ -13,6 +18,7 @@ std::string GapWatch::SubjectOf(const pb::Record& record) {
 
 absl::Status GapWatch::Look(const pb::Record& record) {
   if (const std::string subject = SubjectOf(record); std::exchange(subject_, subject) != subject) {
+    head_.reset();
     gap_.reset();
     takedowns_ = {};
   }
@@ -33,7 +39,13 @@ std::optional<std::string> GapWatch::Objection(const pb::Record& record) const {
 }
 
 absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
-  ASSIGN_OR_RETURN(const pb::ItemLogHead head, log_.ReadHead(etcd_));
+  ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout));
+  ASSIGN_OR_RETURN(const pb::ItemLogHead heard, ItemLog::ParseHead(found.Find(ItemLog::kHeadKey)));
+  // A hold may last for hours.
+  if (!head_ || heard.position() > head_->position()) {
+    ASSIGN_OR_RETURN(head_, log_.Confirm(heard));
+  }
+  const pb::ItemLogHead& head = *head_;
   if (head.entry().streams().empty()) return "";
   const StoreLayout& catalog = log_.catalog();
   if (!gap_) {

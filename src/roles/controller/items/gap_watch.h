@@ -27,6 +27,7 @@ class GapWatch {
   Etcd& etcd_;
   const ItemLog log_;
   std::string subject_;
+  std::optional<pb::ItemLogHead> head_;
   std::string serving_run_;
   pb::IndexDescription staged_;
   std::optional<ItemGap> gap_;

@@ -20,6 +20,7 @@ bool IsTail(const std::shared_ptr<const AddedPart>& part) { return part->items()
 // False if the store has been set back, and has lost `last`.
 bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread, const SegmentName& last) {
   if (last.position <= stream.trimmed()) return true;
+  if (std::ranges::any_of(stream.lost(), [&](uint64_t lost) { return lost >= last.position; })) return true;
   return unread.empty() ? LastSegmentOf(stream).digest == last.digest : unread.front().Follows(last);
 }
 

@@ -66,14 +66,14 @@ class SegmentCall final : public rpc::ClientCall {
     return absl::OkStatus();
   }
   void OnDone(const absl::Status& status) override {
-    status_ = status;
+    outcome_ = status;
     done_.Notify();
   }
 
   absl::StatusOr<pb::ItemSegment> Await() {
     if (!done_.WaitForNotificationWithTimeout(absl::FromChrono(kCallTimeout)))
       return absl::DeadlineExceededError("it is too slow");
-    RETURN_IF_ERROR(status_);
+    RETURN_IF_ERROR(outcome_);
     const std::string_view sealed = bytes_;
     const size_t cut = std::min(sealed.find('\n'), sealed.size());
     pb::ItemSegment segment;
@@ -86,7 +86,7 @@ class SegmentCall final : public rpc::ClientCall {
  private:
   const pb::ReadSegmentRequest request_;
   std::string bytes_;
-  absl::Status status_;
+  absl::Status outcome_;
   absl::Notification done_;
 };
 
