@@ -1,0 +1,62 @@
+# The item log
+
+## The problem
+
+Adding 100 videos took a whole publish: 45 s and 531 MB of store at 1M items, and minutes at 40M. A short video gets about a third of its views on its first day.
+Other systems take live updates, but a vector means something only to its own run's tower, and a new run arrives every two hours.
+
+## The design
+
+It is a second log of [one writer](one-writer.md). A client stores its change and queues a ticket, and the leader makes an entry at most every 200 ms.
+
+**Items lie beside the entries, in a stream for each run.** An entry only names each stream's last 16 segments. A segment's name has its digest and names the one before, so a listing gives the whole chain,
+and segments can be fetched in parallel. The newest entry thus vouches for all the log, and is its own checkpoint. We had planned to share the takedowns' code for reading and trimming a chain, and nothing was left to share.
+
+**Duplicates are dropped by the reader.** A run can have several catalogs, and one that is built later may hold ids that the log had first. So no writer can know, at the time, whether an addition will be a duplicate.
+An added id has a home shard by its hash, and that shard's file lists the catalog's ids that have their home there. That adds 1.5% to the files.
+
+**`items set` borrows the takedowns' fence.** An empty version of their list names a position. Gateways that have it ask that of the replicas in filtered rounds, and a replica that is behind drops the frame.
+Permits, markers and restores needed no new code. Additions stay out of the fence, so a slow log never stops plain requests.
+
+**`min_position` waits at the gateway,** on the position of the latest round. One search in 10 ms refreshes that if there is no other traffic.
+
+**The hold needs no new field in the record.** Each entry notes which generation was staged when it was written. If the leader's view lags, more items count as early, which only holds longer.
+
+**The service is on the controllers.** They can write to the store already, which gateways need not, and uploads stay off the request path. It has no default port, since an upgrade should not open one that writes.
+
+**Relays.** The head names 16 replicas, and a segment's position picks one. It reads the store once and sends each replica its own shards' items. In the unit test four replicas cost one reading of each segment.
+
+## Options that lost
+
+Only the second was built.
+
+| Option | Why not |
+|---|---|
+| Items inside the entries | Every reader would fetch every run, and one generation that is kept for good would stop all trimming. |
+| A replica reads the ids of all shards, to find duplicates | 320 MB from the store for each replica and generation at 40M items, and unverified. It remains for indexes of earlier releases. |
+| The leader drops duplicates | It needs every kept catalog's ids in memory, and still cannot know of later catalogs. |
+| The gateway's merge drops duplicates | An added copy with another vector would show whenever the catalog's does not reach the threshold. |
+| A home shard by the vector's cluster | Residuals would be shorter, but two additions of one id could land on two shards. |
+| Writers append by themselves, and race for the number | No place to check memory, and nodes would have to poll the store. |
+| A replica that is behind `min_position` drops the frame | The gateway takes a drop for lack of room, so one early caller would upset the routing for all. |
+| A fixed reserve of memory | Clusters that add nothing would pay for it. Additions may take what is left beside two generations. |
+| Each replica asks a relay of its own | The store would be read 16 times, and a rollback's catch-up would find little in the caches. |
+
+## What it measured
+
+FIGURES
+
+## Wrong guesses
+
+- The relay passed the cluster tests while every call to it failed: a macro's local shadowed a member, and replicas fell back to the store. Only the unit test that counts readings showed it.
+- We took it that a damaged segment would just stop the log. It also kept every replica that restarted from becoming ready, and for a change of attributes that would have lasted through all later generations. Hence `items repair`.
+- The live audit searches seconds after the answer that it judges, so a burst of good uploads would have looked like lost recall. Replicas now list the ids that changed in between. Past 65,536 the audit gives up that batch.
+
+## What is left
+
+- Changes of attributes are never compacted. A load reads them all, and each changed value stays in every replica's memory.
+- A replica keeps no added items on its disk. One that restarts while the store is away stays unready, if its run has any.
+- Gateways do not avoid a replica that is behind. Answers through it have a lower `position`, and the alert names it.
+- The gateway's sample lacks added items, so thresholds are lower than they need be.
+- A run's segments are never merged. Two hours at five entries a second are 36,000 objects, which a replica that starts fetches eight at a time.
+- A repeated addition counts against the memory for 10 s, although replicas drop it. So with no room left, a repeat is refused too.
