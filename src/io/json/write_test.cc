@@ -15,6 +15,7 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   v1::CandidatesResponse response;
   response.set_generation(UINT64_MAX);
   response.set_tag(1);
+  response.set_position(4);
   response.mutable_currency()->set_current_ms(3);
   response.mutable_currency()->set_takedown_version(2);
   response.set_training_run("\"ä\\\n");

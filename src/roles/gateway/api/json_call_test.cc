@@ -28,7 +28,7 @@ TEST(JsonCall, KeepsLargeIdsExactInEitherSpelling) {
     EXPECT_EQ(response.status, 200);
     EXPECT_EQ(response.body,
               R"({"generation":"7","itemIds":["9007199254740993","-9223372036854775807"],"scores":[0.5,2],)"
-              R"("partial":false,"missingShards":[],"userVector":[],"tag":"0"})"
+              R"("partial":false,"missingShards":[],"userVector":[],"trainingRun":"","tag":"0"})"
               "\n");
   }
 }
@@ -47,8 +47,11 @@ TEST(JsonCall, CountsFeaturesAndValuesBeforeParsingAndNotWithinStrings) {
   TestGateway gateway;
   std::string features = R"("a": {"strings": ["\"{)" + std::string(300'000, ',') + R"("]})";
   for (int i = 1; i < 4096; ++i) absl::StrAppend(&features, ",\"", i, "\": {}");
-  EXPECT_EQ(Post(gateway, R"({"features": {)" + features + "}}").status, 200);
-  EXPECT_THAT(Post(gateway, R"({"features": {"b": {}, )" + features + "}}").body,
+  std::string rest = R"(}, "cap": {}, "filter": [{})";
+  for (int i = 1; i < 64; ++i) rest += ",{}";
+  rest += "]}";
+  EXPECT_EQ(Post(gateway, R"({"features": {)" + features + rest).status, 200);
+  EXPECT_THAT(Post(gateway, R"({"features": {"b": {}, )" + features + rest).body,
               HasSubstr("over 4096 features"));
 }
 
