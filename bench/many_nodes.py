@@ -35,13 +35,16 @@ LOOK_SECONDS = 2
 NO_CONTROLLER_SECONDS = 30
 NEWS_SECONDS = 3  # Gateways hear of a new copy one by one.
 
+STEPS: dict[str, range] = {}  # When each one ran, in nanoseconds.
+
 
 @contextmanager
 def measured(churn: Churn, label: str) -> Iterator[None]:
     nodes = churn.nodes()
-    before, began = [node.cpu_seconds() for node in nodes], time.monotonic()
+    before, began = [node.cpu_seconds() for node in nodes], time.time_ns()
     yield
-    seconds = time.monotonic() - began
+    STEPS[label] = range(began, time.time_ns())
+    seconds = len(STEPS[label]) / 1e9
     cores: dict[str, list[float]] = {"etcd": [], "controller": [], "gateway": [], "replica": []}
     for node, spent in zip(nodes, before):
         if node.running():
@@ -140,6 +143,11 @@ def judge(cluster: Cluster, load: Load, may_be_partial: range) -> bool:
     load.stop()
     summary, events = load.summary(), load.events()
     print({name: summary[name] for name in ("sent", "complete", "partial", "refused", "p50_ms", "p99_ms")})
+    for label, step in STEPS.items():
+        sent = events[(events["sent_ns"] >= step.start) & (events["sent_ns"] < step.stop)]
+        if len(sent):
+            p50, p99 = np.percentile(sent["received_ns"] - sent["sent_ns"], [50, 99]) / 1e6
+            print(f"  {label}: p50 {p50:.1f} ms, p99 {p99:.0f} ms, {np.count_nonzero(sent['code'])} refused")
     excused = (events["received_ns"] >= may_be_partial.start) & (events["sent_ns"] < may_be_partial.stop)
     unexcused = np.count_nonzero(events["partial"][~excused])
     print(f"partial answers while no set had been killed: {unexcused}")

@@ -1,5 +1,28 @@
 # A thousand nodes
 
+## One machine
+
+`bench/many_nodes.py` on 32 cores of an AMD EPYC, with disks in memory: 143 gateways, 857 replicas, 20,000 items, 20 requests/s, and a replica replaced every 3 s. One run, just after [apertures](gateways-times-replicas.md) came in.
+
+| Step | Seconds | Generations read from the store | Cores of etcd's leader |
+|---|---|---|---|
+| Idle | | | 0.85 |
+| Publish | 36.5 | 1.14 | 1.20 |
+| with no controller for 30 s | 62.6 | 1.21 | 0.98 |
+| with the leading controller killed | 37.0 | 1.14 | 1.18 |
+| with etcd's leader killed | 38.3 | 1.14 | 1.54 |
+| with a zone killed | 33.1 | 1.14 | 0.93 |
+| Rollback | 20.1 | | 1.24 |
+| Takedown | 7.1 | | 1.04 |
+| A shard is served again after all its 54 copies are killed | 7.1 | | 1.19 |
+
+Of 6,013 requests, 1 was refused and 144 were partial, all of those while that shard was lost. The checker found no wrong answer. p50 was 6 ms and p99 229 ms.
+The lost shard is back so soon because churn brings a newcomer within 3 s. In a still fleet the simulation takes 23 s.
+
+A publish spent 4 s in the command, 14 s until the nodes were ready, 8 s in the trial and 6 s on permits. So the fleet's size shows in under half of it. The next bottleneck is etcd's leader, whose load is linear in the nodes.
+
+The store was read 2.2 times over before, because each shard's reader also read the 255 kB manifest. An order now names a peer that has it. Sending all of a set's shards to one reader would have saved less, and made that reader the rollout's pace.
+
 ## The question for separate machines
 
 On one machine a lost zone is killed, so its sockets answer with a reset at once, etcd writes to memory, and nothing uses TLS. Nodes that share a host also take turns at a rollout.
@@ -8,3 +31,29 @@ The apertures matter most there. A gateway must find that a third of its copies 
 
 The smallest cluster has three zones, each with a machine for etcd and a controller, and enough machines for a third of the nodes. One machine used 12 cores on average and over 20 in rollouts,
 and TLS and the tunnels add to that. So each zone gets two of 8 cores. One more machine has the store, the operator and the load.
+
+## The answer
+
+Yes, and it found a bug. Ten virtual machines with 64 cores in all, 22 core-hours, 100 requests/s, and a replica replaced every 3 s. Each node posed as a machine of its own, so none took turns.
+Traffic went through tunnels, and from the third minute on, one machine had 3 to 4 of its 8 cores stolen, which raised p50 from 8 to 22 ms.
+
+| Step | Seconds | Partial | Refused |
+|---|---|---|---|
+| Publish | 30 | 0 | 0 |
+| with a whole zone cut off for 80 s, and etcd's leader in it | 29 | 0 | 49, as it healed |
+| with one zone's nodes cut off from the others' for 70 s, but not from etcd or the store | 45 | 481 | 72 |
+| the same, after the first fix of [B1082](bugs/B1082-a-cut-off-zone-tries-every-peer.md) | 41 | 117 | 83 |
+| Rollback | 16 | 0 | 265 |
+| Takedown | 8 | 0 | 0 |
+
+The checker found no wrong answer in 55,146 requests. In the second kind of cut, the 285 or so replicas that were counted out of reach matched the cut zone's number, though a third of each other replica's gateways reported it.
+
+Refusals came when all 167 nodes of a machine loaded a rollback at full priority, or made their TLS connections anew, and its 8 cores were full. We take that for an effect of the packing, but have not shown it.
+The run says nothing about latency at 1,000 nodes under real load.
+
+## Open
+
+- The second fix of B1082 and the interleaving of zones came after this run, and have only unit tests and a run on one machine.
+- A cutover does not wait for replicas that most gateways cannot reach. The gateways of their own zone may have no others, and answer in part until those have loaded.
+- In such a cut `status` lists a problem for every replica, 857 in all, and does not say that one zone is cut off.
+- When a zone returns, up to 18 replicas change sets before the reports on reach have cleared.

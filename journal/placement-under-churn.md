@@ -76,6 +76,7 @@ It matches the 255 kB manifest being read once for each shard and once for the t
 - A reboot of 90 s moves 657 copies in 40 runs, where it moved 324, since sets are now evened out after 60 s.
 - After a real loss of over half, the sets become fewer after 5 minutes and not 60 s. Shards may have one copy until then.
 - Replicas that join before a change in the number of sets start to fetch shards that they will not keep.
-- With 100 seeds, 2 of the 3,600 small runs fail. In one (`Restarts_Firewall`, 85), a spare moves before over half are reported. In the other (`Restarts_Halved`, 69), the sets are not even 404 s after the loss.
-  We think, but have not shown, that this is because only one leader's watching for 60 s clears a replica's restarts, so that three rolling restarts under frequent elections look like crashes.
+- With 100 seeds, 2 of the 3,600 small runs failed, for [B1080](bugs/B1080-restart-behind-a-firewall.md) and [B1081](bugs/B1081-restarts-look-like-crashes.md). Now none does, and with 400 seeds 5 of 14,400 do.
+  In three (`Restarts_Quartered`: 292, 312, 356) a shard is not served again within 30 s. In the two that we traced, an election delays its one stand-in, and churn restarts that as it loads.
+  In two (`Restarts_Firewall`: 177, 387) one or two replicas move 17 s after the firewall is lifted. We have not traced why.
 - [B343](bugs/B343-very-uneven-zones.md) stays. Nothing here tells a small zone from a mistyped one.

@@ -39,6 +39,7 @@ struct FetchPlanner::Need {
   const pb::GenerationStatus* held;
   std::span<Source* const> sources;  // the peers that have the files, which all of a group share
   bool served;                       // some node is ready with them
+  bool stays_in_zone;                // so many peers have failed it that the zone may be cut off
   std::optional<pb::FetchOrder> order;
 
   const std::string& name() const { return node->member().name(); }
@@ -48,12 +49,13 @@ struct FetchPlanner::Need {
     return {id(), held->has_shard() ? int64_t{held->shard()} : -1};
   }
   bool MayCopyFrom(const Source* source) const {
-    return !absl::c_linear_search(held->failed_peers(), source->address);
+    return !absl::c_linear_search(held->failed_peers(), source->address) &&
+           (!stays_in_zone || source->zone == node->member().zone());
   }
-  // Null if every source has failed this node.
+  // Null if it may copy from none. One of its own zone is worth waiting for.
   Source* LeastBusySource() const {
     const std::string_view zone = node->member().zone();
-    const auto rank = [&](const Source* one) { return std::pair(one->CopiersBut(node), one->zone != zone); };
+    const auto rank = [&](const Source* one) { return std::pair(one->zone != zone, one->CopiersBut(node)); };
     auto usable = std::views::filter(sources, [&](const Source* one) { return MayCopyFrom(one); });
     return usable.empty() ? nullptr : *std::ranges::min_element(usable, {}, rank);
   }
@@ -110,6 +112,23 @@ size_t StagingSlots(size_t nodes_on_host) {
   return std::min(nodes_on_host, std::max<size_t>(4, nodes_on_host / 48));
 }
 
+// Each that is cut off takes seconds to fail, and a large fleet has dozens for each file.
+bool SeveralPeersFailed(const pb::NodeStatus& node) {
+  std::set<std::string_view> failed;
+  for (const pb::GenerationStatus& held : node.generations())
+    failed.insert(held.failed_peers().begin(), held.failed_peers().end());
+  return failed.size() > 1;
+}
+
+bool IsFetchingWell(const pb::NodeStatus& node) {
+  bool lacks = false;
+  for (const pb::GenerationStatus& held : node.generations()) {
+    if (!held.problem().empty()) return false;
+    lacks |= StateOnDisk(held) < pb::GenerationStatus::FETCHED;
+  }
+  return lacks;
+}
+
 uint64_t BytesDone(const pb::NodeStatus& node) {
   uint64_t bytes = 0;
   for (const pb::GenerationStatus& held : node.generations()) bytes += held.bytes_done();
@@ -121,6 +140,11 @@ uint64_t BytesDone(const pb::NodeStatus& node) {
 std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, const LiveNodes& nodes,
                                                       Sources& all) {
   std::vector<Need> needs;
+  std::set<std::string> confined;
+  for (const auto& [name, node] : nodes) {
+    if (IsFetchingWell(node) && (confined_.contains(name) || SeveralPeersFailed(node))) confined.insert(name);
+  }
+  confined_ = std::move(confined);
   for (const pb::GenerationRef& generation : {record.floor(), record.staged()}) {
     const std::vector<Group> groups = GroupsOf(nodes, record.config(), generation);
     for (uint32_t index = 0; index < groups.size(); ++index) {
@@ -138,7 +162,7 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, 
         if (held == nullptr || (StateOnDisk(*held) != pb::GenerationStatus::WAITING &&
                                 StateOnDisk(*held) != pb::GenerationStatus::FETCHING))
           continue;
-        needs.push_back({node, held, sources, served});
+        needs.push_back({node, held, sources, served, confined_.contains(node->member().name())});
       }
     }
   }

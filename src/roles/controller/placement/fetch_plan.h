@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -47,6 +48,9 @@ class FetchPlanner {
 
   StoreCap cap_;
   std::map<std::string, Reader> readers_;
+  // The nodes that several peers have failed, which a status forgets with each copy. They stay here until
+  // they lack nothing, or the store has failed them too.
+  std::set<std::string> confined_;
 };
 
 }  // namespace genpin

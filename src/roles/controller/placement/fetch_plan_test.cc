@@ -118,6 +118,26 @@ TEST_F(FetchPlan, AFailedPeerGivesWayToAnotherAndThenToTheStore) {
   EXPECT_EQ(Orders(), "0c<store");
 }
 
+TEST_F(FetchPlan, AZoneThatIsCutOffReadsTheStoreOnceAndCopiesWithinItself) {
+  for (const char* name : {"0d", "0e", "0f"}) AddReplica(name, 0, "far");
+  SetAll(2, State::READY);
+  for (const char* name : {"0d", "0e", "0f"}) Set(name, 2, State::WAITING);
+  EXPECT_EQ(Orders(), "0d<0a 0e<0b 0f<0c");
+  for (const char* name : {"0d", "0e", "0f"}) {
+    State& held = Set(name, 2, State::WAITING);
+    held.add_failed_peers("0a");
+    held.add_failed_peers("0b");
+  }
+  EXPECT_EQ(Orders(), "0d<store");
+  Set("0e", 2, State::WAITING).clear_failed_peers();
+  EXPECT_EQ(Orders(), "0d<store") << "it is remembered for the node's next shard";
+  Set("0f", 2, State::WAITING).set_problem("the store is away");
+  EXPECT_EQ(Orders(), "0d<store 0f<0c");
+  Set("0d", 2, State::FETCHED);
+  plans.clear();
+  EXPECT_EQ(Orders(), "0e<0d 0f<0d") << "although 0c is less busy";
+}
+
 TEST_F(FetchPlan, AShardThatCannotServeGoesBeforeTheRollout) {
   for (const char* name : {"2a", "2b", "2c"}) Set(name, 1, State::WAITING);
   EXPECT_EQ(Orders(), "2a<store ga<store");

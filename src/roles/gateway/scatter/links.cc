@@ -13,6 +13,9 @@ namespace {
 constexpr std::chrono::minutes kUnlistedPatience{1};
 // An aperture that has shifted or narrowed often goes back.
 constexpr std::chrono::seconds kUnwantedPatience{10};
+// Following a change walks the whole directory, and a zone that returns brings thousands. This keeps that to
+// a twentieth of the lane's time.
+constexpr std::chrono::microseconds kRestForReplica{10};
 
 bool HoldsAll(const std::vector<uint32_t>& held, const Ring& ring) {
   return std::ranges::includes(held, ring.shards);
@@ -27,6 +30,9 @@ bool IsToHold(const ReplicaEntry& entry, uint32_t shard_count, uint32_t shard) {
 
 void Links::Follow(std::shared_ptr<const ReplicaList> directory, const Standpoint& standpoint) {
   if (directory == directory_ && standpoint == standpoint_) return;
+  const Instant now = BootClock::now();
+  if (now < rests_until_) return;
+  rests_until_ = now + (kRestForReplica * std::ssize(*directory));
   ++context_.changes;
   standpoint_ = standpoint;
   directory_ = std::move(directory);

@@ -51,6 +51,7 @@ class Links {
   LinkContext& context_;
   std::shared_ptr<const ReplicaList> directory_;
   Standpoint standpoint_;
+  Instant rests_until_;
   std::vector<Ring> rings_;
   std::map<Place, Held> links_;
 };

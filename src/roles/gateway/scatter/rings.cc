@@ -2,17 +2,39 @@
 
 #include <algorithm>
 #include <map>
+#include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/crc/crc32c.h"
 
 namespace genpin {
 namespace {
 
-// Names and addresses run by zone, and neighbours on a ring should not fail together.
+// Names and addresses run by rack, and neighbours on a ring should not fail together.
 uint32_t PositionOf(const ReplicaEntry& entry) {
   return static_cast<uint32_t>(absl::ComputeCrc32c(entry.name)) * 0x9e3779b9U;
+}
+
+// Spreads each zone's copies evenly, so that every aperture has some of each. Gateways remember different
+// ones that are not live, so those must not shift the others.
+void Interleave(ReplicaList& copies) {
+  absl::flat_hash_map<std::string_view, std::pair<double, double>> zones;  // the live ones so far, and all
+  for (const auto& copy : copies) zones[copy->zone].second += copy->live ? 1 : 0;
+  std::vector<std::tuple<double, std::string_view, size_t>> order;
+  order.reserve(copies.size());
+  for (const auto& copy : copies) {
+    auto& [before, all] = zones[copy->zone];
+    order.emplace_back((before + 0.5) / std::max(1., all), copy->zone, order.size());
+    before += copy->live ? 1 : 0;
+  }
+  std::ranges::sort(order);
+  ReplicaList interleaved;
+  interleaved.reserve(copies.size());
+  for (const auto& [place, zone, index] : order) interleaved.push_back(std::move(copies[index]));
+  copies = std::move(interleaved);
 }
 
 }  // namespace
@@ -40,10 +62,9 @@ std::vector<Ring> RingsOf(const ReplicaList& replicas) {
     const auto [known, is_new] = numbers.try_emplace({part.first, std::move(indices)}, rings.size());
     if (is_new) {
       Ring& ring = rings.emplace_back(part.first);
-      for (const size_t index : known->first.second) {
-        ring.copies.push_back(replicas[index]);
-        ring.arcs.push_back(replicas[index]->live ? std::max(1U, replicas[index]->cores) : 0);
-      }
+      for (const size_t index : known->first.second) ring.copies.push_back(replicas[index]);
+      Interleave(ring.copies);
+      for (const auto& copy : ring.copies) ring.arcs.push_back(copy->live ? std::max(1U, copy->cores) : 0);
     }
     rings[known->second].shards.push_back(part.second);
   }
