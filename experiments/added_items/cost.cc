@@ -63,8 +63,8 @@ void Search(Variant& variant, std::span<const float> users, ScanWorker& worker) 
     account += ThreadCpuSeconds() - std::exchange(last, ThreadCpuSeconds());
   };
   SearchBatch batch(*variant.base->searcher, queries, nullptr);
-  std::vector<uint32_t> numbers;
-  for (const auto& shard : variant.base->shards) numbers.push_back(shard->number());
+  std::vector<uint32_t> numbers(variant.base->shards.size());
+  std::ranges::transform(variant.base->shards, numbers.begin(), &LoadedShard::number);
   while (!batch.finished()) {
     variant.rounds += batch.open();
     const std::string request = batch.Plan();

@@ -29,9 +29,8 @@ absl::StatusOr<std::string> ReadPart(Store& store, const std::string& key, uint6
 
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
                                                     absl::FunctionRef<bool(int64_t)> wanted) {
-  const StoreDeadline::Terms terms = StoreDeadline::Current();
   std::vector<std::vector<int64_t>> found(index.shards_size());
-  const auto read_shard = [&](size_t shard) -> absl::Status {
+  const auto read_shard = [&, terms = StoreDeadline::Current()](size_t shard) -> absl::Status {
     const StoreDeadline deadline(terms);
     const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(shard)).sha256());
     const auto read = [&](uint64_t offset, uint64_t bytes) { return ReadPart(store, key, offset, bytes); };
@@ -48,15 +47,15 @@ absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::Inde
 
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::IndexDescription& index,
                                                       const std::vector<uint32_t>& shards) {
-  const StoreDeadline::Terms terms = StoreDeadline::Current();
   std::vector<std::optional<std::vector<int64_t>>> found(shards.size());
-  const auto read_shard = [&](size_t i) -> absl::Status {
+  const auto read_shard = [&, terms = StoreDeadline::Current()](size_t i) -> absl::Status {
     const StoreDeadline deadline(terms);
     const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(shards[i])).sha256());
     const auto read = [&](uint64_t offset, uint64_t bytes) { return ReadPart(store, key, offset, bytes); };
     absl::StatusOr<std::optional<std::vector<int64_t>>> homed = ReadHomedIds(read);
-    if (homed.ok()) found[i] = *std::move(homed);
-    return Annotate(homed.status(), key);
+    if (!homed.ok()) return Annotate(homed.status(), key);
+    found[i] = *std::move(homed);
+    return absl::OkStatus();
   };
   RETURN_IF_ERROR(ParallelTry(found.size(), read_shard, kShardsAtOnce));
   std::vector<int64_t> ids;

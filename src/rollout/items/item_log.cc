@@ -175,10 +175,9 @@ absl::Status ItemLog::ReadSegments(const pb::ItemStream& stream, std::span<const
 }
 
 absl::Status ItemLog::FetchSegments(std::span<const SegmentName> names, Fetcher fetch, Visitor visit) {
-  const StoreDeadline::Terms terms = StoreDeadline::Current();
   for (size_t first = 0; first < names.size(); first += kSegmentsAtOnce) {
     std::vector<pb::ItemSegment> segments(std::min(kSegmentsAtOnce, names.size() - first));
-    const auto fetch_one = [&](size_t i) -> absl::Status {
+    const auto fetch_one = [&, terms = StoreDeadline::Current()](size_t i) -> absl::Status {
       const StoreDeadline deadline(terms);
       ASSIGN_OR_RETURN(segments[i], fetch(names[first + i]));
       return absl::OkStatus();

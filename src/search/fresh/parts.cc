@@ -43,9 +43,10 @@ absl::StatusOr<std::unique_ptr<Shard>> BuildPart(AddedRows rows, const Schema& s
 size_t FirstToMerge(std::span<const size_t> sizes) {
   if (sizes.empty()) return 0;
   size_t first = sizes.size() - 1;
-  for (size_t later = sizes.back(), part = first; part-- > 0 && later + sizes[part] <= kMostPartItems;) {
-    if (sizes[part] <= kMergeRatio * later) first = part;
-    later += sizes[part];
+  for (size_t later = sizes.back(), part = first; part > 0 && later + sizes[part - 1] <= kMostPartItems;
+       --part) {
+    if (sizes[part - 1] <= kMergeRatio * later) first = part - 1;
+    later += sizes[part - 1];
   }
   return first;
 }
