@@ -25,6 +25,7 @@ from harness.record import between
 from harness.uploads import add_items, items_of, judge_as_whole, without
 
 CALLS_A_SECOND = 100
+LOAD_FIGURES = ("p50_ms", "p99_ms", "refused")
 
 
 def upload(cluster: Cluster, items: Export, first: int, rate: int, seconds: int) -> str:
@@ -131,12 +132,14 @@ def main() -> None:
         catalog = without(export, np.load(late.ids), scratch / "catalog")
         added = serving("added", catalog, *["--store", flags.store] * bool(flags.store))
 
+        quiet = added.start_load(export, flags.rate, flags.seconds, "--sample", 1, "--warmup", WARMUP_S)
+        say(f"no additions: requests { {name: quiet.summary()[name] for name in LOAD_FIGURES} }")
         for first, rate in zip(itertools.accumulate([0, *flags.additions]), flags.additions):
-            load = added.start_load(export, flags.rate, 3600, "--sample", 1)
+            load = added.start_load(export, flags.rate, 3600, "--sample", 1, "--warmup", WARMUP_S)
             added.wait_for_traffic(load)
             figures = upload(added, late, first * flags.seconds, rate, flags.seconds)
             load.stop()
-            summary = {name: load.summary()[name] for name in ("p99_ms", "refused")}
+            summary = {name: load.summary()[name] for name in LOAD_FIGURES}
             say(f"{rate} additions a second: {figures}; requests {summary}")
         began = time.monotonic()
         position = add_items(added, late)
