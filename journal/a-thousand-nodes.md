@@ -48,6 +48,8 @@ Traffic went through tunnels, and from the third minute on, one machine had 3 to
 
 The checker found no wrong answer in 55,146 requests. In the second kind of cut, the 285 or so replicas that were counted out of reach matched the cut zone's number, though a third of each other replica's gateways reported it.
 
+`status` then listed 857 problems, and did not say that one zone was cut off. Above five replicas it now gives a line for each pair of zones.
+
 Refusals came when all 167 nodes of a machine loaded a rollback at full priority, or made their TLS connections anew, and its 8 cores were full. We take that for an effect of the packing, but have not shown it.
 The run says nothing about latency at 1,000 nodes under real load.
 
@@ -55,5 +57,4 @@ The run says nothing about latency at 1,000 nodes under real load.
 
 - The second fix of B1082 and the interleaving of zones came after this run, and have only unit tests and a run on one machine.
 - A cutover does not wait for replicas that most gateways cannot reach. The gateways of their own zone may have no others, and answer in part until those have loaded.
-- In such a cut `status` lists a problem for every replica, 857 in all, and does not say that one zone is cut off.
 - When a zone returns, up to 18 replicas change sets before the reports on reach have cleared.

@@ -1,9 +1,11 @@
 #include "rollout/record/fleet/reach.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <vector>
 
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "rollout/record/fleet/aperture.h"
 
@@ -61,6 +63,36 @@ std::string Reach::Problem(const pb::NodeStatus& replica) const {
   return absl::StrFormat(
       "%d of %d gateways cannot connect to %s; check that it runs, its --advertise and the firewall",
       Failing(replica), Trying(replica), address);
+}
+
+std::vector<std::string> Reach::ProblemsByZone(const Group& replicas) const {
+  struct Cut {
+    std::set<std::string_view> gateways;
+    std::set<std::string_view> replicas;
+  };
+  std::map<std::pair<std::string_view, std::string_view>, Cut> cuts;
+  for (const pb::NodeStatus* replica : replicas) {
+    const auto found = reports_.find(replica->member().incarnation());
+    if (found == reports_.end()) continue;
+    for (const pb::NodeStatus* gateway : found->second) {
+      Cut& cut = cuts[{gateway->member().zone(), replica->member().zone()}];
+      cut.gateways.insert(gateway->member().name());
+      cut.replicas.insert(replica->member().name());
+    }
+  }
+  const auto some = [](const std::set<std::string_view>& names, std::string_view zone) {
+    return absl::StrCat(*names.begin(),
+                        names.size() > 1 ? absl::StrCat(" and ", names.size() - 1, " more") : "",
+                        zone.empty() ? "" : " of zone ", zone);
+  };
+  std::multimap<size_t, std::string, std::greater<>> lines;
+  for (const auto& [zones, cut] : cuts) {
+    lines.emplace(
+        cut.gateways.size() * cut.replicas.size(),
+        absl::StrCat(some(cut.gateways, zones.first), " cannot connect to ", some(cut.replicas, zones.second),
+                     "; check the network, --advertise and the firewall"));
+  }
+  return {std::views::values(lines).begin(), std::views::values(lines).end()};
 }
 
 LiveNodes InReach(LiveNodes nodes, const pb::ClusterConfig& config) {

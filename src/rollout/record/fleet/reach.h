@@ -7,6 +7,8 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "rollout/record/cluster_state.h"
 
@@ -31,9 +33,11 @@ class Reach {
   bool Covers(const pb::NodeStatus& successor, const pb::NodeStatus& replaced) const;
   // For an operator. Empty if there is none.
   std::string Problem(const pb::NodeStatus& replica) const;
+  // The same for many replicas: a line for each pair of a gateways' zone and theirs, the worst first.
+  std::vector<std::string> ProblemsByZone(const Group& replicas) const;
+  bool SharesAddress(const pb::NodeStatus& replica) const;
 
  private:
-  bool SharesAddress(const pb::NodeStatus& replica) const;
   int Failing(const pb::NodeStatus& replica) const;
   // Only the gateways in whose aperture it lies report on it.
   int Trying(const pb::NodeStatus& replica) const;

@@ -93,7 +93,9 @@ pb::ClusterStatus::Node ViewOfLost(const std::string& name, const pb::NodePlan& 
 }
 
 void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterStatus& status) {
+  constexpr size_t kMostUnreachedListed = 5;
   const Reach reach(state.nodes, record.config());
+  Group unreached;
   for (const auto& [name, node] : state.nodes) {
     pb::ClusterStatus::Node& view = *status.add_nodes() = ViewOf(node, record, state.plans);
     if (BelongsTo(node, record.config()) &&
@@ -102,15 +104,22 @@ void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterSt
           "it has heard of generation ", node.floor().id(), " and takedown list ", node.takedowns(),
           ", and the record has not. Unless etcd was just restored, ", "correct its --store and restart it"));
     }
-    if (view.problem().empty()) view.set_problem(reach.Problem(node));
+    if (!view.problem().empty()) continue;
+    view.set_problem(reach.Problem(node));
+    if (reach.AnyFails(node) && !reach.SharesAddress(node)) unreached.push_back(&node);
   }
+  if (unreached.size() <= kMostUnreachedListed) unreached.clear();
+  for (std::string& problem : reach.ProblemsByZone(unreached)) status.add_problems(std::move(problem));
+  std::set<std::string_view> summed_up;
+  for (const pb::NodeStatus* node : unreached) summed_up.insert(node->member().name());
   for (const auto& [name, plan] : state.plans) {
     if (!state.nodes.contains(name) && !plan.replaced()) *status.add_nodes() = ViewOfLost(name, plan, record);
   }
   std::sort(status.mutable_nodes()->pointer_begin(), status.mutable_nodes()->pointer_end(),
             [](const auto* a, const auto* b) { return a->name() < b->name(); });
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (!node.problem().empty()) status.add_problems(absl::StrCat(node.name(), ": ", node.problem()));
+    if (!node.problem().empty() && !summed_up.contains(node.name()))
+      status.add_problems(absl::StrCat(node.name(), ": ", node.problem()));
     for (const pb::ClusterStatus::Held& held : node.generations()) {
       if (held.problem().empty()) continue;
       status.add_problems(

@@ -37,6 +37,19 @@ TEST_F(StatusView, NamesANodeThatIsAheadOfTheRecord) {
   EXPECT_THAT(Shown().problems(), ElementsAre(HasSubstr("gb: it has heard of generation 3")));
 }
 
+TEST_F(StatusView, SumsUpAZoneThatIsCutOff) {
+  nodes["ga"].mutable_member()->set_zone("a");
+  const auto cut_off = [&](int number) {
+    const uint64_t incarnation = AddReplica(absl::StrCat("far", number), 0, "c").member().incarnation();
+    nodes["ga"].add_unreached(incarnation);
+  };
+  cut_off(0);
+  EXPECT_THAT(Shown().problems(), ElementsAre(HasSubstr("far0: 1 of 2 gateways cannot connect")));
+  for (int number = 1; number < 20; ++number) cut_off(number);
+  EXPECT_THAT(Shown().problems(),
+              ElementsAre(HasSubstr("ga of zone a cannot connect to far0 and 19 more of zone c")));
+}
+
 TEST_F(StatusView, CountsCopiesOfShardsAsSuch) {
   Serve(1);
   SetAll(1, pb::GenerationStatus::READY);
