@@ -23,5 +23,5 @@ A back end says how long a slice is, so a card can take a whole shard at once. A
 Frames with different takedown masks used to take a scan each, and filters built that way would have ended the shared pass. Now the pass hides what all its jobs hide, and tests a job's own `Eligibility` before it scores an item.
 With one mask, which is usual, the kernels get the same bits as before.
 
-A filter belongs to a query, so `ScanReader` will need an eligibility for each. A rare filter should also reach the look's kernel, or its query pays for the rows of items that it cannot get.
+Since [filters](filters.md), each query has a mask of its own whenever any two differ, and it reaches the look's kernel.
 `SampleMask`, `Restored` and `Restoration` stay. They are not kinds of mask: they decide which version of the takedown list a mask may stand for.
