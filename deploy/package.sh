@@ -50,6 +50,7 @@ cp -r LICENSE CHANGELOG.md docs examples journal "$tree/"
 cp deploy/package-readme.md "$tree/README.md"
 mkdir "$tree/deploy"
 cp -r deploy/{Dockerfile,kubernetes,monitoring,systemd} "$tree/deploy/"
-cp --parents proto/genpin/v1/candidates.proto tools/make_export.py bench/*/README.md "$tree/"
+cp --parents proto/genpin/v1/*.proto tools/make_export.py tools/harness/attribute_workload.py \
+  bench/*/README.md "$tree/"
 tar -C "$scratch" --owner=0 --group=0 --exclude=__pycache__ -czf "$dist/$name.tar.gz" "$name"
 ls -sh "$dist/$name.tar.gz" "$dist"/*.whl

@@ -52,6 +52,19 @@ def test_its_readme_works_and_its_links_lead_somewhere(package, site):
         assert [link for link in links if not (page.parent / link).exists()] == [], page
 
 
+def test_its_workload_has_attributes(package, site, tmp_path):
+    command = [
+        sys.executable,
+        "tools/make_export.py",
+        tmp_path,
+        "--items=500",
+        "--requests=9",
+        "--attributes",
+    ]
+    subprocess.run(command, cwd=package, env={"PYTHONPATH": site}, check=True)
+    assert (tmp_path / "attributes.parquet").exists()
+
+
 def test_it_looks_for_nothing_under_the_toolchain(package):
     toolchain = os.fsencode(os.environ["GENPIN_ENV"] + "/")
     assert [file.name for file in package.glob("[bl]i[nb]/*") if toolchain in file.read_bytes()] == []
