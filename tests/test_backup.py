@@ -80,7 +80,9 @@ def test_a_copy_with_a_marker_and_nothing_else_of_it_names_its_newest_whole_gene
     with local_cluster(tmp_path / "lost", 1, 1, indexes=indexes) as lost:
         lost.publish(exports[0])
         before = answer(lost)
-        shutil.copytree(lost.directory / "store", copy, ignore=shutil.ignore_patterns(".*", "rosters"))
+        shutil.copytree(
+            lost.directory / "store", copy, ignore=shutil.ignore_patterns(".*", "rosters", "room-check")
+        )
         lost.publish(exports[1])
     shutil.copytree(lost.directory / "store/default/floors", copy / "default/floors", dirs_exist_ok=True)
     with ExitStack() as stack:
@@ -97,7 +99,7 @@ def test_a_rollback_through_a_copy_is_refused_and_never_serves(start_cluster, ex
     for export in exports:
         cluster.publish(export)
         if export is exports[level]:
-            ignored = shutil.ignore_patterns(".*", "rosters", "sweeps")
+            ignored = shutil.ignore_patterns(".*", "rosters", "sweeps", "room-check")
             shutil.copytree(cluster.directory / "store", tmp_path / "copy", ignore=ignored)
     slip = cluster.run("rollback", "--store", tmp_path / "copy", "--to", 1, "--json", check=False)
     assert json.loads(slip.stdout)["outcome"] == "refused" and "--store" in slip.stderr
