@@ -106,7 +106,7 @@ class Rows:
         import pyarrow.compute as pc
 
         ids = as_ids(table["item_id"])
-        vectors = np.asarray(pc.list_flatten(table["vector"]))  # type: ignore[attr-defined]
+        vectors = np.asarray(pc.list_flatten(table["vector"]))
         vectors = vectors.reshape(len(ids), -1 if len(ids) else 1)
         return Rows(ids, vectors, as_ids(table["genpin_tag"]), checkpoint, tuple(steps))
 

@@ -223,7 +223,7 @@ def _read_parts(path: Path) -> Any:
     import pyarrow.parquet as pq
 
     if not path.is_dir():
-        return pq.read_table(path)  # type: ignore[no-untyped-call]
+        return pq.read_table(path)
     return pa.concat_tables(map(_read_parts, sorted(path.glob("[!_.]*"))))
 
 
