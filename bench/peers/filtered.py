@@ -12,7 +12,7 @@ import faiss
 import numpy as np
 from numpy.typing import NDArray
 
-from harness.attributes import Column, read_columns
+from harness.attributes import Column, empty_columns, with_file
 from harness.record import Request
 from peers.workload import COUNT, TIE_TOLERANCE, Floats, Rows, embed
 
@@ -71,7 +71,7 @@ def measure(export: Path, attributes: Path, files: list[Path], queries: int) -> 
         rows = order[np.searchsorted(ids, sought, sorter=order) % len(ids)]
         return np.where(ids[rows] == sought, rows, -1)
 
-    columns = read_columns(attributes, rows_of, len(ids))
+    columns = with_file(empty_columns(attributes, len(ids)), attributes, rows_of)
     faiss.omp_set_num_threads(len(os.sched_getaffinity(0)))
     index = faiss.index_factory(vectors.shape[1], RECIPE, faiss.METRIC_INNER_PRODUCT)
     index.train(np.ascontiguousarray(vectors[:: max(1, len(vectors) // TRAINING_ROWS)]))

@@ -21,7 +21,9 @@ COUNT = 200
 QUERIES = 10_000
 TIE_TOLERANCE = 1e-5
 QUERIES_PER_BLOCK = 1000
-ROWS_EXTENT = 80  # where a shard file's header says where its rows lie
+# As src/search/format/section_table.h has it. The number of entries comes just before them.
+SECTION = np.dtype([("name", "S40"), ("flags", "<u8"), ("offset", "<u8"), ("size", "<u8")])
+SECTIONS_FROM = 24
 
 
 @dataclass(frozen=True)
@@ -86,7 +88,9 @@ def load_workload(export: Path) -> Workload:
 
 def _shard_vectors(files: list[Path], dim: int) -> Floats:
     def rows(file: Path) -> Floats:
-        offset, size = np.fromfile(file, "<u8", 2, offset=ROWS_EXTENT).tolist()
+        count = np.fromfile(file, "<u8", 1, offset=SECTIONS_FROM - 8).item()
+        table = np.fromfile(file, SECTION, count, offset=SECTIONS_FROM)
+        _, _, offset, size = table[table["name"] == b"rows"].item()
         return np.memmap(file, "<f4", "r", offset, (size // 4 // dim, dim))
 
     return np.concatenate([rows(file) for file in files])
