@@ -73,7 +73,8 @@ class Lab {
       figures.emplace_back("again_percent", 100 * each * static_cast<double>(turn.open));
     }
     for (const auto& [name, total] : turn.tallies) {
-      if (shards_ == searcher_->shards() || name == "extra_depth" || name == "strict_percent") figures.emplace_back(name, each * total);
+      if (shards_ == searcher_->shards() || name == "extra_depth" || name == "strict_percent")
+        figures.emplace_back(name, each * total);
     }
     return figures;
   }
