@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kEtcdTimeout = 5s;
 // A receipt usually takes a few looks. Later ones are rarer, as they may go on through an outage.
-constexpr Duration kFirstPause = 10ms;
+constexpr Duration kFirstPause = 30ms;
 constexpr Duration kLongestPause = 250ms;
 
 }  // namespace

@@ -15,8 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Calls that arrive while all threads wait for the log share its next change.
-constexpr size_t kAddingThreads = 4;
+// Calls that arrive while all threads wait for the log share its next change. Each costs etcd two writes.
+constexpr size_t kAddingThreads = 2;
 // Each waits out a fence.
 constexpr size_t kSettingThreads = 4;
 constexpr Duration kPatience = 15s;
