@@ -74,7 +74,7 @@ struct Node::Parts {
   DataDirectory directory;
   DiskCache cache;
   std::unique_ptr<Store> store;
-  std::unique_ptr<Etcd> etcd;
+  std::shared_ptr<Etcd> etcd;
   std::unique_ptr<NodeContext> context;
   std::unique_ptr<net::Listener> peer_server;
   std::unique_ptr<Keeper> keeper;
@@ -90,7 +90,10 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
   ASSIGN_OR_RETURN(DataDirectory directory, DataDirectory::Open(options.data_dir));
   auto parts = std::make_unique<Parts>(std::move(directory), DiskCache(options.data_dir));
   ASSIGN_OR_RETURN(parts->store, OpenStore(options.store));
-  ASSIGN_OR_RETURN(parts->etcd, OpenEtcd(options.etcd, options.security));
+  parts->etcd = options.etcd_client;
+  if (parts->etcd == nullptr) {
+    ASSIGN_OR_RETURN(parts->etcd, OpenEtcd(options.etcd, options.security));
+  }
   parts->context = std::make_unique<NodeContext>(options, NewMember(options), parts->directory.identity(),
                                                  *parts->store, metrics);
   NodeContext& node = *parts->context;

@@ -121,6 +121,7 @@ struct MemoryRoom {
   uint64_t for_requests = UINT64_MAX;  // what the generations leave, with those that are on their way
 };
 
+class Etcd;
 struct LoadMemory;
 namespace rpc {
 class ServerCall;
@@ -134,6 +135,9 @@ struct NodeOptions {
   Role role = Role::kReplica;
   std::string name;
   std::vector<std::string> etcd;
+  // For a role that calls etcd too. Only the node's renewals lead a client to etcd's leader, and away from a
+  // member that has failed. If null, the node opens its own.
+  std::shared_ptr<Etcd> etcd_client;
   std::string store;
   Path data_dir;
   std::string zone;

@@ -27,6 +27,7 @@ class RunningReplica final : public Replica {
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
     ASSIGN_OR_RETURN(store_, OpenStore(options.store));
     ASSIGN_OR_RETURN(etcd_, OpenEtcd(options.etcd, options.security));
+    options.etcd_client = etcd_;
     ASSIGN_OR_RETURN(TlsContext peer_tls, TlsClientContext(options.security));
     relay_.emplace(ItemLog(StoreLayout(*store_)));
     options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
@@ -90,7 +91,7 @@ class RunningReplica final : public Replica {
   absl::Mutex mutex_;                  // for the node's use of the service, which it outlives
   std::optional<ScanService> service_;
   std::unique_ptr<Store> store_;
-  std::unique_ptr<Etcd> etcd_;
+  std::shared_ptr<Etcd> etcd_;
   std::optional<SegmentRelay> relay_;
   std::optional<ItemFollower> follower_;
   std::unique_ptr<Node> node_;
