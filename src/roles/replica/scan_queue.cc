@@ -54,6 +54,7 @@ void ScanQueue::Add(QueuedScan scan) {
     lock.Release();
     return scan.done(scan);
   }
+  scan.job->CountForEach(scan.targets.front().shard->data().QueryBytes(scan.targets.size()));
   held_bytes_ += scan.job->most_bytes();
   unprepared_[priority].push_back({.scan = std::move(scan)});
   idle_.Signal();

@@ -66,6 +66,13 @@ DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles t
   }
 }
 
+// A score and a reach for each list, and its rotations for the groups that take several slices.
+size_t DealtShard::QueryBytes(size_t shards) const {
+  const size_t kept = runs() > kSliceRuns * rotations_.size() ? shards * rotations_.size() : 1;
+  return (tiles_.list_sizes().size() * (sizeof(float) + sizeof(int16_t))) +
+         (kept * (sizeof(Picks) + CodeAxes(dim()) + PreparedQueries::Bytes(dim())));
+}
+
 const DealtQueries& DealtShard::QueriesOf(ScanJob& job) const {
   return job.Derived<DealtQueries>(
       [&] { return std::make_unique<DealtQueries>(job, lists_, rotations_.front(), *rules_); });

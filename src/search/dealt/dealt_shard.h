@@ -36,6 +36,7 @@ class DealtShard final : public LoadedShard {
   size_t runs() const override { return runs_.size(); }
   ShardAttributes& attributes() const override { return attributes_; }
   void Prepare(ScanJob& job) const override { QueriesOf(job); }
+  size_t QueryBytes(size_t shards) const override;
   Eligibility Hide(IdTest hide) const override {
     return tiles_.places().Hide([&](uint32_t item) { return hide(items_.ids[item]); });
   }

@@ -11,9 +11,11 @@ namespace genpin {
 
 // All shards have equally many groups, and together at least this many.
 inline constexpr uint32_t kLeastGroups = 64;
-// How many a build makes in all.
-constexpr uint32_t GroupsFor(size_t /*items*/, uint32_t shards) {
-  return (kLeastGroups + shards - 1) / shards * shards;
+// How many a build makes in all. With more, the tally bears looser looks, but each group costs every query a
+// rotation. journal/dealt-scan.md has the measurements.
+constexpr uint32_t GroupsFor(size_t items, uint32_t shards) {
+  const uint32_t least = items < 16'000'000 ? kLeastGroups : 2 * kLeastGroups;
+  return (least + shards - 1) / shards * shards;
 }
 
 // A tile is made of lanes, each from one list.

@@ -54,6 +54,8 @@ class LoadedShard {
 
   // Does the work on a job's queries that all shards of the generation share. Scan must do it if nobody has.
   virtual void Prepare(ScanJob& job) const = 0;
+  // What each query of a job for so many such shards takes, beyond what the job has counted.
+  virtual size_t QueryBytes(size_t /*shards*/) const { return 0; }
 
   // All items but those for which `hide` holds. This walks all items.
   virtual Eligibility Hide(IdTest hide) const = 0;

@@ -32,6 +32,8 @@ class ScanJob {
   size_t size() const { return headers_.size(); }
   // What it takes with as many hits as it may hold.
   size_t most_bytes() const { return most_bytes_; }
+  // Adds to that, before the job is shared.
+  void CountForEach(size_t bytes) { most_bytes_ += size() * bytes; }
 
   // Rotates and rounds the queries for all shards of a generation. Only the first call does anything.
   void Prepare(const Codebook& codebook);
