@@ -42,7 +42,26 @@ An item's depth is the sum of two whole numbers, its own size and the query's re
 | Fetching a candidate's row at once, in place of a burst later | 0.98 and 1.02: no gain, not kept |
 | Testing a tile's rows by themselves only from 4 pairs a query, and not from half a pair | 1.05, within the noise. It saves reading every query's score for that tile, which was 2.3% of the profile. |
 | A pair's price of 10 lines in place of 6 | 8% more lines, 13% fewer pairs, and the same time |
-GROUPS
+| With the weighted sample and a bolder forecast, which other entries describe | 1.22 at 2M, and 1.75 at 40M (worst turns 0.92 and 1.63) |
+| 128 groups in place of 64, at 40M | 0.98. Pairs fall by a sixth and rows by a third, but lines stay, and rotations double. It is kept from 16M items, since looks then stay loose until 40 of 64 shards are lost, and not 16. |
+| Merging the lanes of 8 lists in place of 4 | 4% fewer lines at 40M and 2% at 2M, for 1.05 and 0.97 in time. Kept. With 2 lists there were 12% more lines, and 16 gained nothing further. |
+| A pair's price of 3.5 or 2 lines | 3% or 4% fewer lines, more pairs, and the same time |
+
+Lines hardly follow the price, so most tiles take the least shape that their deepest lane allows. That is the price of a chance that is the item's own, and `kShapeLag` in `loss_table.cc` sets it.
+
+## What is left
+
+| For a query at 40M | Count | Each, at best | Floor, µs | Share of the profile |
+|---|---|---|---|---|
+| Lines looked at | 2,050,000 | 0.45 ns | 920 | 34% |
+| Pairs listed and sieved | 70,000 | 150 ns for up to 64 | 200 | 11% |
+| Rows at 8 bits | 6,300 | 11 ns | 70 | 10% |
+| Rows in float32 | 680 | 45 ns | 30 | 5% |
+| Lists, rotations, windows and plans | | | | 11% |
+
+That floor is 1,220 µs, about half of the 2,300 to 2,500 measured. The shares are from a profile with 64 groups that includes the gateway's planning.
+Looks ran at about 0.7 ns a line, probably because they wait for the 10 MB of codes that stream for each query. Rows cost three times their floor.
+At 2M the looks are only a fifth, and the 64 rotations a tenth. There the rows and the hits are a third, and they wait for memory.
 
 ## Strict rounds
 
@@ -70,9 +89,10 @@ all groups share one rotation, every depth is lowered by 2 ln((1 − R) / 1e-4),
 | For a mean recall of 0.95 | 2M | 40M |
 |---|---|---|
 | Tiles visited, by runs and at random | 131 and 455 | 962 and 3,613 |
-| Gain over 0.5.0 | 0.81 to 0.84 | 0.62 |
+| Gain over 0.5.0 | 0.81 to 0.84 | 0.62, and 0.57 with 128 groups |
+| With no lists merged, as now | 0.96 (worst 0.84), and 381 tiles | 0.57 |
 
-**So a mean recall costs more than it did.** A tile mixes four lists, so the few lists that matter lie in four times as many tiles. And every tile's header is read, and every list scored, on every replica.
+**So a mean recall costs more than it did.** A group has so little of a list that a tile holds several, so the few lists that matter lie in four times as many tiles. And every tile's header is read, and every list scored, on every replica.
 With 3.2 in place of the 2, the fit found no share that sufficed, and kept the guarantee.
 
 ## Which dealing

@@ -25,7 +25,9 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
   std::vector<Rotation> rotations;
   rotations.reserve(groups);
   for (std::optional<Rotation>& rotation : made) rotations.push_back(std::move(rotation).value());
-  ASSIGN_OR_RETURN(LaneTiles tiles, LaneTiles::Build(items, rotations));
+  // Tiles of one length take shorter looks, and tiles of few lists are more often left out.
+  static_assert(kWindow / 2 % (2 * kBlockLists) == 0);
+  ASSIGN_OR_RETURN(LaneTiles tiles, LaneTiles::Build(items, rotations, rules->lossy() ? 1 : 2 * kBlockLists));
   return std::make_unique<DealtShard>(std::move(items), std::move(rotations), std::move(tiles),
                                       std::move(rules));
 }

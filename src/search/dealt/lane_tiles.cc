@@ -53,10 +53,9 @@ absl::StatusOr<std::vector<Residual>> Measure(const Items& items, const Rotation
 
 // The first list of the window of a tile whose first lane is from `list`.
 size_t WindowOf(size_t list) { return list / (kWindow / 2) * (kWindow / 2); }
-static_assert(kWindow / 2 % kBlockLists == 0);
 
 // Appends one group's places.
-void Arrange(std::vector<uint32_t> members, std::span<const Residual> residuals,
+void Arrange(std::vector<uint32_t> members, size_t block_lists, std::span<const Residual> residuals,
              std::vector<uint32_t>& places) {
   std::ranges::stable_sort(
       members, {}, [&](uint32_t item) { return std::pair(residuals[item].list, -residuals[item].radius); });
@@ -70,7 +69,7 @@ void Arrange(std::vector<uint32_t> members, std::span<const Residual> residuals,
   // Blocks go down and up in length by turns, so that a tile which spans two is still of one length.
   std::ranges::stable_sort(lanes, {}, [&](std::span<const uint32_t> lane) {
     const Residual& longest = residuals[lane.front()];
-    const size_t block = longest.list / kBlockLists;
+    const size_t block = longest.list / block_lists;
     return std::pair(block, block % 2 == 1 ? longest.radius : -longest.radius);
   });
   const auto pad = [&](size_t unit) {
@@ -88,7 +87,8 @@ void Arrange(std::vector<uint32_t> members, std::span<const Residual> residuals,
 
 }  // namespace
 
-absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const Rotation> rotations) {
+absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const Rotation> rotations,
+                                           size_t block_lists) {
   const size_t lists = items.centroids.size() / items.dim;
   if (lists > UINT16_MAX) return DamagedIndexFile("a shard");
   ASSIGN_OR_RETURN(const std::vector<Residual> residuals, Measure(items, rotations.front()));
@@ -103,7 +103,7 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
   std::vector<uint32_t> places;
   tiles.firsts_.push_back(0);
   for (std::vector<uint32_t>& group : members) {
-    Arrange(std::move(group), residuals, places);
+    Arrange(std::move(group), block_lists, residuals, places);
     tiles.firsts_.push_back(places.size() / kTileItems);
   }
   if (places.size() > kMaxItems)

@@ -28,8 +28,9 @@ struct Residual {
 // Immutable and thread-safe.
 class LaneTiles {
  public:
-  // There is a rotation for each of the shard's groups. Uses all cores.
-  static absl::StatusOr<LaneTiles> Build(const Items& items, std::span<const Rotation> rotations);
+  // There is a rotation for each of the shard's groups. `block_lists` divides half a window. Uses all cores.
+  static absl::StatusOr<LaneTiles> Build(const Items& items, std::span<const Rotation> rotations,
+                                         size_t block_lists);
 
   // The groups' tiles lie end to end. `group` may be one past the last.
   size_t FirstOf(size_t group) const { return firsts_[group]; }

@@ -21,7 +21,7 @@ constexpr uint32_t GroupsFor(size_t items, uint32_t shards) {
 // A tile is made of lanes, each from one list.
 inline constexpr size_t kLaneItems = 8;
 inline constexpr size_t kTileLanes = kTileItems / kLaneItems;
-// Lists are numbered so that each block of this many are alike. A tile mixes those of a block.
+// Lists are numbered so that each block of this many are alike. A tile mixes neighbours.
 inline constexpr size_t kBlockLists = 4;
 
 // The seeds that follow from an index's: one for the shuffle, and one for each group's rotation.
