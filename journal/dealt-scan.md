@@ -109,6 +109,7 @@ So `search/build/choice.cc` counts both layouts' looks from the items' lists and
 | Duplicates | 0.72 | 1.04 | No |
 | Heavy norms | 0.62 | 0.51 | No |
 
-The constants were set on these same six catalogs. The estimate has no users and no map, and does not foresee second rounds.
+The constants were set on these same six catalogs. A seventh, 1.6M of the reference items, was then dealt by runs although dealing at random measured 1.29 there.
+So a group now counts for 1,600 lines and not 2,000, which raises the expected gains above by up to 0.05. The estimate has no users and no map, and does not foresee second rounds.
 Single items as stand-ins for users made the reference workload look twice as dear as it is, since an item's own noise is most of its length. Sums of two centroids came close.
 With heavy norms, runs gather the few long items of a list into one tile, and a shuffle spreads them over all groups.

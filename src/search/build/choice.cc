@@ -22,7 +22,7 @@ constexpr double kLooseVisitCost = 12;
 constexpr double kBarsCost = 100'000;  // to set a query's strict bars, on a few replicas
 constexpr double kSweepCost = 420;
 constexpr double kHitCost = 600;
-constexpr double kGroupCost = 2000;  // to rotate a query, and get it ready for a group
+constexpr double kGroupCost = 1600;  // to rotate a query, and get it ready for a group
 constexpr double kListCost = 12;
 constexpr Prices kPrices{5, 14, 7};
 // Levels, over which a look passes e times as many items.

@@ -121,8 +121,9 @@ int Weigh(const int16_t* steps, size_t axes, int8_t* weights) {
       rises = hn::Add(rises, hn::ZeroIfNegative(weight));
       total = hn::Add(total, weight);
     }
-    for (int16_t sum = 0; sum < int{kSieveSums}; ++sum) {
-      const auto own = hn::IfThenElseZero(hn::Eq(sum_of_lane, hn::Set(kShorts, sum)), rises);
+    for (size_t sum = 0; sum < kSieveSums; ++sum) {
+      const auto own =
+          hn::IfThenElseZero(hn::Eq(sum_of_lane, hn::Set(kShorts, static_cast<int16_t>(sum))), rises);
       saturated += std::max(0, hn::ReduceSum(kShorts, own) - INT8_MAX);
     }
   }
