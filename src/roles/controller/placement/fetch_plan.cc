@@ -38,7 +38,7 @@ struct FetchPlanner::Need {
   const pb::NodeStatus* node;
   const pb::GenerationStatus* held;
   std::span<Source* const> sources;  // the peers that have the files, which all of a group share
-  bool served;                       // some node is ready with them
+  size_t ready;                      // nodes that are ready with them
   bool stays_in_zone;                // so many peers have failed it that the zone may be cut off
   std::optional<pb::FetchOrder> order;
 
@@ -66,6 +66,7 @@ namespace {
 // For each machine. Copies share its link with the frames of the serving generation, which would queue
 // behind them.
 constexpr uint64_t kCopyRate = 160'000'000;
+constexpr size_t kCopiesForACutover = 2;
 // A node gets further orders up to both of these, so that it does not wait for each small shard.
 // With thousands of shards it gets more, since each round of orders costs a write of its whole status.
 constexpr size_t kMostOrders = 8;
@@ -156,21 +157,22 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, 
         sources.push_back(
             &all.by_address.try_emplace(address, Source{address, node->member().zone()}).first->second);
       }
-      const bool served = CountReady(groups[index], generation, index) > 0;
+      const size_t ready = CountReady(groups[index], generation, index);
       for (const pb::NodeStatus* node : groups[index]) {
         const pb::GenerationStatus* held = FindCopy(*node, generation, index);
         if (held == nullptr || (StateOnDisk(*held) != pb::GenerationStatus::WAITING &&
                                 StateOnDisk(*held) != pb::GenerationStatus::FETCHING))
           continue;
-        needs.push_back({node, held, sources, served, confined_.contains(node->member().name())});
+        needs.push_back({node, held, sources, ready, confined_.contains(node->member().name())});
       }
     }
   }
-  // Serving comes before a rollout, then whoever has nobody ready. The tower is the largest file, so the
-  // gateways start first. A node that has had its turn goes behind one that has not.
+  // Serving comes before a rollout, then whoever has nobody ready, or no spare. The tower is the largest
+  // file, so the gateways start first. A node that has had its turn goes behind one that has not.
   const auto rank = [&](const Need& need) {
     const auto reader = readers_.find(need.name());
-    return std::tuple(need.id() != record.floor().id(), need.served, !IsGateway(*need.node),
+    return std::tuple(need.id() != record.floor().id(), std::min(need.ready, kCopiesForACutover),
+                      !IsGateway(*need.node),
                       reader == readers_.end() ? Instant::min() : reader->second.progressed);
   };
   std::ranges::stable_sort(needs, {}, rank);
@@ -231,7 +233,7 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
     if (from_store) {
       need.order->set_bytes_per_second(cap_.bytes_per_second / slots);
       if (need.held->items() == 0) need.order->set_manifest_peer(ManifestPeer(record, nodes, *need.held));
-    } else if ((staging || need.served) && record.floor().id() != 0 && nodes_on_host.size() > 1) {
+    } else if ((staging || need.ready > 0) && record.floor().id() != 0 && nodes_on_host.size() > 1) {
       need.order->set_bytes_per_second(kCopyRate / host_slots);
     }
     return true;

@@ -67,6 +67,14 @@ TEST_F(FetchPlan, NodesThatTakeTurnsOnAHostShareTheWholeRate) {
   EXPECT_EQ(plans["0a"].orders(0).bytes_per_second(), 25);
 }
 
+TEST_F(FetchPlan, AShardWithNoSpareTakesItsTurnFirst) {
+  for (const char* name : {"0d", "0e", "0f", "0g"}) AddReplica(name, 0, "a");
+  for (auto& [name, node] : nodes) node.mutable_member()->set_host("one");
+  SetAll(2, State::READY);
+  for (const char* name : {"0d", "0e", "0f", "0g", "2b", "2c"}) Set(name, 2, State::WAITING);
+  EXPECT_TRUE(Orders().ends_with("2b<2a 2c<2a")) << Orders();
+}
+
 TEST_F(FetchPlan, ProcessesWithManyShardsReadEachOnceAndQueueOnlySmallOnes) {
   std::erase_if(nodes, [](const auto& node) { return node.first != "0a" && node.first != "0b"; });
   for (auto& [name, node] : nodes) {
