@@ -1,0 +1,44 @@
+# How a replica scans added items
+
+## The problem
+
+Two hours bring millions of items, so a side buffer that is searched by brute force would soon cost more than the catalog. The aim: with a fifth of the catalog added, a request costs at most 1.3 times what it does in one index.
+
+## The design
+
+Added items lie in a few **parts**, each an ordinary shard in runs, so filters, caps, takedowns and the proof apply unchanged. Even the tail is one: it has under 512 items, and is built anew with each entry.
+A full tail is frozen. A thread of low priority merges a part with all later ones once it has at most three times their items, up to 262,144.
+
+A replica keeps the items of all its shards together. A frame that asks for fewer shards gets a mask.
+
+## What it costs
+
+`experiments/added_items`: the reference workload of 2M items, of which a random 400,000 are added. One thread's CPU for plan, scan and merge, in passes of 128, with the variants in turn on a crowded Zen 5.
+Figures are times the cost of one index of all 2M. The experiment merges only neighbours, and so has slightly more parts than a replica.
+
+| Replicas that divide the items | Parts | Both indexes in runs | Both dealt at random (two runs) | As `index build` chooses |
+|---|---|---|---|---|
+| 4 | 20 | 1.16 | 1.27, 1.23 | 1.40 |
+| 16 | 53 | 1.24 | 1.31, 1.25 | 1.43 |
+| 64, which is a part for each shard | 186 | 1.30 | 1.38, 1.34 | 1.50 |
+
+The first column has lists of 1,024 in its last two rows, and all else lists of 2,048. The added items take 105 to 141 µs on four replicas, which is about twice what as many take in a dealt index.
+**In the last column the aim is missed,** because `index build` deals the 2M items at random and the 1.6M in runs. That makes the smaller index the dearer one, at 1.12 with nothing added.
+
+| Change, on 4 replicas | Added items' µs |
+|---|---|
+| Lists of 512, 1,024, 2,048 and 4,096 | 165, 149, 141 and 143 |
+| Merging at seven times, which leaves 12 parts | 2 to 5% less, for more merging. Not taken. |
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Parts for each shard | The last row above. |
+| A tail of plain vectors with a kernel of its own | It would have needed its own filters, caps and masks. Following 1,000 additions a second takes four replicas 0.1 cores in all, and merging 0.02. At 10,000 it is 0.16 and 0.3. |
+| Cuts at fixed positions of the log | They would make copies agree, and the proof does not need that. One answer meets one grouping, which timing has chosen and the seed has not. Replicas that hold different shards could not agree anyway. |
+| Added items in the gateway's sample | Not built. With a fifth added, the catalog's scan cost the same as with none, and there were no more second rounds. Uploads that outscore the catalog have not been measured. |
+
+## What is left
+
+Parts could be dealt at random as the catalog is, which would save up to half of their cost.
