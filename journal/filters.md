@@ -101,6 +101,9 @@ Plain took 315 to 420 µs dealt, and 420 to 500 µs in runs. The index in runs h
 
 In a profile of plain requests on dealt shards, the masks and the attributes' pointer take 0.2%, and the whole kernel that gained steps for filters 0.9%. The machine was too noisy to time 2% between two builds.
 
+A cluster on the same three cores gave no usable ratio. At 1,000 requests a second its cores were full for every kind, at about 2,800 µs a request, since spare time goes into shorter passes.
+It refused none of the filtered or capped requests, and a third of those with seen lists that favour the top.
+
 ### Faiss
 
 `bench/peers/run filtered`: Faiss 1.16.1, `IVF1024,PQ64x4fsr,RFlat` with `IDSelectorBitmap`, on the same cores and the earlier attributes. It is not charged for the bitmap, and is tuned on the 200 queries that are judged.
@@ -123,4 +126,4 @@ The two ran at different times, and the probes went in powers of two, which over
 1. Strict looks on dealt shards sweep five times as many tiles as those in runs for the same seen lists. That is the whole gap for Bloom filters and paging.
 2. Look a long `any_of` up once for a replica's shards, not once for each slice.
 3. The gateway masks a long blocked list in its sample, which takes 60 µs. Testing its finds would do.
-4. Nothing here was timed at 40M items.
+4. Nothing here was timed at 40M items, or on a cluster at its peak rate. `bench/filters.py` does the latter.
