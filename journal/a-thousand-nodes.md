@@ -55,6 +55,9 @@ The run says nothing about latency at 1,000 nodes under real load.
 
 ## Open
 
-- The second fix of B1082 and the interleaving of zones came after this run, and have only unit tests and a run on one machine.
+- The second fix of B1082 and the interleaving of zones came after both runs. They have unit tests, and one run of 250 nodes on four cores of an overloaded machine: no wrong answer, no partial one but for the lost shard,
+  220 of 8,299 requests refused, publishes of 40 to 96 s, and a rollback of 28 s. Two of its rollouts asked for an operator, for 19 s and 3 s, and then went on by themselves.
+  In the first, hardly a node got ready for 30 s. We guess that in the second a shard's spare waited for its turn behind all copies of the others, so shards with no spare now fetch first. That has only a unit test.
+- An upgrade from 0.5.0 has not been run since listings stopped following rollouts.
 - A cutover does not wait for replicas that most gateways cannot reach. The gateways of their own zone may have no others, and answer in part until those have loaded.
 - When a zone returns, up to 18 replicas change sets before the reports on reach have cleared.
