@@ -30,6 +30,9 @@ At 2M, 0.06% to 0.17% of queries took a second round. **The gateway pays more th
 
 At the [prototype's best prices](tally-scan.md), that work has a floor of 1,330 µs at 40M and 160 at 2M, which is 59% and 45% of the time. Those prices are from a busier hour, when 0.5.0 took a fifth longer, so about 47% and 38% are fairer.
 
+Beside Faiss and ScaNN at 2M, on one thread and in three turns, genpin took 278, 328 and 329 µs with its planning. Tuned until every answer had 0.95, Faiss took 1,574, 1,350 and 1,329, and ScaNN 1,521, 1,238 and 1,675.
+For a mean of 0.95, the medians were 188, 288 and 281. Only each library's best design was built.
+
 ## Single changes
 
 | Change | Alone |
