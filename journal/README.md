@@ -14,6 +14,13 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
 | [testing-the-guarantee](testing-the-guarantee.md) | How was the recall guarantee tested, and what broke? |
 | [tally-scan](tally-scan.md) | How would loose looks be certified afterwards? |
+| [dealt-scan](dealt-scan.md) | How is an index dealt at random, and how does a replica scan it? |
+| [loss-table](loss-table.md) | Where do the loose bars come from, and why are strict ones not in a table? |
+| [certifying-answers](certifying-answers.md) | When does a gateway accept an answer, and what is promised for a short one? |
+| [scan-avx2](scan-avx2.md) | What does the tallied scan do without AVX-512? |
+| [scan-figures](scan-figures.md) | What does the tallied scan cost, against 0.5.0 and the roofline? |
+| [filters](filters.md) | How do filters, caps and Bloom filters act inside the scan? |
+| [added-parts](added-parts.md) | What do added items cost a scan, and how are they grouped? |
 | [matrix-unit](matrix-unit.md) | What do sweeps gain on Intel's matrix unit? |
 | [gpu-scan](gpu-scan.md) | Could a GPU scan exactly? |
 | [scan-seams](scan-seams.md) | How do other scans and filters find room? |
@@ -23,6 +30,8 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [request-path](request-path.md) | What makes the tail on crowded machines, and what did each change to it gain? |
 | [one-machine](one-machine.md) | Where did one machine's rate go in 0.5.0, and what is the hardware's limit? |
 | [sustained-rate](sustained-rate.md) | What keeps the tail short near the peak? |
+| [main-job-tail](main-job-tail.md) | What made the main job's tail, and its slow publish? |
+| [filter-interface](filter-interface.md) | How do attributes and filters reach the search, and how do they fail closed? |
 | [frame-sections](frame-sections.md) | How do frames grow without another version? |
 | [interfaces](interfaces.md) | What do JSON and unary calls cost a gateway? |
 | [uploads](uploads.md) | How much memory may a body hold while it arrives? |
@@ -49,9 +58,11 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [placement-under-churn](placement-under-churn.md) | How are shards placed while machines come and go? |
 | [controller-turns](controller-turns.md) | What does a controller's turn cost at 5,000 nodes? |
 | [gateways-times-replicas](gateways-times-replicas.md) | What grew as gateways times replicas? |
+| [a-thousand-nodes](a-thousand-nodes.md) | How do 1,000 nodes roll forward, on one machine and on ten? |
 | [seals](seals.md) | How do a tower and its items prove that they belong together? |
 | [proofs-and-guesses](proofs-and-guesses.md) | Which checks refuse an export, which hold it, and which guesses went? |
 | [one-writer](one-writer.md) | Why has the takedown log one writer and a queue? |
+| [item-log](item-log.md) | How is a video served within seconds, and never by another run? |
 | [keeping-generations](keeping-generations.md) | How is a generation kept, or forgotten, on purpose? |
 | [several-models](several-models.md) | What belongs to a model, and what do models share? |
 | [canary-commit-rule](canary-commit-rule.md) | How would a canary fit the commit rule? |

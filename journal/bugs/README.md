@@ -458,3 +458,8 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B934](B934-tiny-sample-weakens-the-checks.md) | A tiny `--histories` turned the quality checks off |
 | [B935](B935-new-cluster-reports-an-empty-store.md) | A first `publish` said that the store holds no cluster |
 | [B950](B950-a-full-etcd-lingers-in-status.md) | A full etcd lingered in `status` as a fault of the store's clean-up |
+| [B1020](B1020-no-tally-passes-over-128-dimensions.md) | Over 128 dimensions, nearly every loose round was doubted |
+| [B1060](B1060-long-histories-take-the-lanes-time.md) | Long histories got cores that the lanes and ports needed |
+| [B1080](B1080-restart-behind-a-firewall.md) | A restart behind a firewall moved a spare |
+| [B1081](B1081-restarts-look-like-crashes.md) | Rolling restarts under frequent elections looked like crashes |
+| [B1082](B1082-a-cut-off-zone-tries-every-peer.md) | A zone that was cut off tried every peer before the store |
