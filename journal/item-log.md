@@ -44,7 +44,24 @@ Only the second was built.
 
 ## What it measured
 
-FIGURES
+With the writer of `bench/uploads.py`: 1.6M items of the 2M workload in the index, four replicas, 500 requests a second, and 100 calls of the service a second for 8 or 15 s.
+The whole cluster, the load and the writer shared three cores of a machine with a load average of 50 to 130. Each figure is one run's p99, from the call's due time.
+
+| Store | Additions a second | Acknowledged, s | Served, s | Requests, ms |
+|---|---|---|---|---|
+| A directory | 0 | | | 13, 18, 25, 16 |
+| | 1,000 | 0.44, 0.41, 0.41, 0.40 | 0.78, 0.54, 0.47, 0.59 | 836, 81, 78, 79 |
+| | 10,000 | 0.58, 0.41, 0.41 | 1.19, 0.63, 0.53 | 520, 162, 109 |
+| SeaweedFS | 0 | | | 84 |
+| | 1,000 | 2.97, 0.43 | 4.42, 0.56 | 905, 69 |
+| | 10,000 | 0.72, 0.89 | 0.94, 1.21 | 602, 403 |
+
+The slow run on SeaweedFS was the first that wrote to the log, and we did not find its cause. The first run on a directory was before the relays, and refused some requests.
+
+Requests slowed, probably because writing took 0.8 of the three cores: 0.37 for etcd, 0.14 for the writer, 0.11 for the controllers and 0.1 for the replicas. They have not been timed with cores to spare.
+Two threads of the service in place of four, and fewer looks for the receipt, took etcd's part to about 0.18. The rows of SeaweedFS have that change.
+
+`items add` of 400,000 items, until all were served, took 5.7 and 6.6 s.
 
 ## Wrong guesses
 
