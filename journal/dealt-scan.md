@@ -49,6 +49,20 @@ An item's depth is the sum of two whole numbers, its own size and the query's re
 
 Lines hardly follow the price, so most tiles take the least shape that their deepest lane allows. That is the price of a chance that is the item's own, and `kShapeLag` in `loss_table.cc` sets it.
 
+## Where it stands
+
+Gains over 0.5.0: medians of 3 to 7 alternated turns, and the worst turn in brackets. 40M is scaled from 4 or 8 of its shards. These are the catalogs that the scan was tuned on.
+
+| | 2M | 40M |
+|---|---|---|
+| AVX-512 | 1.27 (1.16) | 1.70 (1.50) |
+| AVX2, on the same processor | 1.28 (1.18) | 1.89 (1.78) |
+
+Of 8,192 answers at 2M, 0.26% took a second round, and the worst recall was 0.995. Loading a shard of the 40M index takes 3.2 s of CPU, and took 2.3 by runs.
+
+The 14 hard cases are dealt by runs, and gain 0.88 to 1.14, with a median of 0.94. Their counts of work are about those of 0.5.0, so the scan by runs has itself become a little slower.
+The cause was not looked for. Hits have doubled in size, and masks and the rare strict round are new.
+
 ## What is left
 
 | For a query at 40M | Count | Each, at best | Floor, µs | Share of the profile |
