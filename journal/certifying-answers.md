@@ -61,3 +61,38 @@ Those are 1,663 queries each, with the hits of 64 groups tallied as if there wer
 
 On the hits of 2,000 real queries, the exact bound took 22 µs of a crowded core. Chances rounded up to powers of 16, of 4 and of 2 passed 54%, 92% and 95% of the queries, against 97%, in 7 to 9 µs each.
 The test now joins chances that lie within a factor of 6, then of 1.5, and then none, which takes 10 µs in all. A cached profile that bounds most tallies was considered, but one that is tight at every chance bears under half as many hits.
+
+## Checks
+
+These were made by the author of the proof, so they are no independent check.
+
+**Planted catalogs** (`search/fit/planted_test.cc`): three cosines, 1,000 seeds each, and 64 queries whose best items are copies, near copies or unrelated, and barely reach the threshold.
+The real build, scan and certificate ran with no extra depth.
+
+| The tally's limit | None | 0.1 | 0.01 and below |
+|---|---|---|---|
+| The most seeds of 1,000 in which one query's bad answer was accepted | 12 | 4 | 0 |
+
+Each query lost 0.06 to 0.73 of what its hits stated. Through the whole gateway, none of the 192,000 answers was under the floor.
+The first planting showed nothing: its fillers were so long that the lanes of the short items got far more forgiving bars.
+
+**Brute force**, on 54 indexes with fresh seeds, all dealt at random by force: 1,100,000 answers, with a worst recall of 0.995. Of those, 40,000 were of the reference workload at 2M items.
+The rest were 14 hard cases of 200,000 items, most with the same queries on four seeds.
+
+| Second rounds | |
+|---|---|
+| The reference workload at 2M | 0.085% |
+| The hard cases | Up to 0.53%, but 0.8% at 64 dimensions and 1.4% at 256 |
+| 2M with 4, 8 or 16 of 64 shards known to be lost, 1,536 queries | 0.07%, 0.07%, 0.13% |
+| With 4 or 16 lost without notice | 0.07%, 40% |
+
+Each of the twelve bugs of `experiments/guarantee/plant_bugs.py --only rounds` fails a test. One did not at first, and got its own.
+
+Reading the design of a cap's tiers found three faults before they landed. A replica with a full frame ignored tiers, and its hits could then fill a value's cap in place of better ones elsewhere.
+That also changed an item's stated chance by its shard. And a strict round did not count what a tier left out.
+
+## What is left
+
+- With 128 groups the tally bears a head of 400. A second loose threshold, with its own share of the budget, would then serve a second page.
+- With under 48 groups in reach every query is strict. The table's floor should now allow about 40.
+- The allowed chances are still the prototype's, fitted to lower thresholds. Most hits need cosines of 0.25 to 0.45, where the sieve's chance outweighs the look's. Neither that nor `kShapeLag` has been fitted again.
