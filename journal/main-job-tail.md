@@ -28,10 +28,39 @@ Waiting 20 ms longer would lose every request that meets a lost reply or a stopp
 - **Stretches move a shard at a time.** The readers of one round get the same queries at the same moment, so their times compare well. Each round moves a reader's stretch by up to 1.5%, until they take equally long. Differences under 0.5 ms do not count: without that, an idle cluster's stretches drifted with the order of waking.
 - **Busy is not stopped.** Each answer to an earlier frame renews a frame's patience, up to three times its length. A frame that was overtaken, or whose reader answers nothing, is hedged as early as before.
 
-The idle cores do not matter at this rate, so `cluster up` keeps its shares.
+A second series had those two, on another quiet Zen 3 machine, with three replicas at 13,400/s of a peak of 19,700. The windows are as few, so small differences mean nothing.
+
+| Further change | p50 and p99, ms | Hedges | Gateway, µs | Kept |
+|---|---|---|---|---|
+| None, with about 3 ms between batches | 20, 45 | 7% | 265 | |
+| 1.3 ms between batches, about as before | 18, 31 | 7% | 279 | Yes. The longer gap saved a twentieth of the gateway, and cost latency. |
+| A reader is passed over 4 ms later, when it would be hedged | 19, 29 | 2% | 267 | Yes |
+| A frame of a divided set earns a fifth as many hedges | 19, 34 | 4% | 262 | Yes |
+| Both of those | 19, 34 | 5% | 266 | |
+| Nothing moves until 20 ms later | 18, 27 | 0% | 255 | No |
+| Fixed stretches | 19, 38 | 4% | 263 | No, for the next table |
+| 11 scanning threads in place of 8 | 20, 41 | 8% | 268 | No. The killed replica's idle cores do not cause the tail. |
+| Groups of 32 | 21, 49 | 5% | 239 | No |
+
+| p99 in ms at 55% of the peak, with 5% stolen | Fixed stretches | Moving ones | And the two rules that were kept |
+|---|---|---|---|
+| No fault | 25 | 29 | 26 |
+| One of four runs 1 ms in 3 | 122 | 62 | 37 |
+| One runs 10 ms in 100 | 34 | 35 | 33 |
+
+`experiments/request_path/tail_switches.patch` has the first series' switches and driver. It applies to 89c7f66 with the timeline of 9716b5c.
 
 ## The loader's rests made the rollout slow
 
 A busy node rested after each step of a load, for one to four times its length. That was meant for the network's work, which has no priority ([request-path.md](request-path.md)), but applied to hashing, loading and copies within one machine too.
 Without any rests, `publish` took 42, 36 and 37 s in place of 86, in single runs that had 14 to 32% of their time stolen.
 Now a node rests only after a fetch that the controller gave a rate, which it does for the store and between machines, and it loads while it rests.
+
+Then `publish` took 38, 34 and 38 s at 68 to 76% of the peak, with under 1% stolen. Of that, its own checks take 8 to 10 s, loading 14 to 18, the trial 2 and the fence 7.
+
+## What is left
+
+- **192 processes** answered 6,900/s with a p50 of 35 ms, and refused a fifth. A batch costs 64 frames and a pass of its own at each reader, and five cores were idle while the slowest groups waited "in the network", which is for a thread to be woken. Its `publish` took 82 s, since four nodes of a host fetch at a time.
+- **The gateway's cost is not a fixed cost.** On Zen 3 the workers had 38% of its samples, mostly for the threshold, the towers 33%, the lanes with their merges 22%, and the port 7%. A third of all was the kernel's, mostly for waking threads.
+  Doubling the batches saved 5 to 11%, and groups of 32 another 10%, both for latency. Half of the tower's time is ONNX Runtime's overhead and `malloc`, which only batches or an evaluator of our own would remove. We built neither.
+- **Spare capacity.** `genpin_scan_load_seconds_total` counts each slice's time by `queries / (queries + 32)`. With four replicas it read 0.35 to 0.38 at 55% of the peak, and with three 0.62 to 0.66 at 68%. So it rises with load but reads low by up to a third, and the manual's target allows for that. The 32 is the earlier scan's.
