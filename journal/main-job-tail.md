@@ -58,6 +58,16 @@ Now a node rests only after a fetch that the controller gave a rate, which it do
 
 Then `publish` took 38, 34 and 38 s at 68 to 76% of the peak, with under 1% stolen. Of that, its own checks take 8 to 10 s, loading 14 to 18, the trial 2 and the fence 7.
 
+## Against 0.5.0
+
+Four runs of each took turns on a Zen 3 machine whose stolen time moved between 0 and 27%, with the tallied scan and seed 8830417. [performance.md](../docs/performance.md#the-main-job) has 0.6.0's.
+
+**They give no ratio of sustained rates.** Each build's rates were steps from its first peak, and 0.5.0's first peak fell in a crowded minute: 9,745/s, half of its usual one.
+So it was tried only at 3,352 and 3,544/s, which it sustained, and at 4,190 and 3,747/s, which it missed with 8 and 27% stolen. Its `publish` took 56 and 60 s in the quiet runs. Against the 8,200/s that it sustained on another day, 9,148 is 1.1 times. Next time, fix the rates beforehand.
+
+Two results were not expected. The peak was 19,100 and 20,200/s, with 3 to 8% stolen shortly before, which is about what the earlier scan gave on Zen 3. And the gateway now costs more than 0.5.0's.
+It went from about 200 to 250 µs between 9716b5c and 368b2af, where the sample became uneven and answers got certificates, and then to about 290 with the tallied scan. These are different machines, and no change was isolated.
+
 ## What is left
 
 - **192 processes** answered 6,900/s with a p50 of 35 ms, and refused a fifth. A batch costs 64 frames and a pass of its own at each reader, and five cores were idle while the slowest groups waited "in the network", which is for a thread to be woken. Its `publish` took 82 s, since four nodes of a host fetch at a time.
