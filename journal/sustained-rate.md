@@ -86,7 +86,7 @@ Cores that only the gateway uses would test that.
 
 Short windows without faults had p99 fall from 55 ms or more to about 20. The whole job, with a rollout and a killed replica, gained far less:
 at 12,000/s on Zen 3, p99 was 53.0, 47.6 and 49.9 ms at ac3190a, and 64.3, 48.9 and 57.1 at 769a8c3, in turn. Neither sustained the rate.
-[performance.md](../docs/performance.md#the-main-job) has the rest. So the tail now seems to come from the rollout or the kill, and which of them is not measured.
+The gateway took 204 to 211 µs against 241 to 267, and the rollout 62 to 72 s against 68 to 88. [main-job-tail.md](main-job-tail.md) traces that tail to the kill.
 
 For comparison, these were the figures of 0.4.0:
 
