@@ -75,11 +75,11 @@ class Export:
         seal = shutil.ignore_patterns("*.seal.json", "*.tags.npy", "tower.vectors.json")
         return Export(shutil.copytree(self.directory, directory, ignore=seal))
 
-    def build_index(self, shards: int, out: Path) -> Path:
+    def build_index(self, shards: int, out: Path, *flags: object) -> Path:
         inputs = ["--vectors", self.vectors, "--ids", self.ids, "--training-run", self.training_run]
         if self.attributes.exists():
             inputs += ["--attributes", self.attributes]
-        genpin("index", "build", *inputs, "--shards", shards, "--out", out, timeout=3600)
+        genpin("index", "build", *inputs, "--shards", shards, "--out", out, *flags, timeout=3600)
         return out
 
 

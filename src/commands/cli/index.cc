@@ -1,3 +1,4 @@
+#include <map>
 #include <thread>
 
 #include "absl/strings/str_format.h"
@@ -146,6 +147,14 @@ const Command kIndex(20, [](CLI::App& app) {
       .add_option("--position", arguments->build.position,
                   "The export reflects the item log up to this position; without it, the whole log applies")
       ->check(CLI::NonNegativeNumber);
+  static const std::map<std::string, Dealing> kDealings = {
+      {"cheaper", Dealing::kCheaper}, {"runs", Dealing::kByRuns}, {"random", Dealing::kAtRandom}};
+  build
+      .add_option_function<std::string>(
+          "--dealing",
+          [arguments](const std::string& name) { arguments->build.dealing = kDealings.at(name); },
+          "How items go to shards; by default, as is cheaper for first pages with guaranteed recall")
+      ->check(CLI::IsMember(kDealings));
   build.add_option("--expect-items", arguments->expected_items, "Refuse a catalog of any other size")
       ->check(CLI::Range(uint64_t{1}, uint64_t{kMaxItems}));
   build.add_option("--out", arguments->out, "The index's directory; an earlier index there is replaced")

@@ -44,7 +44,7 @@ struct BuildOptions {
   uint64_t seed = RealEnvironment().Random();
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.
   uint64_t sample_seed = RealEnvironment().Random();
-  Dealing dealing = Dealing::kCheaper;  // Only tests choose.
+  Dealing dealing = Dealing::kCheaper;
 };
 
 // Of the input's rows, in its order.
