@@ -17,6 +17,8 @@ A feed filters for legal reasons, so the worst fault is an answer that looks rig
 | A Python generator as `filter` is empty the second time | | Refused. |
 | fastparquet saves a list as JSON text | | Found only by trying that writer: `["DE"]` read as one string, which passes `none_of: ["DE"]`. Arrow hides the JSON type unless its extensions are on. Now refused by name. |
 
+Filters first joined the trial's *forms* of requests. Their product with the lengths of histories could fill all 128 places, and crowd out a rare tower input. They are now counted apart.
+
 `training_run` is in every JSON answer. That breaks a parser that refuses unknown fields, which `currency` was made optional to spare. Rankers need the run without asking, so we took the break.
 
 ## Reading Parquet
@@ -39,3 +41,30 @@ The size comes from the Poisson mix of block loads, and not from a power of two 
 - Under a cap, "scores at least the exact list's last" is too kind: a creator's fourth best can replace a lost third and pass. An item must also reach its value's last score in the exact list.
 - A planted error exposed an older leniency. An item that a response may or may not hold, as during a takedown, took a place in the answer but none in the reference, which lowered the bar for all others. Now it counts if it is held.
 - With rare filters the last score can be near 0, where a relative tolerance is below float32's rounding. Members of the exact list count whatever their score.
+
+## Figures
+
+All are from three cores of a crowded machine.
+
+`bench/filters.py --check` sends the reference filters, from 0.001% to 100% eligible. A third have a cap, and one in twenty has 20,000 seen videos. It publishes and then loses shards meanwhile.
+
+| Catalog | Answers checked | Partial | Wrong | Worst recall |
+|---|---|---|---|---|
+| 200,000 items, dealt by runs | 121,065 | 11,220 | 0 | 1.000 |
+| 2M items, two runs | 5,384 and 15,391 | 937 and 3,051 | 0 | 0.995 |
+
+The first run had 11,931 further requests refused, while tests shared its cores.
+
+Each interface at 2M items and 200 requests a second, as the gateway's CPU in µs. These are single runs, and a plain request's figure is mostly idle work.
+
+| | Plain, before and after | Four conditions | 2,000 blocked | 20,000 seen |
+|---|---|---|---|---|
+| Stream | 895, 864 | 1,059 | 1,044 | 1,022 |
+| Unary | 970, 803 | 1,005 | 1,326 | 1,072 |
+| JSON | 831, 946 | 977 | 1,446 | 1,174 |
+
+Two tries at the whole cluster's CPU near its peak said nothing: a plain request cost 1,611 µs first and 2,419 µs last, since spare time goes into shorter passes. That needs a quiet machine.
+
+Reading eight attributes for 40M items took 14 s (24 s of CPU, 8.6 GB) in the catalog's order, and 35 s (72 s, 10.2 GB) in another. The difference is a second sort and a random gather for each column.
+
+The new fields first doubled what Python takes to encode a plain request, from 8 to 18 µs. Passing over fields that have their default brought it back to 8.
