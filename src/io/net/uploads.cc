@@ -1,5 +1,8 @@
 #include "io/net/uploads.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -18,6 +21,14 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceWithGreed = 50ms;
 // A review looks at every upload, so those that wait share one.
 constexpr Duration kReviewInterval = 5ms;
+
+// For a buffer that is about to be freed. The allocator alone would keep its pages.
+void GiveBackPages(std::string& buffer) {
+  static const size_t kPage = getpagesize();
+  void* first = buffer.data();
+  size_t bytes = buffer.size();
+  if (std::align(kPage, kPage, first, bytes) != nullptr) madvise(first, bytes / kPage * kPage, MADV_DONTNEED);
+}
 
 }  // namespace
 
@@ -58,6 +69,9 @@ Upload::State Upload::MakeRoom(std::string& buffer) {
     std::string larger;  // The buffer itself would double.
     larger.reserve(held_);
     buffer.swap(larger.append(buffer));
+    // Many bodies that grow together leave holes that are too small for their next steps. A few do not, and
+    // would only pay for faulting the pages in again.
+    if (uploads_.bytes() > account_.budget().allowed() / 16) GiveBackPages(larger);
   }
   return state;
 }
