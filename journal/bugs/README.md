@@ -463,3 +463,5 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1080](B1080-restart-behind-a-firewall.md) | A restart behind a firewall moved a spare |
 | [B1081](B1081-restarts-look-like-crashes.md) | Rolling restarts under frequent elections looked like crashes |
 | [B1082](B1082-a-cut-off-zone-tries-every-peer.md) | A zone that was cut off tried every peer before the store |
+| [B1200](B1200-later-rounds-overspend-the-bound.md) | Later rounds could spend more than their share of the bound |
+| [B1201](B1201-growing-uploads-leave-holes.md) | Uploads that grew together kept the memory of their earlier steps |

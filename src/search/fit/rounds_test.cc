@@ -101,12 +101,12 @@ TEST_F(RoundsTest, ADeepAnswerTakesStricterBarsAndInTheEndNone) {
   EXPECT_TRUE(batch_.finished());
 }
 
-TEST_F(RoundsTest, EachStrictRoundMayReachHalfAsDeep) {
+TEST_F(RoundsTest, EachRoundOfAnyKindHalvesTheDepthOfTheNext) {
   const auto none = [](std::vector<Hit>& hits, Extent&) { hits.clear(); };
   EXPECT_EQ(Play(batch_, none).header.caution, Caution::kLoose);
   EXPECT_EQ(Play(batch_, none).header.caution, Caution::kAnyLook);
   EXPECT_THAT(
-      Play(batch_, [](std::vector<Hit>&, Extent& extent) { extent.passed_over = kMostHead / 2; }).setbacks,
+      Play(batch_, [](std::vector<Hit>&, Extent& extent) { extent.passed_over = kMostHead / 4; }).setbacks,
       ElementsAre(0, 0, 0, 1));
 }
 

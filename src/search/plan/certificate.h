@@ -15,8 +15,8 @@ constexpr uint32_t FatalFor(uint32_t count) { return (count / 20) + 1; }
 
 // The most items that may rank above an answer's last, whether they were found or not, in a first round.
 inline constexpr uint64_t kMostFirstHead = 2'300;
-// The same in a query's first round of Caution::kAnyLook. It halves with each further one, which may meet
-// other shards, or copies that hold their items otherwise.
+// The same for Caution::kAnyLook in a query's first round. It halves with each round of any kind, since the
+// next may meet other shards, or copies that hold their items otherwise.
 inline constexpr uint64_t kMostHead = 50'000;
 // The tally of a loose round may reach this.
 inline constexpr double kLooseChance = 8e-7;

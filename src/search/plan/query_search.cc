@@ -124,7 +124,7 @@ std::optional<Setback> QuerySearch::Settle(std::vector<Hit>& hits, const Extent&
                    .exclusions = excludes_any(),
                    .most_head = most_head_,
                    .passed_over = extent.passed_over};
-  if (sent_.caution == Caution::kAnyLook) most_head_ /= 2;
+  most_head_ /= 2;
   if (sent_.caution == Caution::kLoose) {
     terms.groups = catalog_.searcher.GroupsIn(shards);
     terms.worst = catalog_.searcher.loss_table().Worst(sent_.extra_depth);
