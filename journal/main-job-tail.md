@@ -74,3 +74,16 @@ It went from about 200 to 250 µs between 9716b5c and 368b2af, where the sample 
 - **The gateway's cost is not a fixed cost.** On Zen 3 the workers had 38% of its samples, mostly for the threshold, the towers 33%, the lanes with their merges 22%, and the port 7%. A third of all was the kernel's, mostly for waking threads.
   Doubling the batches saved 5 to 11%, and groups of 32 another 10%, both for latency. Half of the tower's time is ONNX Runtime's overhead and `malloc`, which only batches or an evaluator of our own would remove. We built neither.
 - **Spare capacity.** `genpin_scan_load_seconds_total` counts each slice's time by `queries / (queries + 32)`. With four replicas it read 0.35 to 0.38 at 55% of the peak, and with three 0.62 to 0.66 at 68%. So it rises with load but reads low by up to a third, and the manual's target allows for that. The 32 is the earlier scan's.
+
+## What the tallied scan costs a gateway
+
+One gateway and two replica processes served 2M items at 6,000/s on a crowded Zen 5 machine, under `perf record`, in two alternated runs of 6 s.
+The gateway's own process, without its towers, took 188 and 177 µs a request at 292df4c, against 148 and 127 at 20d366c.
+
+| Samples in the last run | 20d366c | 292df4c |
+|---|---|---|
+| The sample's `VisitTiles`, `TestPairs` and `ScoreRows` | 848 | 1,499 or more |
+| `LossBound` and `ExtraDepthFor` | None | 535 |
+| The kernel's switches and unlocking | 2,274 | 2,605 |
+
+So the larger search of the sample and the tally explain most of the rise. Neither has been cut yet.

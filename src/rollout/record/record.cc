@@ -166,7 +166,7 @@ bool StagedIsRollback(const pb::Record& record) {
 
 absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accepted) {
   if (const uint64_t highest = HighestId(record); claim.generation().id() <= highest) {
-    return absl::AbortedError(absl::StrCat("generation ", highest, " was staged first"));
+    return absl::AbortedError(absl::StrCat("generation ", highest, " was staged first, and supersedes it"));
   }
   if (record.has_staged()) WithdrawStaged(record, pb::HistoryEntry::SUPERSEDED);
   *record.mutable_staged() = claim.generation();

@@ -170,7 +170,8 @@ TEST_F(StoreCopies, APublisherNeedsNoLeaderToWithdrawItsOwnClaim) {
 TEST_F(StoreCopies, TwoClaimsOfOneIdAreNotTakenForEachOther) {
   Operator copy = Through(level);
   etcd->before_next_write = [&] { ASSERT_EQ(Publish(3), absl::OkStatus()); };
-  EXPECT_THAT(Stage(copy, Model(4)).status().message(), HasSubstr("generation 3 was staged first"));
+  EXPECT_THAT(Stage(copy, Model(4)).status().message(),
+              HasSubstr("generation 3 was staged first, and supersedes it"));
   EXPECT_EQ(ServingRun(), "run-3");
 }
 
