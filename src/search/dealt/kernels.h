@@ -88,8 +88,8 @@ struct alignas(64) TilePlan {
 
 // Memory to fetch, a little at each step.
 struct Fetching {
-  Ahead::Stream stream;
-  uint32_t pace = 0;  // bytes for each 256 of work
+  Ahead::Stream stream;  // It may be empty, but must point into the tiles.
+  uint32_t pace = 0;     // bytes for each 256 of work
 };
 
 // One thread's working memory, most of which is seldom touched.

@@ -143,7 +143,8 @@ Outcome Visit(const DealtKernels& kernels, Scene& scene) {
     return pairs;
   };
   Outcome outcome{};
-  Fetching fetching;
+  const auto* const start = reinterpret_cast<const char*>(&scene.tile());
+  Fetching fetching{.stream = {start, start}};
   kernels.plan(scene.tile(), scene.crowd, outcome.plan);
   kernels.look(scene.tile(), scene.hidden, scene.crowd, outcome.plan, *room, fetching);
   outcome.looked = sorted(kernels.list(outcome.plan.lookers(), *room));
