@@ -33,6 +33,19 @@ At the [prototype's best prices](tally-scan.md), that work has a floor of 1,330 
 Beside Faiss and ScaNN at 2M, on one thread and in three turns, genpin took 278, 328 and 329 µs with its planning. Tuned until every answer had 0.95, Faiss took 1,574, 1,350 and 1,329, and ScaNN 1,521, 1,238 and 1,675.
 For a mean of 0.95, the medians were 188, 288 and 281. Only each library's best design was built.
 
+## On Zen 3, with a fresh seed
+
+`bench/scan/run --against` 0.5.0, at 5bb047d with seed 6613907, on a quiet machine of 32 Zen 3 cores. These are medians of five turns, in passes of 128.
+
+| Catalog | 0.5.0 | Now | Gain, and worst | Wanted | Planning and merging: 0.5.0, and now |
+|---|---|---|---|---|---|
+| 40M | 15,068 | 8,568 | 1.72, 1.68 | 1.5 | 132 and 116, without merging |
+| 2M | 1,340 | 1,070 | 1.26, 1.20 | 1.2 | 33 and 56 |
+| 2M, `--mean-recall 0.95` | 398 | 555 | **0.71**, 0.70 | 0.95 | 44 and 54 |
+
+Of 30,000 answers at 2M, the worst had a recall of 0.99, and 0.06% took a second round.
+At 8.6 ms a query, 200,000 requests/s over 40M items would fill 1,700 such cores, so the target needs faster processors or a cheaper scan.
+
 ## Single changes
 
 | Change | Alone |
