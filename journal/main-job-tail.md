@@ -49,6 +49,7 @@ A second series had those two, on another quiet Zen 3 machine, with three replic
 | One runs 10 ms in 100 | 34 | 35 | 33 |
 
 `experiments/request_path/tail_switches.patch` has the first series' switches and driver. It applies to 89c7f66 with the timeline of 9716b5c.
+`tail_switches_2.patch` beside it has the second series', and applies to 53918d0. `alternated_job.patch` adds the driver of the comparison with 0.5.0.
 
 ## The loader's rests made the rollout slow
 

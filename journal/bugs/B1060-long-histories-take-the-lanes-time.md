@@ -8,8 +8,9 @@
 
 **Fix.** `Workers` also counts the CPU of all the process's other threads, so work that moves between threads cannot leave the count again.
 
-**Test.** `Workers.CostlyTasksRestWhileThePortsAndLanesNeedTheCores`.
+**Test.** `Workers.CostlyTasksRestWhileThePortsAndLanesNeedTheCores`. It fails with the fix taken out of 4fb23a0, and passed 20 times of 20 with it.
 
 **Not proved.** The omission is certain, but not that it was the whole cause. On a Zen 5 machine the case passed before the fix, with 100% and 99.9%, and 0.5.0 had 99.9%.
+With the fix taken out of 4fb23a0 it passed again, with 100% of the others in time, as it did with the fix. So only the unit test tells the two apart.
 At fixed rates both lost requests whenever other programs took the gateway's cores. The other suspects, larger batches and `BatchDue`, were not switched off.
 A run that is under way still keeps the pace that it began with, so a load that starts after a lull can wait for up to one such run.
