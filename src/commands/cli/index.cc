@@ -147,6 +147,9 @@ const Command kIndex(20, [](CLI::App& app) {
       .add_option("--position", arguments->build.position,
                   "The export reflects the item log up to this position; without it, the whole log applies")
       ->check(CLI::NonNegativeNumber);
+  // `runs` makes paging and --mean-recall cheaper. It is not the default, since first pages then cost up to
+  // twice as much in a large catalog; give it where those two are most of the traffic. `random` gains only
+  // where the build's estimate errs, and is for tests and measurements. See journal/dealt-scan.md.
   static const std::map<std::string, Dealing> kDealings = {
       {"cheaper", Dealing::kCheaper}, {"runs", Dealing::kByRuns}, {"random", Dealing::kAtRandom}};
   build

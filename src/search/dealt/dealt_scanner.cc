@@ -4,6 +4,7 @@
 #include <bit>
 #include <vector>
 
+#include "search/dealt/single_sieve.h"
 #include "search/dealt/strict_looks.h"
 #include "search/dealt/sure_tests.h"
 
@@ -11,8 +12,8 @@ namespace genpin {
 namespace {
 
 constexpr size_t kLine = 64;
-// The rows of fewer pairs take less time than the sieve, which reads a whole tile.
-constexpr size_t kLeastSieved = 6;
+// Fewer pairs are sieved singly, since the kernel reads a whole tile.
+constexpr size_t kLeastSieved = 12;
 constexpr size_t kLeastSievedUnfetched = 48;
 // Likewise for the strict sieve, which turns the tile first.
 constexpr size_t kLeastSifted = 32;
@@ -38,6 +39,7 @@ class DealtScanner::Pass {
     crowds_.Gather(shard, readers);
     usual_lines_ = std::min(tile_lines(), 32 * crowds_.size);
     plans_.resize(crowds_.all().size());
+    singles_.Start(*tiles_);
     sure_.Start(shard, readers, attributes_->attributes());
     for (size_t run = first_run; run < end_run;) {
       DealtShard::Stretch stretch = shard.Run(run);
@@ -76,6 +78,7 @@ class DealtScanner::Pass {
       const size_t lines = std::min(stats_.lines - before, tile_lines());
       usual_lines_ = (lines + (3 * usual_lines_)) / 4;
     }
+    singles_.Finish();
     sure_.TestWaitingRows();
   }
 
@@ -137,14 +140,16 @@ class DealtScanner::Pass {
                    Fetching& fetching) {
     const LaneTile& tile = tiles_->At(number);
     kernels_->look(tile, hidden, crowd, plan, *room_, fetching);
-    const size_t pairs = kernels_->list(plan.lookers(), *room_);
-    const bool sieves =
-        !shard_->rules().lossy() && pairs >= (Streams() ? kLeastSieved : kLeastSievedUnfetched);
-    const size_t kept = sieves ? kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching) : pairs;
-    for (const uint32_t pair : std::span(room_->pairs).first(kept))
-      AddPair(pair % kTileItems, crowd.first + plan.order[pair / kTileItems]);
+    size_t pairs = kernels_->list(plan.lookers(), *room_);
     stats_.lines += plan.lines;
-    stats_.sieved += sieves ? pairs : 0;
+    if (!shard_->rules().lossy()) {
+      stats_.sieved += pairs;
+      if (pairs < (Streams() ? kLeastSieved : kLeastSievedUnfetched))
+        return singles_.Add(number, crowd, plan, std::span(room_->pairs).first(pairs));
+      pairs = kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching);
+    }
+    for (const uint32_t pair : std::span(room_->pairs).first(pairs))
+      AddPair(pair % kTileItems, crowd.first + plan.order[pair / kTileItems]);
   }
 
   void LookStrictly(size_t number, const Crowds::Placed& crowd, const TilePlan& plan, Fetching& fetching) {
@@ -188,6 +193,7 @@ class DealtScanner::Pass {
   PassMasks masks_;
   StrictLooks strict_{crowds_, stats_};
   SureTests sure_{crowds_, masks_, stats_};
+  SingleSieve singles_{sure_};
   std::vector<TilePlan> plans_;  // by crowd
   // Only what is used of these two is ever touched.
   std::unique_ptr<VisitRoom> room_ = std::make_unique_for_overwrite<VisitRoom>();

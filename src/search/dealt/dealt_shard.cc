@@ -41,8 +41,8 @@ LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t 
   // Each group loses a part of a lane to each list, and a tile may end early with its window.
   const uint64_t places =
       items + (groups * ((lists * kLaneItems) + (((lists / (kWindow / 2)) + 4) * kTileItems)));
-  const uint64_t place =
-      (CodeAxes(dim) / 4) + ByteWidth(dim) + sizeof(Fit) + sizeof(Residual) + sizeof(uint32_t) + 1;
+  const uint64_t place = (CodeAxes(dim) / 4) + CodeBytes(CodeAxes(dim)) + ByteWidth(dim) + sizeof(Fit) +
+                         sizeof(Residual) + sizeof(uint32_t) + 1;
   const uint64_t rotation = RotatedDim(dim) * CodeAxes(dim) * sizeof(double);
   // Ordering the items takes a few numbers for each. A thread makes a rotation, or holds a tile as doubles.
   return {

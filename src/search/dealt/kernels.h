@@ -1,7 +1,9 @@
 // The inner loops of the scan of a dealt shard. kernels_portable.cc says what each does in the plainest way,
-// and the others do the same faster.
+// and the others do the same faster. All pass the same items, whatever the crowd, so that equal requests get
+// equal answers.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -28,15 +30,20 @@ inline constexpr uint8_t kSkipped = kShapeCount + 2;
 // The time of a look, in reads of a line.
 constexpr int WorkOf(const Shape& shape) { return shape.look.Lines() + (shape.digits > 0 ? 8 : 2); }
 
+// So many depths have starts of their own for one shape. AVX2 takes a shuffle for each 16.
+inline constexpr int kSpread = 48;
+
 // The bars that a crowd meets, and which look it takes.
 struct alignas(64) LookRules {
   LossTable table;
+  // By shape but the last. Up to this depth its starts are all the same, and it is taken at under kSpread
+  // more.
+  std::array<uint8_t, 64> floors{};
   LossTable::ByDepth shapes;  // by a tile's soft depth
   // By the depth of its deepest lane. Only the last shape may then meet a start of 0, or the last depth.
   LossTable::ByDepth least_shapes;
-  // A tile is swept for the queries that have all of its lists this deep, if there are enough of them.
-  int sweep_depth = kDepths;
-  int least_swept = 0;
+  // A tile is swept for the queries that have all of its lists this deep.
+  uint8_t sweep_depth = UINT8_MAX;
   // By shape, for a filtered query: up to so many eligible items, in fours, cost less than the look.
   std::array<uint8_t, 64> most_blind{};
 };
@@ -47,7 +54,7 @@ struct alignas(64) Picks : std::array<Pick, 2 * kShapes[kShapeCount - 1].look.ra
 };
 
 // The sieve adds weights in bytes, which saturate. Axis i goes to sum i % kSieveSums, and the sums are
-// widened after each kSievePiece axes. A query's start allows for what that may take off.
+// widened after each kSievePiece axes. The rare query whose sums could saturate gets a start that passes all.
 inline constexpr size_t kSieveSums = 4;
 inline constexpr size_t kSievePiece = 128;
 
@@ -72,13 +79,16 @@ struct Crowd {
   const uint16_t* shown = nullptr;
 };
 
+inline int DepthOf(const LaneTile& tile, size_t lane, const Crowd& crowd, size_t query) {
+  return std::clamp(crowd.windows[query][tile.slots[lane]] - tile.classes[lane], 0, kDepths - 1);
+}
+
 // Which look each query of a crowd takes at a tile.
 struct alignas(64) TilePlan {
   size_t lookers() const { return firsts[kSwept]; }
   std::span<const uint8_t> blind() const { return {&order[firsts[kBlind]], &order[firsts[kSwept]]}; }
   std::span<const uint8_t> swept() const { return {&order[firsts[kSwept]], &order[firsts[kSkipped]]}; }
 
-  CrowdBytes floors;  // for the kernels' own use
   // The queries by shape, and in their own order within one. After them come any numbers under kCrowd.
   std::array<uint8_t, kCrowd + 64> order;
   std::array<uint8_t, kSkipped + 1> firsts;  // of each shape, in that order
@@ -111,14 +121,12 @@ struct DealtKernels {
   // Sets to[i][row] to from[row * stride + i], for i under 32 and `rows` rounded up to 64.
   void (*turn)(const uint8_t* from, size_t stride, size_t rows, CrowdBytes* to);
   void (*plan)(const LaneTile& tile, const Crowd& crowd, TilePlan& plan);
-  // Fills `room.passed`, and leaves out the `hidden` items, or the crowd's. It may pass more than the
-  // portable one.
+  // Fills `room.passed`, and leaves out the `hidden` items, or the crowd's.
   void (*look)(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
                VisitRoom& room, Fetching& fetching);
   // Writes `room.pairs` for the bits of the first so many of `room.passed`, and returns how many.
   size_t (*list)(size_t lookers, VisitRoom& room);
-  // Moves to the front those of the first so many `room.pairs` that pass, and returns how many. It may pass
-  // more than the portable one.
+  // Moves to the front those of the first so many `room.pairs` that pass, and returns how many.
   size_t (*sieve)(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t pairs,
                   VisitRoom& room, Fetching& fetching);
 };

@@ -120,9 +120,6 @@ void Turn(const uint8_t* from, size_t stride, size_t rows, CrowdBytes* to) {
   }
 }
 
-// A look's lanes count as less than this far above the deepest. Hardly an item passes there.
-constexpr int kSpread = 32;
-
 // FoursOf, for 32 queries.
 HWY_INLINE Half FoursFrom(const uint16_t* shown) {
   const auto of = [&](size_t first) GENPIN_INLINED {
@@ -131,13 +128,8 @@ HWY_INLINE Half FoursFrom(const uint16_t* shown) {
   return _mm256_permute4x64_epi64(_mm256_packs_epi16(of(0), of(16)), 0xd8);
 }
 
-struct Shapes {
-  Half shapes;
-  Half deep;
-};
-
 // For the 32 queries from `first`.
-HWY_INLINE Shapes ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first, TilePlan& plan) {
+HWY_INLINE Half ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first) {
   static_assert(kFade <= 9, "so that the gains end within the table");
   const Table<32> gains(kSoftGains.data());
   Half soft{};
@@ -155,7 +147,6 @@ HWY_INLINE Shapes ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t fir
     soft = _mm256_adds_epu8(high, _mm256_min_epu8(low, gains[gap]));
   }
   most = _mm256_and_si256(most, IsZero(_mm256_subs_epu8(Load(&crowd.least_depths[first]), soft)));
-  Store(&plan.floors[first], _mm256_subs_epu8(Capped(most), Bytes(kSpread - 1)));
   const LookRules& rules = *crowd.rules;
   Half fours = Bytes(FoursOf(kTileItems));
   if (crowd.shown != nullptr) {
@@ -170,22 +161,15 @@ HWY_INLINE Shapes ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t fir
                        _mm256_cmpgt_epi8(numbers, Bytes(static_cast<int>(crowd.size - first - 1)));
   const Half deep = IsZero(_mm256_subs_epu8(Bytes(rules.sweep_depth), _mm256_min_epu8(least, soft)));
   const Half blind = IsZero(_mm256_subs_epu8(fours, Table<16>(rules.most_blind.data())[shapes]));
-  return {_mm256_blendv_epi8(_mm256_blendv_epi8(shapes, Bytes(kBlind), blind), Bytes(kSkipped), skipped),
-          AndNot(skipped | blind, deep)};
+  const Half own = _mm256_blendv_epi8(_mm256_max_epu8(shapes, deep & Bytes(kSwept)), Bytes(kBlind), blind);
+  return _mm256_blendv_epi8(own, Bytes(kSkipped), skipped);
 }
 
 template <int kVectors>
 void PlanFor(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
   static constexpr auto kSetBits = SetBits<uint8_t>([](int bit) { return bit; });
-  Shapes all[kVectors];
-  int deep = 0;
-  for (int i = 0; i < kVectors; ++i) {
-    all[i] = ShapesFor(tile, crowd, kHalf * i, plan);
-    deep += std::popcount(MaskOf(all[i].deep));
-  }
-  if (deep >= crowd.rules->least_swept) {
-    for (Shapes& some : all) some.shapes = _mm256_blendv_epi8(some.shapes, Bytes(kSwept), some.deep);
-  }
+  Half shapes[kVectors];
+  for (int i = 0; i < kVectors; ++i) shapes[i] = ShapesFor(tile, crowd, kHalf * i);
   size_t size = 0;
   size_t lines = 0;
   size_t work = 0;
@@ -199,8 +183,7 @@ void PlanFor(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
     uint32_t masks[kVectors];
     uint32_t any = 0;
 #pragma GCC unroll 4
-    for (int i = 0; i < kVectors; ++i)
-      any |= masks[i] = MaskOf(_mm256_cmpeq_epi8(all[i].shapes, Bytes(shape)));
+    for (int i = 0; i < kVectors; ++i) any |= masks[i] = MaskOf(_mm256_cmpeq_epi8(shapes[i], Bytes(shape)));
     if (any == 0) continue;
 #pragma GCC unroll 16
     for (int i = 0; i < 4 * kVectors; ++i) {
@@ -335,7 +318,10 @@ HWY_INLINE void LookWith(const LaneTile& tile, const Lanes& lanes, const Crowd& 
   auto* out = reinterpret_cast<Half*>(passed + plan.firsts[kNumber]);
   const size_t step = std::min(64 * kFetched * (small ? 2 : 1), pace * WorkOf(kShape) / 256);
   const uint64_t* const codes = tile.codes()->high.words.data();
-  const uint8_t* const all_starts = crowd.rules->table.starts[kNumber].data();
+  const uint8_t least = kLast ? 0 : crowd.rules->floors[kNumber];
+  const Table<kLast ? kDepths : kSpread> table(&crowd.rules->table.starts[kNumber][least]);
+  const Half classes[2]{_mm256_adds_epu8(lanes.classes[0], Bytes(least)),
+                        _mm256_adds_epu8(lanes.classes[1], Bytes(least))};
   do {
     const size_t query = *place;
     const Pick* picks = crowd.picks[query].data();
@@ -358,17 +344,15 @@ HWY_INLINE void LookWith(const LaneTile& tile, const Lanes& lanes, const Crowd& 
       Store(out++, bits[0]);
       Store(out++, bits[1]);
     } else {
-      const Half floor = Bytes(plan.floors[query]);
-      const Half low_lists = _mm256_subs_epu8(Twice(crowd.windows[query].data()), floor);
-      const Half high_lists = _mm256_subs_epu8(Twice(&crowd.windows[query][16]), floor);
-      const Table<kSpread> table(all_starts + plan.floors[query]);
+      const Half low_lists = Twice(crowd.windows[query].data());
+      const Half high_lists = Twice(&crowd.windows[query][16]);
       Half starts[2];
 #pragma GCC unroll 2
       for (int half = 0; half < 2; ++half) {
         const Half depths = _mm256_subs_epu8(_mm256_shuffle_epi8(low_lists, lanes.low_slots[half]) |
                                                  _mm256_shuffle_epi8(high_lists, lanes.high_slots[half]),
-                                             lanes.classes[half]);
-        starts[half] = table[kLast ? _mm256_min_epu8(depths, Bytes(kSpread - 1)) : depths];
+                                             classes[half]);
+        starts[half] = table[kLast ? Capped(depths) : depths];
       }
 #pragma GCC unroll 1
       for (int half = 0; half < 2; ++half) {
@@ -520,9 +504,6 @@ void AddPiece(const TurnedCodes& turned, const int8_t* weights, size_t stride, c
 
 size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t count, VisitRoom& room,
                 Fetching& fetching) {
-  // Turning the codes takes as long as testing the rows of so many.
-  constexpr size_t kLeastSieved = 16;
-  if (count < kLeastSieved) return count;
   uint32_t* const pairs = room.pairs.data();
   std::fill_n(pairs + count, 8, pairs[0]);
   int16_t* const sums = room.sums.data();
@@ -543,9 +524,7 @@ size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, 
   for (size_t i = 0; i < count; ++i) {
     const uint32_t pair = pairs[kept] = pairs[i];
     const size_t query = plan.order[pair / kTileItems];
-    const size_t lane = pair % kTileItems / kLaneItems;
-    const int cut =
-        cuts[std::clamp(crowd.windows[query][tile.slots[lane]] - tile.classes[lane], 0, kDepths - 1)];
+    const int cut = cuts[DepthOf(tile, pair % kTileItems / kLaneItems, crowd, query)];
     kept += static_cast<size_t>(cut == 0) |
             static_cast<size_t>(sums[i] + crowd.picks[query].sieve_start >= cut * unit);
   }

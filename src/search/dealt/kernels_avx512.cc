@@ -78,7 +78,7 @@ HWY_INLINE Line FoursFrom(const uint16_t* shown) {
 }
 
 // For the 64 queries from `first`.
-HWY_INLINE Line ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first, uint64_t& deep) {
+HWY_INLINE Line ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first) {
   Line soft{};
   Line most{};
   Line least = Bytes(UINT8_MAX);
@@ -103,20 +103,17 @@ HWY_INLINE Line ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first
   const __mmask64 visits =
       _mm512_mask_test_epi8_mask(_bzhi_u64(~uint64_t{0}, crowd.size - first), some, some);
   const __mmask64 looks = _mm512_mask_cmpgt_epu8_mask(visits, fours, LookUp64(&rules.most_blind, shapes));
-  deep = _mm512_mask_cmpge_epu8_mask(looks, _mm512_min_epu8(least, soft), Bytes(rules.sweep_depth));
-  return _mm512_mask_mov_epi8(_mm512_mask_mov_epi8(Bytes(kSkipped), visits, Bytes(kBlind)), looks, shapes);
+  const __mmask64 deep =
+      _mm512_mask_cmpge_epu8_mask(looks, _mm512_min_epu8(least, soft), Bytes(rules.sweep_depth));
+  return _mm512_mask_mov_epi8(_mm512_mask_mov_epi8(Bytes(kSkipped), visits, Bytes(kBlind)), looks,
+                              _mm512_mask_mov_epi8(shapes, deep, Bytes(kSwept)));
 }
 
 // Each of these is compiled for crowds that fit one line, and two.
 template <int kHalves>
 void PlanFor(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
-  uint64_t deep[2]{};
   Line shapes[kHalves];
-  for (int half = 0; half < kHalves; ++half) shapes[half] = ShapesFor(tile, crowd, 64 * half, deep[half]);
-  if (std::popcount(deep[0]) + std::popcount(deep[1]) >= crowd.rules->least_swept) {
-    for (int half = 0; half < kHalves; ++half)
-      shapes[half] = _mm512_mask_mov_epi8(shapes[half], deep[half], Bytes(kSwept));
-  }
+  for (int half = 0; half < kHalves; ++half) shapes[half] = ShapesFor(tile, crowd, 64 * half);
   size_t size = 0;
   size_t lines = 0;
   size_t work = 0;

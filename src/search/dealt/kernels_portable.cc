@@ -10,10 +10,6 @@ namespace {
 int Less(int depth, int less) { return std::max(0, depth - less); }
 int Capped(int depth) { return std::min(depth, kDepths - 1); }
 
-int DepthOf(const LaneTile& tile, size_t lane, const Crowd& crowd, size_t query) {
-  return Capped(Less(crowd.windows[query][tile.slots[lane]], tile.classes[lane]));
-}
-
 void Turn(const uint8_t* from, size_t stride, size_t rows, CrowdBytes* to) {
   for (size_t row = 0; row < rows; ++row) {
     for (size_t i = 0; i < 32; ++i) to[i][row] = from[(row * stride) + i];
@@ -23,7 +19,6 @@ void Turn(const uint8_t* from, size_t stride, size_t rows, CrowdBytes* to) {
 void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
   const LookRules& rules = *crowd.rules;
   std::array<uint8_t, kCrowd> shapes{};
-  std::array<bool, kCrowd> deep{};
   for (size_t query = 0; query < crowd.size; ++query) {
     int soft = 0;
     int most = 0;
@@ -43,13 +38,12 @@ void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
     shapes[query] =
         most == 0 ? kSkipped : std::max(rules.shapes[Capped(soft)], rules.least_shapes[Capped(most)]);
     if (most > 0 && fours <= rules.most_blind[shapes[query]]) shapes[query] = kBlind;
-    deep[query] = shapes[query] < kBlind && std::min(least, soft) >= rules.sweep_depth;
+    if (shapes[query] < kBlind && std::min(least, soft) >= rules.sweep_depth) shapes[query] = kSwept;
   }
-  const bool sweeps = std::ranges::count(deep, true) >= rules.least_swept;
   plan = {};
   for (uint8_t shape = 0, size = 0; shape <= kSwept; plan.firsts[++shape] = size) {
     for (size_t query = 0; query < crowd.size; ++query) {
-      if ((sweeps && deep[query] ? kSwept : shapes[query]) != shape) continue;
+      if (shapes[query] != shape) continue;
       plan.order[size++] = query;
       if (shape >= kBlind) continue;
       plan.lines += kShapes[shape].look.Lines();

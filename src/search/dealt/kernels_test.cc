@@ -56,14 +56,6 @@ class Scene {
     return rules_.table
         .cuts[std::clamp(crowd.windows[query][tile().slots[lane]] - tile().classes[lane], 0, kDepths - 1)];
   }
-  // A look may take such an item's lane for a deeper one.
-  bool FarAboveDeepest(size_t query, size_t item) {
-    const size_t lane = item / kLaneItems;
-    const int own = crowd.windows[query][tile().slots[lane]] - tile().classes[lane];
-    return std::ranges::any_of(tile().parts(), [&](const LaneTile::Part& part) {
-      return std::min(kDepths - 1, crowd.windows[query][part.slot] - part.least_class) - own >= 32;
-    });
-  }
 
   Crowd crowd{};
   RowMajor<double> coordinates;
@@ -104,7 +96,10 @@ class Scene {
       rules_.least_shapes[depth] = depth > 120 ? kShapeCount - 1 : depth / 14;
     }
     rules_.sweep_depth = 130;
-    rules_.least_swept = 8;
+    for (int shape = 0; shape < kShapeCount - 1; ++shape) {
+      const int floor = rules_.floors[shape] = std::max(0, std::min(121, 14 * (shape + 1)) - kSpread);
+      std::fill_n(rules_.table.starts[shape].begin(), floor, rules_.table.starts[shape][floor]);
+    }
     std::iota(rules_.most_blind.begin(), rules_.most_blind.end(), 0);
   }
 
@@ -174,18 +169,13 @@ void ExpectAsDefined(Scene& scene) {
   for (size_t i = 0; i < plain.plan.firsts.back(); ++i) ASSERT_EQ(here.plan.order[i], plain.plan.order[i]);
   EXPECT_EQ(here.plan.lines, plain.plan.lines);
   EXPECT_EQ(here.plan.work, plain.plan.work);
-  ASSERT_TRUE(std::ranges::includes(here.looked, plain.looked));
-  ASSERT_TRUE(std::ranges::includes(here.looked, here.sieved));
-  for (const uint32_t pair : here.looked) {
-    ASSERT_TRUE(std::ranges::binary_search(plain.looked, pair) ||
-                scene.FarAboveDeepest(plain.plan.order[pair / kTileItems], pair % kTileItems))
-        << pair;
-  }
+  ASSERT_EQ(here.looked, plain.looked);
+  ASSERT_EQ(here.sieved, plain.sieved);
   for (const uint32_t pair : plain.looked) {
     const size_t query = plain.plan.order[pair / kTileItems];
     const bool passes = PassesSieve(scene, query, pair % kTileItems);
-    // More may pass where the sums could saturate, or a sieve would not pay.
-    if (passes || (query > 0 && here.looked.size() >= 16)) {
+    // All pass where the sums could saturate.
+    if (passes || query > 0) {
       ASSERT_EQ(std::ranges::binary_search(here.sieved, pair), passes) << pair;
     }
   }

@@ -85,6 +85,29 @@ void Arrange(std::vector<uint32_t> members, size_t block_lists, std::span<const 
   pad(kTileItems);
 }
 
+// `own` are zero.
+void SplitByItem(std::span<const Codes> codes, uint8_t* own) {
+  const size_t bytes = CodeBytes(codes.size());
+  for (size_t lane = 0; lane < kTileLanes; ++lane, own += kLaneItems * bytes) {
+    for (size_t first = 0; first < codes.size(); first += kCodeRun) {
+      std::array<uint8_t, kCodeRun> highs;
+      std::array<uint8_t, kCodeRun> lows;
+      for (size_t i = 0; i < kCodeRun; ++i) {
+        highs[i] = reinterpret_cast<const uint8_t*>(&codes[first + i].high)[lane];
+        lows[i] = reinterpret_cast<const uint8_t*>(&codes[first + i].low)[lane];
+      }
+      const uint8_t unit = 1U << CodeShift(first);
+      for (size_t item = 0; item < kLaneItems; ++item) {
+        uint8_t* const run = own + (item * bytes) + CodeByte(first);
+        const uint8_t bit = 1U << item;
+#pragma GCC unroll 1
+        for (size_t i = 0; i < kCodeRun; ++i)
+          run[i] |= ((highs[i] & bit) != 0 ? 2 * unit : 0) | ((lows[i] & bit) != 0 ? unit : 0);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const Rotation> rotations,
@@ -112,13 +135,16 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
   const size_t count = tiles.firsts_.back();
   tiles.stride_ = sizeof(LaneTile) + (rotations.front().axes() * sizeof(Codes));
   tiles.width_ = ByteWidth(items.dim);
+  tiles.code_bytes_ = CodeBytes(rotations.front().axes());
   const size_t tile_bytes = (count + kSpareTiles) * tiles.stride_;
-  ASSIGN_OR_RETURN(tiles.memory_,
-                   Pages::Allocate(tile_bytes + (places.size() * (tiles.width_ + sizeof(Fit) +
-                                                                  sizeof(Residual) + sizeof(uint32_t)))));
+  ASSIGN_OR_RETURN(
+      tiles.memory_,
+      Pages::Allocate(tile_bytes + (places.size() * (tiles.width_ + tiles.code_bytes_ + sizeof(Fit) +
+                                                     sizeof(Residual) + sizeof(uint32_t)))));
   std::span memory = tiles.memory_.bytes();
   tiles.tiles_ = Carve<char>(memory, tile_bytes);
   tiles.rows_ = Carve<uint8_t>(memory, places.size() * tiles.width_);
+  tiles.own_codes_ = Carve<uint8_t>(memory, places.size() * tiles.code_bytes_);
   tiles.fits_ = Carve<Fit>(memory, places.size());
   tiles.residuals_ = Carve<Residual>(memory, places.size());
   const std::span kept = Carve<uint32_t>(memory, places.size());
@@ -173,6 +199,7 @@ void LaneTiles::Fill(size_t number, std::span<const uint32_t> members, const Ite
   for (auto direction : directions.rowwise()) direction.normalize();
   const std::vector<CodeSums> sums =
       rotation.Encode(directions, {reinterpret_cast<Codes*>(&tile + 1), rotation.axes()});
+  SplitByItem({tile.codes(), rotation.axes()}, &own_codes_[number * kTileItems * code_bytes_]);
   for (size_t i = 0, first = number * kTileItems; i < kTileItems; ++i) {
     if (members[i] != Places::kPadded)
       fits_[first + SlotOf(i)] =

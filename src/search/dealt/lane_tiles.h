@@ -46,6 +46,7 @@ class LaneTiles {
   }
   // The residuals at 8 bits, from that place on.
   const uint8_t* Rows(size_t place) const { return &rows_[place * width_]; }
+  const uint8_t* OwnCodes(size_t place) const { return &own_codes_[place * code_bytes_]; }
 
   const Places& places() const { return places_; }
   const Residual& ResidualAt(size_t place) const { return residuals_[place]; }
@@ -59,11 +60,13 @@ class LaneTiles {
 
   size_t stride_ = 0;
   size_t width_ = 0;
+  size_t code_bytes_ = 0;
   std::vector<size_t> firsts_;
   std::vector<int16_t> list_sizes_;
   Pages memory_;
   std::span<char> tiles_;
   std::span<uint8_t> rows_;
+  std::span<uint8_t> own_codes_;
   std::span<Fit> fits_;
   std::span<Residual> residuals_;
   Places places_;

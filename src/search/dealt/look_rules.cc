@@ -10,9 +10,9 @@ namespace {
 
 // The time to list and sieve a pair that has passed a look, in reads of a line.
 constexpr double kPairPrice = 6;
-// A sweep fetches all rows and fills whole blocks, so it pays only for many queries.
-constexpr double kSweptCosine = 0.36;
-constexpr int kLeastSwept = 24;
+// A sweep loses nothing, so whether a query takes one may not depend on the crowd. At this cosine it pays
+// even for a query alone.
+constexpr double kSweptCosine = 0.2;
 // A strict look takes as long as fetching the rows of so many times four items.
 constexpr uint8_t kStrictBlindFours = 2;
 // And a sweep. The rare filters that are scored exactly seldom fill its blocks.
@@ -30,7 +30,7 @@ float DearestStrictLook(size_t dim) {
 }
 
 LookRules StrictRules() {
-  LookRules rules{.least_swept = kCrowd + 1};
+  LookRules rules{};
   rules.most_blind.fill(kStrictBlindFours);
   return rules;
 }
@@ -45,8 +45,7 @@ LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread, do
   constexpr uint8_t kLast = kShapeCount - 1;
   LookRules rules{.table = table,
                   .shapes = table.CheapestShapes(dim, cosine_spread, pair_price),
-                  .sweep_depth = static_cast<int>(-kLevelsPerE * std::log(kSweptCosine)),
-                  .least_swept = kLeastSwept};
+                  .sweep_depth = static_cast<uint8_t>(-kLevelsPerE * std::log(kSweptCosine))};
   for (uint8_t& shape : rules.shapes) shape = std::min(shape, kLast);
   for (size_t shape = 0; shape <= kLast; ++shape)
     rules.most_blind[shape] = static_cast<uint8_t>(std::lround(WorkOf(kShapes[shape]) / pair_price / 4));
@@ -56,15 +55,12 @@ LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread, do
       if (table.starts[shape][depth] == 0 || depth == kDepths - 1) least = shape + 1;
     }
     rules.least_shapes[depth] = least;
+    std::fill(&rules.floors[least], &rules.floors[kLast], std::max(0, depth + 1 - kSpread));
   }
-  return rules;
-}
-
-LookRules LossyRules(const LossTable& table, size_t dim, float cosine_spread) {
-  constexpr double kSweptAloneCosine = 0.2;
-  LookRules rules = LooseRules(table, dim, cosine_spread, RowPrice(dim) / 2);
-  rules.sweep_depth = static_cast<int>(-kLevelsPerE * std::log(kSweptAloneCosine));
-  rules.least_swept = 0;
+  for (size_t shape = 0; LossTable::ByDepth& starts : rules.table.starts) {
+    const uint8_t floor = rules.floors[shape++];
+    std::fill_n(starts.begin(), floor, starts[floor]);
+  }
   return rules;
 }
 
@@ -91,8 +87,7 @@ Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread, flo
       spared_depth_(lossy_ ? SparedDepthFor(mean_recall) : 0),
       strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, StrictPrices(dim)),
       dearest_strict_look_(DearestStrictLook(dim)),
-      loose_(lossy_ ? LossyRules(losses, dim, cosine_spread)
-                    : LooseRules(losses, dim, cosine_spread, kPairPrice)),
+      loose_(LooseRules(losses, dim, cosine_spread, lossy_ ? RowPrice(dim) / 2 : kPairPrice)),
       strict_(StrictRules()),
       exact_(ExactRules()) {}
 

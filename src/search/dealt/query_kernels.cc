@@ -110,25 +110,43 @@ void SortAndPick(const int16_t* steps, size_t axes, Picks& picks) {
 int Weigh(const int16_t* steps, size_t axes, int8_t* weights) {
   constexpr hn::ScalableTag<int16_t> kShorts;
   constexpr hn::Rebind<int8_t, decltype(kShorts)> kBytes;
-  const auto sum_of_lane = hn::And(hn::Iota(kShorts, 0), hn::Set(kShorts, kSieveSums - 1));
+  static_assert(kSieveSums == 4);
+  constexpr hn::Repartition<uint64_t, decltype(kShorts)> kFours;
   auto total = hn::Zero(kShorts);
-  int saturated = 0;
+  int all_falls = 0;
+  bool saturates = false;
   for (size_t first = 0; first < axes; first += kSievePiece) {
     auto rises = hn::Zero(kShorts);
+    auto falls = hn::Zero(kShorts);
     for (size_t axis = first; axis < std::min(axes, first + kSievePiece); axis += hn::Lanes(kShorts)) {
       const auto weight = hn::ShiftRight<4>(hn::Add(hn::LoadU(kShorts, steps + axis), hn::Set(kShorts, 8)));
       hn::StoreU(hn::DemoteTo(kBytes, weight), kBytes, weights + axis);
       rises = hn::Add(rises, hn::ZeroIfNegative(weight));
+      falls = hn::Add(falls, hn::ZeroIfNegative(hn::Neg(weight)));
       total = hn::Add(total, weight);
     }
-    for (size_t sum = 0; sum < kSieveSums; ++sum) {
-      const auto own =
-          hn::IfThenElseZero(hn::Eq(sum_of_lane, hn::Set(kShorts, static_cast<int16_t>(sum))), rises);
-      saturated += std::max(0, hn::ReduceSum(kShorts, own) - INT8_MAX);
-    }
+    all_falls += hn::ReduceSum(kShorts, falls);
+    const uint64_t sums =
+        hn::ReduceSum(kFours, hn::BitCast(kFours, rises)) | hn::ReduceSum(kFours, hn::BitCast(kFours, falls));
+    saturates |= (sums & 0xff80'ff80'ff80'ff80) != 0;
   }
+  if (saturates) return (3 * all_falls) + (UINT8_MAX * CutUnit(axes) / 2);
   // A code's two bits weigh 3 together. The test of shapes.h counts from its middle, and is twice this one.
-  return (3 * saturated) + ((-3 * hn::ReduceSum(kShorts, total)) >> 1);
+  return (-3 * hn::ReduceSum(kShorts, total)) >> 1;
+}
+
+int WeighCodes(const uint8_t* codes, const int8_t* weights, size_t axes) {
+  constexpr hn::CappedTag<uint8_t, kCodeRun> kCodes;
+  constexpr hn::RebindToSigned<decltype(kCodes)> kWeights;
+  constexpr hn::Repartition<int16_t, decltype(kCodes)> kShorts;
+  auto sum = hn::Zero(kShorts);
+  for (size_t axis = 0; axis < axes; axis += hn::Lanes(kCodes)) {
+    const auto bytes = hn::BitCast(kShorts, hn::LoadU(kCodes, codes + CodeByte(axis)));
+    const auto own =
+        hn::And(hn::BitCast(kCodes, hn::ShiftRightSame(bytes, CodeShift(axis))), hn::Set(kCodes, 3));
+    sum = hn::Add(sum, hn::SatWidenMulPairwiseAdd(kShorts, own, hn::LoadU(kWeights, weights + axis)));
+  }
+  return hn::ReduceSum(kShorts, sum);
 }
 
 void PickAxes(const double* coordinates, size_t axes, Picks& picks, int8_t* weights) {
@@ -153,6 +171,7 @@ HWY_EXPORT(DealtKernelsHere);
 HWY_EXPORT(FindReaches);
 HWY_EXPORT(FillWindows);
 HWY_EXPORT(PickAxes);
+HWY_EXPORT(WeighCodes);
 
 const DealtKernels& DealtKernelsHere() { return *HWY_DYNAMIC_DISPATCH(DealtKernelsHere)(); }
 
@@ -168,6 +187,10 @@ void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, 
 
 void PickAxes(std::span<const double> coordinates, Picks& picks, int8_t* weights) {
   HWY_DYNAMIC_DISPATCH(PickAxes)(coordinates.data(), coordinates.size(), picks, weights);
+}
+
+int WeighCodes(const uint8_t* codes, std::span<const int8_t> weights) {
+  return HWY_DYNAMIC_DISPATCH(WeighCodes)(codes, weights.data(), weights.size());
 }
 
 }  // namespace genpin

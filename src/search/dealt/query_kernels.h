@@ -21,4 +21,7 @@ void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, 
 // From a query's rotated coordinates, whose number is a multiple of 32. `weights` gets as many.
 void PickAxes(std::span<const double> coordinates, Picks& picks, int8_t* weights);
 
+// The sum of weight times code, for the codes of one item (lanes.h).
+int WeighCodes(const uint8_t* codes, std::span<const int8_t> weights);
+
 }  // namespace genpin

@@ -56,6 +56,11 @@ void SureTests::Test(size_t tile, std::span<Pair> pairs) {
     AddContender(first + pair.item, pair.query);
 }
 
+void SureTests::Test(size_t place, size_t query) {
+  ++stats_.rows;
+  candidates_.emplace_back(place, query);
+}
+
 void SureTests::Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries) {
   stats_.sweeps += queries.size();
   const RowTest test = RowTestOf(tile);
@@ -85,7 +90,7 @@ void SureTests::TestRows(std::span<const Candidate> some) {
   std::array<int32_t, kBurst> sums;
   std::array<int32_t, kBurst + kPadding> starts;
   std::array<Pair, kBurst + kPadding> pairs;
-  const size_t first_place = some.front().place / kTileItems * kTileItems;
+  const size_t first_place = std::ranges::min(some, {}, &Candidate::place).place / kTileItems * kTileItems;
   for (size_t i = 0; i < some.size();) {
     const size_t first = i;
     const size_t number = some[i].place / kTileItems;

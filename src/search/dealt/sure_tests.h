@@ -22,6 +22,7 @@ class SureTests {
   void Start(const DealtShard& shard, std::span<const ScanReader> readers, const Attributes& attributes);
   // `pairs` have room for kPadding more, and may be reordered.
   void Test(size_t tile, std::span<Pair> pairs);
+  void Test(size_t place, size_t query);
   // Tests all of a tile's items that are not `hidden`.
   void Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries);
   // Call before the waiting pairs span more places than a Pair can number.

@@ -142,6 +142,24 @@ TEST_F(DealtTest, KeepsAMeanRecallWithFewerVisitsAndTheSameAnswersInAnyBatch) {
   EXPECT_LT(spent.rotations, 2 * kUsers);
 }
 
+TEST_F(DealtTest, AQueryLosesTheSameItemsInAnyBatchAndOnAnyProcessor) {
+  for (const size_t reach : {30, 1000}) {  // The second is deep enough for sweeps.
+    const std::string request = Request(Caution::kLoose, reach);
+    ScanStats ignored;
+    const Chances together = Scan(request, ignored);
+    ASSERT_LT(together.size(), (reach * kUsers) - 2);
+    OnEveryTarget([&] {
+      for (const size_t batch : {size_t{1}, kUsers / 2}) {
+        Chances found;
+        for (size_t each = request.size() / kUsers, user = 0; user < kUsers; user += batch)
+          Read(Index().search.Scan(request.substr(user * each, batch * each), ignored), user, found);
+        EXPECT_TRUE(found == together)
+            << found.size() << " hits in batches of " << batch << ", and " << together.size() << " in one";
+      }
+    });
+  }
+}
+
 // The proof needs that.
 TEST_F(DealtTest, AHitsChanceIsItsOwn) {
   const std::string request = Request(Caution::kLoose, 30);

@@ -1,6 +1,15 @@
 #include "search/plan/certificate.h"
 
 namespace genpin {
+namespace {
+
+const std::array<double, 256> kChances = [] {
+  std::array<double, 256> chances{};
+  for (ChanceCode code = 0; double& chance : chances) chance = ChanceOf(code++);
+  return chances;
+}();
+
+}  // namespace
 
 // Above the last item that a bad answer lost, it has at most its length less the fatal number. But under a
 // cap, others of a lost item's value can take its place.
@@ -10,7 +19,8 @@ Certificate::Certificate(const RoundTerms& terms, uint32_t count, uint32_t cap)
       cap_(cap),
       fatal_(FatalFor(std::max<uint32_t>(count, kLeastAnswer))),
       tallied_(std::max<uint32_t>(count, kLeastAnswer) - (cap > 0 ? 0 : fatal_)),
-      head_(terms.passed_over + fatal_) {
+      head_(terms.passed_over + fatal_),
+      mean_loss_each_(kMostMeanLoss - ChanceOf(terms.worst)) {
   counts_[terms.worst] = fatal_;
 }
 
@@ -19,6 +29,7 @@ void Certificate::Take(const Hit& hit) {
   if (cap_ > 0 && hit.has_value && terms_.exclusions) ++values_[hit.value].taken;
   Tally(hit);
   if (taken_++ == tallied_) --counts_[hit.chance];
+  if (taken_ < kLeastAnswer && mean_loss_ > taken_ * mean_loss_each_) heads_hold_ = false;
 }
 
 void Certificate::PassOver(const Hit& hit) {
@@ -34,7 +45,7 @@ void Certificate::PassOver(const Hit& hit) {
 
 void Certificate::Tally(const Hit& hit) {
   if (taken_ <= tallied_) ++counts_[hit.chance];
-  if (count_ < kLeastAnswer && taken_ < count_) mean_loss_ += ChanceOf(hit.chance);
+  mean_loss_ += kChances[hit.chance];
 }
 
 bool Certificate::Shallow() const {
@@ -44,7 +55,8 @@ bool Certificate::Shallow() const {
 
 bool Certificate::Tallies() const {
   if (terms_.caution != Caution::kLoose) return true;
-  if (count_ < kLeastAnswer && mean_loss_ > count_ * (kMostMeanLoss - ChanceOf(terms_.worst))) return false;
+  // All these counts accept the same rounds, so that each answer is the head of the longer ones.
+  if (count_ <= kLeastAnswer && !heads_hold_) return false;
   // The chances of what replicas passed over are not known.
   return terms_.passed_over == 0 && spares_suffice_ &&
          LossBoundWithin(counts_, fatal_, terms_.groups, kLooseChance);

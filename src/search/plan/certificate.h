@@ -82,7 +82,9 @@ class Certificate {
   uint32_t tallied_;  // hits are, until the answer has more than this
   uint32_t taken_ = 0;
   uint64_t head_ = 0;
-  double mean_loss_ = 0;  // of the hits down to the answer's `count`th
+  double mean_loss_each_;  // that a short answer allows for each of its items
+  double mean_loss_ = 0;   // of all hits so far
+  bool heads_hold_ = true;
   ChanceCounts counts_{};
   absl::flat_hash_map<int64_t, OfAValue> values_;
   bool spares_suffice_ = true;

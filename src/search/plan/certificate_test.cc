@@ -48,11 +48,12 @@ TEST(Certificate, WithExclusionsSoAreThreeMoreOfEachValue) {
   terms.exclusions = true;
   const auto tallies = [&](uint32_t others, uint32_t excluded) {
     return Of(terms,
-              {{others, kWorst},
+              {{50},
+               {others, kWorst},
                {excluded, kWorst, false, 7},
                {2, kNoChance, true, 7},
                {50, kWorst, false, 7},
-               {198 - others}},
+               {148 - others}},
               200, 2)
         .Tallies();
   };
@@ -91,10 +92,13 @@ TEST(Certificate, ALongerAnswerBearsMore) {
 }
 
 // Paging by one would otherwise meet every item that the pages before it lost.
-TEST(Certificate, AShortAnswerNeedsLowChancesAboveIt) {
-  EXPECT_TRUE(Of(kLoose, {{1}, {5, kWorst}, {194}}, 1).Tallies());
-  EXPECT_FALSE(Of(kLoose, {{1, kWorst, false}, {200}}, 1).Tallies());
-  EXPECT_TRUE(Of(kLoose, {{1, kWorst, false}, {200}}, 20).Tallies());
+TEST(Certificate, AllCountsUpTo200NeedLowChancesAboveEachHeadOfTheAnswer) {
+  for (const uint32_t count : {1, 20, 200}) {
+    EXPECT_TRUE(Of(kLoose, {{7}, {5, kWorst}, {188}}, count).Tallies());
+    EXPECT_FALSE(Of(kLoose, {{6}, {5, kWorst}, {189}}, count).Tallies());
+    EXPECT_FALSE(Of(kLoose, {{1, kWorst, false}, {200}}, count).Tallies());
+  }
+  EXPECT_TRUE(Of(kLoose, {{1, kWorst, false}, {201}}, 201).Tallies());
 }
 
 TEST(Certificate, AnAnswerMayLieOnlySoDeep) {
