@@ -14,7 +14,7 @@ from harness.checker import check_answers
 from harness.cluster import local_cluster
 from harness.export import reference_export
 from harness.footprint import disk_bytes, fetched_bytes, holders, stored_bytes
-from harness.program import genpin, wait_until
+from harness.program import CommandError, genpin, wait_until
 
 
 def problems_of(status, name):
@@ -177,6 +177,32 @@ def test_a_damaged_file_is_not_reused_for_a_rollback(start_cluster, exports):
     cluster.wait_for_status("the report", lambda status: "was damaged" in " ".join(status["problems"]))
     rollout.generation()
     assert_right_answers(cluster, exports[0])
+
+
+def test_an_index_that_its_build_stored_is_stored_again_only_by_a_second_publish(
+    start_cluster, exports, tmp_path
+):
+    cluster, export = start_cluster(2, 1), exports[0]
+    store = cluster.directory / "store"
+    index = export.build_index(2, tmp_path / "index", "--store", store)
+    kept, lost = (
+        store / "default/files" / sha256(path.read_bytes()).hexdigest() for path in index.glob("shard-*")
+    )
+    built = tmp_path / "built"
+    built.hardlink_to(kept)
+    lost.unlink()
+    files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+    cluster.run("publish", *files)
+    assert kept.samefile(built) and lost.exists()
+    assert not list(store.glob("default/reservations/*"))
+    cluster.run("publish", *files, "--no-wait")
+    assert not kept.samefile(built)
+
+
+def test_a_build_for_a_store_without_a_cluster_is_refused_at_once(exports, tmp_path):
+    with pytest.raises(CommandError, match="--store must be that of a cluster"):
+        exports[0].build_index(2, tmp_path / "index", "--store", tmp_path)
+    assert not list(tmp_path.iterdir())
 
 
 def test_a_disk_holds_no_more_than_three_generations(start_cluster, tmp_path):

@@ -30,6 +30,12 @@ def share(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     plan.put("requests.jsonl", flags.requests)
 
 
+def build(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    began = time.monotonic()
+    Export(flags.export).build_index(flags.shards, flags.index, "--store", plan.store)
+    print(f"built and stored after {time.monotonic() - began:.1f} s")
+
+
 def _own_timeline(flags: argparse.Namespace) -> Timeline:
     path = flags.dir / "timeline.json"
     return Timeline.read(path) if path.exists() else Timeline()
@@ -153,6 +159,11 @@ def main() -> None:
     command = commands.add_parser("share", help="give the load hosts their requests")
     command.add_argument("requests", type=Path)
     command.set_defaults(act=share)
+    command = commands.add_parser("build", help="build an index, and write it to the store")
+    command.add_argument("export", type=Path)
+    command.add_argument("index", type=Path)
+    command.add_argument("--shards", type=int, default=64)
+    command.set_defaults(act=build)
     command = commands.add_parser("publish", help="publish, and note it in the timeline")
     command.add_argument("export", type=Path)
     command.add_argument("index", type=Path)

@@ -48,7 +48,7 @@ class Plan:
         if len(self.names("store")) != 1:
             raise SystemExit(f"{path}: exactly one host must have the role store")
         self.s3 = f"http://{self.names('store')[0]}:{S3_PORT}"
-        self._store = f"s3://genpin/{prefix}".rstrip("/") + f"?endpoint={self.s3}"
+        self.store = f"s3://genpin/{prefix}".rstrip("/") + f"?endpoint={self.s3}"
 
     def names(self, *roles: str) -> list[str]:
         return [host.name for host in self.hosts.values() if set(roles) & set(host.roles)]
@@ -68,7 +68,7 @@ class Plan:
         return [f"--tls-dir={self.certs / holder}"] if self.certs else []
 
     def cluster_flags(self, holder: str = "operator") -> list[str]:
-        return ["--etcd", self.addresses("etcd", ETCD_PORT), "--store", self._store, *self.tls_flags(holder)]
+        return ["--etcd", self.addresses("etcd", ETCD_PORT), "--store", self.store, *self.tls_flags(holder)]
 
     def put(self, key: str, path: Path) -> None:
         with path.open("rb") as body:

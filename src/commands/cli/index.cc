@@ -9,6 +9,7 @@
 #include "commands/input/attribute_file.h"
 #include "commands/input/s3_copies.h"
 #include "commands/publish/index_directory.h"
+#include "commands/publish/stored_index.h"
 #include "commands/seal/checked_items.h"
 #include "commands/seal/export_files.h"
 #include "search/format/description.h"
@@ -22,6 +23,7 @@ struct Arguments {
   Path attributes;
   BuildOptions build;
   Path out;
+  std::string store;            // empty if `publish` is to store the index
   uint64_t expected_items = 0;  // 0 if not stated
 };
 
@@ -100,6 +102,11 @@ absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments
 
 absl::Status Build(const Arguments& arguments) {
   const StopSignal stop;
+  std::unique_ptr<Store> store;
+  if (!arguments.store.empty()) {
+    ASSIGN_OR_RETURN(store, OpenStore(arguments.store));
+    RETURN_IF_ERROR(Annotate(StoreLayout(*store).ReadConfig().status(), "--store must be that of a cluster"));
+  }
   ASSIGN_OR_RETURN(const IndexDirectory directory, IndexDirectory::Begin(arguments.out));
   std::thread([stop, workplace = directory.workplace()] {
     stop.Wait();
@@ -109,7 +116,11 @@ absl::Status Build(const Arguments& arguments) {
 
   const S3Copies copies(directory.workplace() / "s3");
   const absl::Status status = BuildIn(directory, arguments, copies);
-  return {status.code(), copies.WithUrls(status.message())};
+  if (!status.ok() || store == nullptr) return {status.code(), copies.WithUrls(status.message())};
+  ProgressBar bar;
+  RETURN_IF_ERROR(StoreIndex(StoreLayout(*store), arguments.out, bar.AsProgress()));
+  bar.Print("The index is in the store too, which keeps it for a `publish` within six hours.");
+  return absl::OkStatus();
 }
 
 const Command kIndex(20, [](CLI::App& app) {
@@ -164,6 +175,13 @@ const Command kIndex(20, [](CLI::App& app) {
       ->required()
       ->check(filled)
       ->check(local);
+  // This takes the upload out of `publish`: minutes, for 40M items. It is off because a build needs no
+  // cluster otherwise. Turn it on if the index is large. See journal/large-publish.md.
+  build
+      .add_option("--store", arguments->store,
+                  "Write the index to this cluster's store too, so that `publish` need not")
+      ->check(filled)
+      ->type_name("URL");
   OnRun(build, [arguments] { return Build(*arguments); });
 });
 

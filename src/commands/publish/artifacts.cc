@@ -66,10 +66,10 @@ absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_dire
   return sources;
 }
 
-absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifest,
-                         const std::map<std::string, Path>& sources, const Progress& progress) {
+absl::Status UploadFiles(const StoreLayout& catalog, std::vector<pb::FileRef> files,
+                         const std::map<std::string, Path>& sources, std::string_view outcome,
+                         const Progress& progress) {
   // The largest go first, so that none is left to finish alone. Equal files go once.
-  std::vector<pb::FileRef> files = AllFiles(manifest);
   std::ranges::sort(files, std::greater(),
                     [](const pb::FileRef& file) { return std::pair(file.bytes(), file.sha256()); });
   files.erase(std::ranges::unique(files, {}, &pb::FileRef::sha256).begin(), files.end());
@@ -80,9 +80,8 @@ absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifes
   progress("Uploading", 0);
   const auto upload = [&](size_t i) {
     const Path& source = sources.at(files[i].sha256());
-    RETURN_IF_ERROR(
-        Annotate(catalog.PutFile(files[i], source),
-                 absl::StrCat("nothing was staged, since ", source.string(), " could not be stored")));
+    RETURN_IF_ERROR(Annotate(catalog.PutFile(files[i], source),
+                             absl::StrCat(outcome, " ", source.string(), " could not be stored")));
     progress("Uploading", static_cast<double>(done += files[i].bytes()) / total);
     return absl::OkStatus();
   };

@@ -19,7 +19,9 @@ absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_dire
                                                           const pb::Manifest& manifest,
                                                           const Progress& progress);
 
-absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifest,
-                         const std::map<std::string, Path>& sources, const Progress& progress);
+// An error begins with `outcome`, and goes on with the file that could not be stored.
+absl::Status UploadFiles(const StoreLayout& catalog, std::vector<pb::FileRef> files,
+                         const std::map<std::string, Path>& sources, std::string_view outcome,
+                         const Progress& progress);
 
 }  // namespace genpin

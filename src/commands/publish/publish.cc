@@ -11,6 +11,7 @@
 #include "commands/publish/identity/earlier_runs.h"
 #include "commands/publish/identity/run_names.h"
 #include "commands/publish/quality/judgement.h"
+#include "commands/publish/stored_index.h"
 #include "commands/publish/tower_checks/known_answers.h"
 #include "commands/publish/tower_checks/sample.h"
 #include "commands/publish/tower_checks/tower_trial.h"
@@ -22,6 +23,9 @@
 
 namespace genpin {
 namespace {
+
+// From this size on, an index takes longer to read whole than its excerpt does row by row.
+constexpr uint64_t kLargeIndexBytes = uint64_t{2} << 30;
 
 // Empty if nothing serves, or if it is lost.
 absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
@@ -70,6 +74,9 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   pair.change = appraisals.change;
 
   pb::Manifest& manifest = pair.manifest;
+  if (manifest.index().items() * manifest.index().dim() * sizeof(float) >= kLargeIndexBytes) {
+    for (const int64_t id : fresh.catalog.NotableIds()) manifest.add_notable_ids(id);
+  }
   // Histories may be meant to hold other things than the catalog does.
   const bool any_sample = options.allow_weak_pair && pair.affinity.users == 0;
   *manifest.mutable_judgement() = Judge(appraisals, pair.serving, any_sample);
@@ -194,7 +201,8 @@ std::string Report(const CheckedPair& pair) {
 absl::StatusOr<StoredPair> StorePair(const StoreLayout& catalog, const CheckedPair& pair,
                                      const Progress& progress) {
   ASSIGN_OR_RETURN(Reservation reservation, Reservation::Make(catalog, pair.manifest));
-  RETURN_IF_ERROR(UploadFiles(catalog, pair.manifest, pair.sources, progress));
+  ASSIGN_OR_RETURN(const std::vector<pb::FileRef> files, TakeOverStoredIndex(catalog, pair.manifest));
+  RETURN_IF_ERROR(UploadFiles(catalog, files, pair.sources, "nothing was staged, since", progress));
   RETURN_IF_ERROR(RecordRun(catalog, pair.run));
   ASSIGN_OR_RETURN(std::string digest, catalog.PutManifest(pair.manifest));
   return StoredPair{std::move(digest), std::move(reservation)};

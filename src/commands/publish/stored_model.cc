@@ -17,6 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kShardsAtOnce = 4;
+// Few enough to leave the store to the gateways' permit rounds.
+constexpr size_t kSmallReadsAtOnce = 16;
+constexpr std::string_view kStep = "Reading an earlier index";
 
 absl::Status Download(const StoreLayout& catalog, const pb::FileRef& stored, const Path& path) {
   std::error_code ignored;  // the file then fails to open
@@ -43,6 +46,39 @@ absl::Status WithFiles(const StoreLayout& catalog, std::span<const pb::FileRef> 
   });
 }
 
+template <class T>
+void Append(const std::string& bytes, std::vector<T>& values) {
+  const size_t count = bytes.size() / sizeof(T);
+  values.resize(values.size() + count);
+  bytes.copy(reinterpret_cast<char*>(std::span(values).last(count).data()), count * sizeof(T));
+}
+
+absl::Status VisitSomeRows(ReadRange read, size_t dim, absl::FunctionRef<bool(int64_t)> wanted,
+                           SomeRows visit) {
+  constexpr std::string_view kWhat = "a stored shard";
+  const absl::StatusOr<SectionTable> table = SectionTable::Read(kWhat, read);
+  if (absl::IsFailedPrecondition(table.status())) return DamagedIndexFile(kWhat);
+  RETURN_IF_ERROR(table.status());
+  const SectionTable::Entry* const of_ids = table->Find(index_section::kIds);
+  const SectionTable::Entry* const of_rows = table->Find(index_section::kRows);
+  if (of_ids == nullptr || of_rows == nullptr || table->dim != dim) return DamagedIndexFile(kWhat);
+  std::vector<int64_t> all_ids;
+  ASSIGN_OR_RETURN(const std::string id_bytes, read(of_ids->offset, of_ids->bytes));
+  Append(id_bytes, all_ids);
+
+  const size_t row_bytes = dim * sizeof(float);
+  std::vector<int64_t> ids;
+  std::vector<float> rows;
+  for (size_t item = 0; item < all_ids.size(); ++item) {
+    if (!wanted(all_ids[item])) continue;
+    ASSIGN_OR_RETURN(const std::string row, read(of_rows->offset + (item * row_bytes), row_bytes));
+    Append(row, rows);
+    ids.push_back(all_ids[item]);
+  }
+  visit(all_ids, {.dim = dim, .rows = rows, .ids = ids});
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Tower>> LoadStoredTower(const StoreLayout& catalog,
@@ -61,7 +97,6 @@ absl::StatusOr<std::unique_ptr<Tower>> LoadStoredTower(const StoreLayout& catalo
 
 absl::Status ForEachStoredShard(const StoreLayout& catalog, const pb::IndexDescription& index,
                                 const Progress& progress, absl::FunctionRef<void(const Items&)> visit) {
-  constexpr std::string_view kStep = "Reading an earlier index";
   std::atomic<int> done = 0;
   progress(kStep, 0);
   const auto read = [&](size_t number) {
@@ -76,6 +111,23 @@ absl::Status ForEachStoredShard(const StoreLayout& catalog, const pb::IndexDescr
     });
   };
   return ParallelTry(index.shards_size(), read, std::min(kShardsAtOnce, UsableThreads()));
+}
+
+absl::Status ForSomeStoredRows(const StoreLayout& catalog, const pb::IndexDescription& index,
+                               absl::FunctionRef<bool(int64_t)> wanted, const Progress& progress,
+                               SomeRows visit) {
+  std::atomic<int> done = 0;
+  progress(kStep, 0);
+  const auto read_shard = [&](size_t number) -> absl::Status {
+    const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(number)).sha256());
+    const auto read = [&](uint64_t offset, uint64_t bytes) {
+      return catalog.store().GetPart(key, offset, bytes);
+    };
+    RETURN_IF_ERROR(VisitSomeRows(read, index.dim(), wanted, visit));
+    progress(kStep, static_cast<double>(++done) / index.shards_size());
+    return absl::OkStatus();
+  };
+  return ParallelTry(index.shards_size(), read_shard, kSmallReadsAtOnce);
 }
 
 }  // namespace genpin

@@ -21,4 +21,11 @@ absl::StatusOr<std::unique_ptr<Tower>> LoadStoredTower(const StoreLayout& catalo
 absl::Status ForEachStoredShard(const StoreLayout& catalog, const pb::IndexDescription& index,
                                 const Progress& progress, absl::FunctionRef<void(const Items&)> visit);
 
+// Calls `visit` for each shard with the ids of all its items, and with the ids and rows of the `wanted` ones.
+// It makes a request for each row, so it suits few rows of a large index. No checksum covers what it reads.
+using SomeRows = absl::FunctionRef<void(std::span<const int64_t> all_ids, const Items& wanted)>;
+absl::Status ForSomeStoredRows(const StoreLayout& catalog, const pb::IndexDescription& index,
+                               absl::FunctionRef<bool(int64_t)> wanted, const Progress& progress,
+                               SomeRows visit);
+
 }  // namespace genpin

@@ -52,11 +52,20 @@ class DirectoryStore final : public Store {
   explicit DirectoryStore(Path root) : root_(std::move(root)) {}
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    return ReadInPieces(key, offset, kChunkBytes, sink);
+  }
+
+  absl::StatusOr<std::string> GetPart(std::string_view key, uint64_t offset, uint64_t bytes) override {
+    return TakePart(key, bytes,
+                    [&](Sink sink) { return ReadInPieces(key, offset, std::min(bytes, kChunkBytes), sink); });
+  }
+
+  absl::Status ReadInPieces(std::string_view key, uint64_t offset, uint64_t piece_bytes, Sink sink) {
     RETURN_IF_ERROR(CheckKey(key));
     RETURN_IF_ERROR(StoreDeadline::Check());
     const absl::StatusOr<File> file = File::Open(root_ / key, O_RDONLY);
     if (file.ok()) {
-      return ReadPieces(*file, offset, kChunkBytes, [&](std::string_view chunk) {
+      return ReadPieces(*file, offset, piece_bytes, [&](std::string_view chunk) {
         RETURN_IF_ERROR(StoreDeadline::Check());
         return sink(chunk);
       });

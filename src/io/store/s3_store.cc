@@ -75,11 +75,20 @@ class S3Store final : public Store {
   explicit S3Store(S3Location location) : location_(std::move(location)), client_(MakeS3Client(location_)) {}
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    return ReadInPieces(key, offset, kPieceBytes, sink);
+  }
+
+  absl::StatusOr<std::string> GetPart(std::string_view key, uint64_t offset, uint64_t bytes) override {
+    return TakePart(key, bytes,
+                    [&](Sink sink) { return ReadInPieces(key, offset, std::min(bytes, kPieceBytes), sink); });
+  }
+
+  absl::Status ReadInPieces(std::string_view key, uint64_t offset, uint64_t piece_bytes, Sink sink) {
     RETURN_IF_ERROR(CheckKey(key));
     std::string first_tag;
     for (uint64_t size = offset + 1; offset < size;) {
       auto request = RequestFor<model::GetObjectRequest>(key);
-      request.SetRange(absl::StrCat("bytes=", offset, "-", offset + kPieceBytes - 1));
+      request.SetRange(absl::StrCat("bytes=", offset, "-", offset + piece_bytes - 1));
       const auto outcome = Retry([&] { return client_->GetObject(request); });
       const absl::Status status = StatusOf(outcome, "read", key);
       if (absl::IsOutOfRange(status)) return CheckEndsAt(key, offset);

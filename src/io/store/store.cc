@@ -20,6 +20,10 @@ absl::StatusOr<std::string> Store::Get(std::string_view key) {
   return content;
 }
 
+absl::StatusOr<std::string> Store::GetPart(std::string_view key, uint64_t offset, uint64_t bytes) {
+  return TakePart(key, bytes, [&](Sink sink) { return Read(key, offset, sink); });
+}
+
 absl::Status Store::Copy(const StoredObject& from, std::string_view to) {
   ASSIGN_OR_RETURN(const std::string content, Get(from.key));
   const absl::Status status = Create(to, content);
@@ -38,6 +42,19 @@ absl::Status CheckKey(std::string_view key) {
     }
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::string> TakePart(std::string_view key, uint64_t bytes,
+                                     absl::FunctionRef<absl::Status(Store::Sink)> read) {
+  std::string part;
+  if (bytes == 0) return part;
+  const absl::Status status = read([&](std::string_view piece) {
+    part += piece.substr(0, bytes - part.size());
+    return part.size() < bytes ? absl::OkStatus() : absl::CancelledError("that is enough");
+  });
+  if (part.size() == bytes) return part;
+  return status.ok() || absl::IsOutOfRange(status) ? absl::DataLossError(absl::StrCat(key, " is truncated"))
+                                                   : status;
 }
 
 absl::Status ReadVerified(const File& file, std::string_view sha256, uint64_t piece_bytes, Store::Sink sink) {

@@ -34,6 +34,8 @@ class Store {
   // Streams the object from `offset` to its end. An error from `sink` stops it and is returned.
   // OUT_OF_RANGE if the object is shorter than `offset`.
   virtual absl::Status Read(std::string_view key, uint64_t offset, Sink sink) = 0;
+  // Exactly those bytes. DATA_LOSS if the object ends before them.
+  virtual absl::StatusOr<std::string> GetPart(std::string_view key, uint64_t offset, uint64_t bytes);
   // Every page, in key order.
   virtual absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) = 0;
 
@@ -56,6 +58,10 @@ class Store {
 
 // A key is names joined by slashes. No name is empty or starts with a dot.
 absl::Status CheckKey(std::string_view key);
+
+// GetPart, where `read` streams the object from the part's offset.
+absl::StatusOr<std::string> TakePart(std::string_view key, uint64_t bytes,
+                                     absl::FunctionRef<absl::Status(Store::Sink)> read);
 
 // Passes all of `file` to `sink`, in pieces of `piece_bytes`. Then DATA_LOSS unless they had this SHA-256.
 absl::Status ReadVerified(const File& file, std::string_view sha256, uint64_t piece_bytes, Store::Sink sink);

@@ -102,6 +102,16 @@ std::string Noise(size_t bytes) {
 
 auto Key(const std::string& key) { return Field(&StoredObject::key, key); }
 
+TEST_P(StoreTest, APartIsExactlyItsBytes) {
+  const std::string content = Noise(9 << 20);
+  ASSERT_EQ(Upload("a", content), absl::OkStatus());
+  EXPECT_EQ(store_->GetPart("a", 70, 512).value(), content.substr(70, 512));
+  EXPECT_TRUE(store_->GetPart("a", 1, content.size() - 1).value() == content.substr(1));
+  EXPECT_EQ(store_->GetPart("a", content.size() - 1, 2).status().code(), StatusCode::kDataLoss);
+  EXPECT_EQ(store_->GetPart("a", content.size() + 1, 2).status().code(), StatusCode::kDataLoss);
+  EXPECT_EQ(store_->GetPart("b", 0, 2).status().code(), StatusCode::kNotFound);
+}
+
 TEST_P(StoreTest, CreateNeverOverwrites) {
   EXPECT_EQ(store_->Get("a/b").status().code(), StatusCode::kNotFound);
   EXPECT_EQ(store_->Create("a/b", "first"), absl::OkStatus());

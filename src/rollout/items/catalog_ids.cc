@@ -14,17 +14,6 @@ namespace {
 
 constexpr size_t kShardsAtOnce = 8;
 
-absl::StatusOr<std::string> ReadPart(Store& store, const std::string& key, uint64_t offset, uint64_t bytes) {
-  std::string part;
-  if (bytes == 0) return part;
-  const absl::Status status = store.Read(key, offset, [&](std::string_view piece) {
-    part += piece.substr(0, bytes - part.size());
-    return part.size() < bytes ? absl::OkStatus() : absl::CancelledError("that is enough");
-  });
-  if (part.size() == bytes) return part;
-  return status.ok() ? absl::DataLossError(absl::StrCat(key, " is truncated")) : status;
-}
-
 }  // namespace
 
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
@@ -33,7 +22,7 @@ absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::Inde
   const auto read_shard = [&, terms = StoreDeadline::Current()](size_t shard) -> absl::Status {
     const StoreDeadline deadline(terms);
     const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(shard)).sha256());
-    const auto read = [&](uint64_t offset, uint64_t bytes) { return ReadPart(store, key, offset, bytes); };
+    const auto read = [&](uint64_t offset, uint64_t bytes) { return store.GetPart(key, offset, bytes); };
     ASSIGN_OR_RETURN(const std::vector<int64_t> held, ReadShardIds(read));
     std::ranges::copy_if(held, std::back_inserter(found[shard]), wanted);
     return absl::OkStatus();
@@ -51,7 +40,7 @@ absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::In
   const auto read_shard = [&, terms = StoreDeadline::Current()](size_t i) -> absl::Status {
     const StoreDeadline deadline(terms);
     const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(shards[i])).sha256());
-    const auto read = [&](uint64_t offset, uint64_t bytes) { return ReadPart(store, key, offset, bytes); };
+    const auto read = [&](uint64_t offset, uint64_t bytes) { return store.GetPart(key, offset, bytes); };
     absl::StatusOr<std::optional<std::vector<int64_t>>> homed = ReadHomedIds(read);
     if (!homed.ok()) return Annotate(homed.status(), key);
     found[i] = *std::move(homed);

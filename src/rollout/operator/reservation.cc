@@ -39,8 +39,13 @@ absl::StatusOr<ArtifactKeys> NamedBySweeps(Store& store, std::string_view prefix
 
 absl::StatusOr<Reservation> Reservation::Make(StoreLayout catalog, const pb::Manifest& manifest,
                                               Environment& environment) {
+  return MakeAs(absl::StrCat(absl::Hex(environment.Random())), catalog, manifest, environment);
+}
+
+absl::StatusOr<Reservation> Reservation::MakeAs(std::string_view name, StoreLayout catalog,
+                                                const pb::Manifest& manifest, Environment& environment) {
   const std::string json = ToJson(manifest);
-  Reservation reservation(catalog, absl::StrCat(kReservations, absl::Hex(environment.Random())));
+  Reservation reservation(catalog, absl::StrCat(kReservations, name));
   // The name is ours alone, so if it is taken, it was by a first attempt whose reply was lost.
   if (const absl::Status status = catalog.store().Create(reservation.key_, json);
       !absl::IsAlreadyExists(status)) {

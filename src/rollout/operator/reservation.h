@@ -36,9 +36,16 @@ class Reservation {
   // Waits for any sweep that is deleting the manifest or one of its files.
   static absl::StatusOr<Reservation> Make(StoreLayout catalog, const pb::Manifest& manifest,
                                           Environment& environment = RealEnvironment());
+  // The same under a name that nobody else makes, by which another command can end it.
+  static absl::StatusOr<Reservation> MakeAs(std::string_view name, StoreLayout catalog,
+                                            const pb::Manifest& manifest,
+                                            Environment& environment = RealEnvironment());
   Reservation(Reservation&& other) noexcept;
   Reservation& operator=(Reservation&&) = delete;
   ~Reservation();
+
+  // It then lasts until it expires.
+  void LeaveBehind() && { key_.clear(); }
 
  private:
   Reservation(StoreLayout catalog, std::string key) : catalog_(catalog), key_(std::move(key)) {}

@@ -21,11 +21,12 @@ using Sample = std::span<const v1::CandidatesRequest>;
 class Ids {
  public:
   // Thread-safe.
-  void Add(const Items& shard) {
+  void Add(std::span<const int64_t> ids) {
     const absl::MutexLock lock(mutex_);
-    for (size_t item = 0; item < shard.size(); ++item)
-      buckets_[Mix(shard.ids[item]) % buckets_.size()].push_back(shard.ids[item]);
+    for (const int64_t id : ids) buckets_[Mix(id) % buckets_.size()].push_back(id);
+    size_ += ids.size();
   }
+  uint64_t size() const { return size_; }
 
   uint64_t SharedWith(const Ids& other) const {
     std::atomic<uint64_t> shared = 0;
@@ -38,6 +39,7 @@ class Ids {
 
  private:
   absl::Mutex mutex_;
+  uint64_t size_ = 0;
   std::array<std::vector<int64_t>, 1024> buckets_;
 };
 
@@ -70,11 +72,12 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
     plan.held_out.insert(of_sample.views.begin(), of_sample.views.end());
     plan.held_out.insert(of_holdout.views.begin(), of_holdout.views.end());
     Excerpter excerpter(plan, of_sample.users.empty() ? of_holdout.users : of_sample.users);
-    RETURN_IF_ERROR(for_each_shard([&](const Items& shard) {
-      excerpter.Add(shard);
-      ids.Add(shard);
+    RETURN_IF_ERROR(for_each_shard([&](std::span<const int64_t> all_ids, const Items& read) {
+      excerpter.Add(read);
+      ids.Add(all_ids);
     }));
-    const Excerpt excerpt = std::move(excerpter).Finish();
+    Excerpt excerpt = std::move(excerpter).Finish();
+    excerpt.items = ids.size();
     Appraisals::OfOne one{Appraise(own, std::move(of_sample), excerpt, plan),
                           Appraise(own, std::move(of_holdout), excerpt, plan)};
     one.sample.lacks_feature = LacksFeature(own, tower, sample);
@@ -84,7 +87,8 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
 
   Ids ids;
   const auto local_shards = [&](auto visit) {
-    ParallelFor(index.shards().size(), [&](size_t shard) { visit(index.shards()[shard]); });
+    ParallelFor(index.shards().size(),
+                [&](size_t shard) { visit(index.shards()[shard].ids, index.shards()[shard]); });
     return absl::OkStatus();
   };
   ASSIGN_OR_RETURN(all.fresh, appraise(tower, ids, local_shards));
@@ -93,7 +97,12 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
 
   Ids serving_ids;
   const auto stored_shards = [&](auto visit) {
-    return ForEachStoredShard(catalog, serving.index(), progress, visit);
+    if (serving.notable_ids().empty())
+      return ForEachStoredShard(catalog, serving.index(), progress,
+                                [&](const Items& all) { visit(all.ids, all); });
+    const absl::flat_hash_set<int64_t> notable(serving.notable_ids().begin(), serving.notable_ids().end());
+    const auto wanted = [&](int64_t id) { return plan.Wants(id) || notable.contains(id); };
+    return ForSomeStoredRows(catalog, serving.index(), wanted, progress, visit);
   };
   const absl::StatusOr<std::unique_ptr<Tower>> stored_tower = LoadStoredTower(catalog, serving);
   absl::StatusOr<Appraisals::OfOne> stored =

@@ -38,6 +38,12 @@ ExcerptPlan::ExcerptPlan(uint64_t items) : stride((items / kDrawn) + 1) {}
 
 bool ExcerptPlan::Draws(int64_t id) const { return Mix(id) % stride == 0; }
 
+std::vector<int64_t> Excerpt::NotableIds() const {
+  std::vector<int64_t> ids{longest_id};
+  for (const auto& [id, row] : prominent) ids.push_back(id);
+  return ids;
+}
+
 Excerpter::Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>> users)
     : plan_(plan), mean_user_(MeanUser(users)) {
   if (mean_user_.empty()) return;
@@ -49,13 +55,13 @@ Excerpter::Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>
 void Excerpter::Add(const Items& shard) {
   std::vector<std::pair<float, size_t>> best;
   std::vector<size_t> planned;
-  float longest = 0;
+  std::pair<double, int64_t> longest;
   for (size_t item = 0; item < shard.size(); ++item) {
     const float* row = shard.Row(item).data();
     const float length = std::sqrt(Dot(row, row, shard.dim));
-    longest = std::max(longest, length);
     const int64_t id = shard.ids[item];
-    if (plan_.Draws(id) || plan_.watched.contains(id) || plan_.held_out.contains(id)) planned.push_back(item);
+    longest = std::max(longest, {length, id});
+    if (plan_.Wants(id)) planned.push_back(item);
     if (mean_user_.size() != shard.dim) continue;
     // About what the item scores with the users who like it most. Zero times an overflow is no number.
     const float high = Dot(row, mean_user_.data(), shard.dim) + (3 * spread_ * length);
@@ -67,7 +73,8 @@ void Excerpter::Add(const Items& shard) {
   const auto copy = [&](size_t item) { return std::vector(shard.Row(item).begin(), shard.Row(item).end()); };
   const absl::MutexLock lock(mutex_);
   excerpt_.items += shard.size();
-  excerpt_.longest = std::max<double>(excerpt_.longest, longest);
+  std::tie(excerpt_.longest, excerpt_.longest_id) =
+      std::max(longest, {excerpt_.longest, excerpt_.longest_id});
   for (const size_t item : planned) excerpt_.rows[shard.ids[item]] = copy(item);
   for (const auto& [prominence, item] : best) rivals_.push_back({prominence, shard.ids[item], copy(item)});
   KeepMostProminent(rivals_, [](const Rival& rival) { return std::pair(rival.prominence, rival.id); });

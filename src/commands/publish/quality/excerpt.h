@@ -17,6 +17,7 @@ struct ExcerptPlan {
   // For catalogs of up to so many items.
   explicit ExcerptPlan(uint64_t items);
   bool Draws(int64_t id) const;
+  bool Wants(int64_t id) const { return Draws(id) || watched.contains(id) || held_out.contains(id); }
 
   uint64_t stride;                            // one id in so many is drawn
   absl::flat_hash_map<int64_t, int> watched;  // of how many sample users each id is the newest view
@@ -26,9 +27,14 @@ struct ExcerptPlan {
 struct Excerpt {
   using Rows = std::map<int64_t, std::vector<float>>;
 
+  // The items that only a pass over all vectors finds. Given these and those that a plan wants, an Excerpter
+  // makes this excerpt again, but for the count.
+  std::vector<int64_t> NotableIds() const;
+
   uint64_t items = 0;
   double longest = 0;  // of all its vectors
-  Rows rows;           // the drawn, the watched and the held out
+  int64_t longest_id = 0;
+  Rows rows;  // the drawn, the watched and the held out
   // Those that are likeliest to top answers. A few can fill every answer, and a draw would miss them.
   Rows prominent;
 };
