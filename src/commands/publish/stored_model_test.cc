@@ -7,6 +7,7 @@
 #include <random>
 
 #include "absl/log/check.h"
+#include "base/sha256.h"
 #include "commands/publish/quality/excerpt.h"
 #include "testing/memory_store.h"
 
@@ -31,7 +32,7 @@ class StoredIndexTest : public testing::Test {
     file_ = ReadFile(path).value();
     std::filesystem::remove(path);
     index_.set_dim(kDim);
-    index_.add_shards()->set_sha256("a");
+    index_.add_shards()->set_sha256(Sha256Of(file_));
     index_.mutable_shards(0)->set_name("shard");
     plan_.held_out = {-5, 12, kItems - 6};
   }
@@ -59,7 +60,7 @@ class StoredIndexTest : public testing::Test {
 };
 
 TEST_F(StoredIndexTest, AFewRowsGiveTheExcerptOfAll) {
-  CHECK_OK(store_.Create(StoreLayout::FileKey("a"), file_));
+  CHECK_OK(store_.Create(StoreLayout::FileKey(Sha256Of(file_)), file_));
   Excerpter excerpter(plan_, users_);
   CHECK_OK(ForEachStoredShard(catalog_, index_, quiet_, [&](const Items& shard) { excerpter.Add(shard); }));
   const Excerpt of_all = std::move(excerpter).Finish();
@@ -73,7 +74,7 @@ TEST_F(StoredIndexTest, AFewRowsGiveTheExcerptOfAll) {
 
 TEST_F(StoredIndexTest, AMissingOrTruncatedShardIsLost) {
   EXPECT_TRUE(IsLost(ReadSome({}).status()));
-  CHECK_OK(store_.Create(StoreLayout::FileKey("a"), file_.substr(0, file_.size() - 1)));
+  CHECK_OK(store_.Create(StoreLayout::FileKey(Sha256Of(file_)), file_.substr(0, file_.size() - 1)));
   EXPECT_TRUE(IsLost(ReadSome({}).status()));
 }
 
