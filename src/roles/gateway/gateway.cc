@@ -21,9 +21,6 @@
 namespace genpin {
 namespace {
 
-// A larger call would fill the ordinary window by itself, and every other client would wait behind it.
-constexpr size_t kLargestOrdinaryCall = 256;
-
 // How soon requests follow a change in the memory that they may take.
 constexpr Duration kRoomInterval = std::chrono::milliseconds(100);
 
@@ -36,23 +33,26 @@ PortShedder& ThreadShedder() {
   return shedder;
 }
 
-// An intake, and the path that its requests take.
+// An intake, and the paths that its requests take.
 struct Entrance {
   template <typename MakePath>
-  Entrance(EventLoop& clock, const Scatter& scatter, LoadGauges* gauges, const Entrance* ahead,
-           MakePath make_path)
-      : intake(clock.io(),
-               {.start = [this](std::vector<Intake::Tickets> groups) { Serve(path, std::move(groups)); },
-                .shed = [this](Intake::Tickets tickets) { Shed(path, std::move(tickets)); },
-                .stalled = [&scatter] { return scatter.stalled(); },
-                .batch_gap = [&scatter] { return scatter.BatchGap(); },
-                .workers = CoreCount(),
-                .gauges = gauges,
-                .ahead = ahead == nullptr ? nullptr : &ahead->intake}),
-        path(make_path(intake)) {}
+  Entrance(EventLoop& clock, const Scatter& scatter, GatewayMetrics& metrics, MakePath make_path)
+      : intake(clock.io(), {.start =
+                                [this](std::vector<Tickets> groups) {
+                                  const RequestPath& path = groups.front().front().costly ? costly : ordinary;
+                                  Serve(path, std::move(groups));
+                                },
+                            .shed = [this](Tickets tickets) { Shed(ordinary, std::move(tickets)); },
+                            .stalled = [&scatter] { return scatter.stalled(); },
+                            .batch_gap = [&scatter] { return scatter.BatchGap(); },
+                            .workers = CoreCount(),
+                            .show = [&metrics](const Admission& admission) { metrics.Show(admission); }}),
+        ordinary(make_path(Priority::kOrdinary, intake)),
+        costly(make_path(Priority::kCostly, intake)) {}
 
   Intake intake;
-  const RequestPath path;
+  const RequestPath ordinary;
+  const RequestPath costly;
 };
 
 // The threads and the parts that requests pass through.
@@ -68,12 +68,12 @@ class Pipeline final : public CandidateSource {
                   .standpoint = [&node] { return node.standpoint(); }},
                  LaneCount(), metrics),
         audit_(scatter_, workers_, metrics),
-        ordinary_(clock_, scatter_, &metrics.ordinary, nullptr,
-                  std::bind_front(&Pipeline::LivePath, this, Priority::kOrdinary)),
-        costly_(clock_, scatter_, &metrics.costly, &ordinary_,
-                std::bind_front(&Pipeline::LivePath, this, Priority::kCostly)),
-        mirrored_(clock_, scatter_, nullptr, nullptr, std::bind_front(&Pipeline::TrialPath, this)),
-        trial_(node, [this](const std::shared_ptr<Call>& call) { Enter(call, mirrored_, mirrored_); }) {}
+        live_(clock_, scatter_, metrics, std::bind_front(&Pipeline::LivePath, this)),
+        mirrored_(clock_, scatter_, trial_metrics_,
+                  [this](Priority, Intake& intake) { return TrialPath(intake); }),
+        trial_(node, [this](const std::shared_ptr<Call>& call) {
+          mirrored_.intake.Add(call, node_.request_life());
+        }) {}
 
   ~Pipeline() override {
     trial_.Stop();
@@ -88,7 +88,7 @@ class Pipeline final : public CandidateSource {
     const bool admitted = ThreadShedder().Admit(message, now);
     if (!message.single) return absl::OkStatus();
     absl::Status why = WhyTooLate(std::min(message.deadline, message.arrived + node_.request_life()), now);
-    if (why.ok() && (!admitted || ordinary_.intake.Refuses(message.sender, now - message.arrived)))
+    if (why.ok() && (!admitted || live_.intake.Refuses(message.sender, now - message.arrived)))
       why = Overload();
     if (!why.ok()) metrics_.CountRefusals(why, 1);
     return why;
@@ -96,7 +96,7 @@ class Pipeline final : public CandidateSource {
 
   void Submit(std::shared_ptr<Call> call) override {
     trial_.Offer(*call);
-    Enter(call, ordinary_, costly_);
+    ThreadShedder().NoteLife(live_.intake.Add(call, node_.request_life()));
   }
 
   // Sizes the groups for the serving tower. Thread-safe.
@@ -105,7 +105,7 @@ class Pipeline final : public CandidateSource {
     const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
     if (serving == nullptr) return;
     const double tower = static_cast<const GatewayGeneration&>(*serving).tower->usual_seconds();
-    ordinary_.intake.ExpectPlanning(absl::ToChronoNanoseconds(absl::Seconds(tower) + kForThreshold));
+    live_.intake.ExpectPlanning(absl::ToChronoNanoseconds(absl::Seconds(tower) + kForThreshold));
   }
 
   // For the requests in flight. Thread-safe.
@@ -114,40 +114,22 @@ class Pipeline final : public CandidateSource {
     if (serving == nullptr) return;
     // A typical request's hits and answer, and a few copies of its vector.
     const uint64_t each = (4 << 10) + (16 * static_cast<const GatewayGeneration&>(*serving).searcher->dim());
-    ordinary_.intake.LimitWindow(bytes / 3 * 2 / each);
-    costly_.intake.LimitWindow(bytes / 3 / each);
+    live_.intake.LimitWindow(bytes / each);
   }
 
  private:
   RequestPath LivePath(Priority priority, Intake& intake) {
-    return {
-        node_,   [this] { return node_.PinFloor(); }, intake, priority, scatter_, &audit_, &debts_, metrics_,
-        workers_};
+    return {node_,   [this] { return node_.PinFloor(); }, intake, priority, scatter_, &audit_, metrics_,
+            workers_};
   }
 
   // Mirrored requests share only the way to the replicas, and wait behind live ones there. They take no
   // worker from them, and show in none of their figures.
   RequestPath TrialPath(Intake& intake) {
-    return {node_,        [this] { return trial_.Pinned(); },
-            intake,       Priority::kCostly,
-            scatter_,     nullptr,
-            nullptr,      trial_metrics_,
-            trial_worker_};
-  }
-
-  void Enter(const std::shared_ptr<Call>& call, Entrance& ordinary, Entrance& costly) {
-    const Duration life = node_.request_life();
-    const size_t price = debts_.Price(call->sender, call->arrived);
-    const bool all_costly = price > 0 || call->requests().size() > kLargestOrdinaryCall;
-    std::array<Intake::Tickets, 2> tickets;
-    for (const v1::CandidatesRequest* request : call->requests()) {
-      Ticket ticket(call, request, life);
-      ticket.work = std::max(ticket.work, price);
-      ThreadShedder().NoteLife(ticket.deadline - call->arrived);
-      tickets[all_costly || ticket.costly ? 1 : 0].push_back(std::move(ticket));
-    }
-    ordinary.intake.Add(std::move(tickets[0]));
-    costly.intake.Add(std::move(tickets[1]));
+    return {node_,          [this] { return trial_.Pinned(); },
+            intake,         Priority::kCostly,
+            scatter_,       nullptr,
+            trial_metrics_, trial_worker_};
   }
 
   Node& node_;
@@ -159,9 +141,7 @@ class Pipeline final : public CandidateSource {
   GatewayMetrics trial_metrics_{trial_registry_};
   Scatter scatter_;
   Audit audit_;
-  Debts debts_;
-  Entrance ordinary_;
-  Entrance costly_;
+  Entrance live_;
   Entrance mirrored_;
   LiveTrial trial_;
 };

@@ -18,11 +18,11 @@ LoadGauges::LoadGauges(prometheus::Registry& registry, const char* work_class)
           GaugeFamily(registry, "genpin_overloaded", "1 while work that finds the window full is refused.")
               .Add({{"class", work_class}})) {}
 
-void LoadGauges::Show(const Admission& admission) {
-  window_.Set(admission.window());
-  held_.Set(static_cast<double>(admission.held()));
-  queueing_.Set(std::chrono::duration<double>(admission.queueing()).count());
-  overloaded_.Set(admission.overloaded() ? 1 : 0);
+void LoadGauges::Show(const Admission::Class& state, Duration in_ports) {
+  window_.Set(state.window);
+  held_.Set(static_cast<double>(state.held));
+  queueing_.Set(std::chrono::duration<double>(state.queueing + in_ports).count());
+  overloaded_.Set(state.refusing_for > 0 ? 1 : 0);
 }
 
 GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
@@ -79,6 +79,11 @@ void GatewayMetrics::NoteReplicas(Duration latency, double late, double silent) 
   replica_latency_.Set(std::chrono::duration<double>(latency).count());
   replicas_.Add({{"reason", "late"}}).Set(late);
   replicas_.Add({{"reason", "silent"}}).Set(silent);
+}
+
+void GatewayMetrics::Show(const Admission& admission) {
+  ordinary.Show(admission.ordinary(), admission.in_ports());
+  costly.Show(admission.costly(), admission.in_ports());
 }
 
 LoadReport GatewayMetrics::Report() {

@@ -25,7 +25,7 @@ enum class Step : uint8_t { kGather, kPlan, kShards, kMerge };
 class LoadGauges {
  public:
   LoadGauges(prometheus::Registry& registry, const char* work_class);
-  void Show(const Admission& admission);
+  void Show(const Admission::Class& state, Duration in_ports);
 
  private:
   prometheus::Gauge& window_;
@@ -54,6 +54,7 @@ class GatewayMetrics {
   // How many queries go round again for each Setback.
   void CountSetbacks(std::span<const uint32_t, kSetbackNames.size()> queries);
   void NoteReplicas(Duration latency, double late, double silent);
+  void Show(const Admission& admission);
   LoadReport Report();
 
   const prometheus::Counter& partial;  // the ports count answers, as they send them

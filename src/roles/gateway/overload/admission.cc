@@ -28,61 +28,88 @@ constexpr double kLeastExcess = 512;
 
 }  // namespace
 
-bool Admission::WouldAdmit(bool within_share) const {
-  const double most_held = within_share ? kMostWork + wide_window_ : kMostWork;
-  return static_cast<double>(in_flight_ + held_) < (overloaded_ ? Limit(within_share) : most_held);
+bool Admission::HasRoom(Claim claim) const {
+  const double stretch = claim.light ? 2 : 1;
+  const auto all = static_cast<double>(in_flight());
+  if (all >= most_in_flight_ + (claim.light ? kLeastWindow : 0)) return false;
+  if (!claim.costly) return static_cast<double>(ordinary_.in_flight) < stretch * ordinary_.window;
+  const double left = ordinary_.window - static_cast<double>(ordinary_.in_flight);
+  return static_cast<double>(costly_.in_flight) <
+         stretch * std::clamp(left, kLeastCostlyPart, costly_.window);
 }
 
-bool Admission::Admit(size_t work, Duration age, bool within_share) {
+bool Admission::WouldAdmit(Claim claim) const {
+  return HasRoom(claim) || (!overloaded_ && in_flight() + held() < kMostWork);
+}
+
+bool Admission::Admit(size_t work, Duration age, Claim claim) {
   youngest_ = std::min(youngest_, age);
   if (age < kStepsInPeriod * kStep || overloaded_) period_.came += work;
-  if (!WouldAdmit(within_share)) {
+  if (!WouldAdmit(claim)) {
     period_.refused += work;
+    Of(claim.costly).refusing_for = kPeriodsBehind * kStepsInPeriod;
     return false;
   }
-  held_ += work;
+  Of(claim.costly).held += work;
   return true;
 }
 
-void Admission::Start(size_t work) {
-  held_ -= work;
-  in_flight_ += work;
+void Admission::Start(size_t work, bool costly) {
+  Of(costly).held -= work;
+  Of(costly).in_flight += work;
   period_.started += work;
 }
 
-void Admission::Observe(Duration queueing) {
-  observed_ += queueing;
-  ++observations_;
+void Admission::Observe(Duration queueing, bool costly) {
+  Of(costly).observed += queueing;
+  ++Of(costly).observations;
 }
 
 void Admission::Step(const Signs& signs) {
-  const bool news = observations_ > 0 || in_flight_ == 0 || signs.stalled;
-  if (news) inside_ = std::exchange(observed_, {}) / std::max(1, std::exchange(observations_, 0));
+  for (Class* one : {&ordinary_, &costly_}) {
+    const bool news = one->observations > 0 || one->in_flight == 0 || signs.stalled;
+    if (news)
+      one->queueing = std::exchange(one->observed, {}) / std::max(1, std::exchange(one->observations, 0));
+    one->steps_without_news = news ? 0 : one->steps_without_news + 1;
+    one->refusing_for = std::max(one->refusing_for - 1, 0);
+  }
   // If even the youngest request was old when it was read, the ports are behind.
   const Duration youngest = std::exchange(youngest_, Duration::max());
-  queueing_ = inside_ + (youngest == Duration::max() ? Duration() : youngest);
-  steps_without_news_ = news ? 0 : steps_without_news_ + 1;
-  Steer(std::max(signs.least, queueing_));
-  const double most = std::max(kLeastWindow, static_cast<double>(signs.most_in_flight));
-  window_ = std::min(window_, most);
-  wide_window_ = std::min(2 * window_, most + kLeastWindow);
+  in_ports_ = youngest == Duration::max() ? Duration() : youngest;
+  most_in_flight_ = std::clamp<double>(static_cast<double>(signs.most_in_flight), kLeastWindow, kMostWork);
+  Steer(ordinary_.queueing + in_ports_);
+  ordinary_.window = std::min(ordinary_.window, most_in_flight_);
+  SteerCostlyPart(ordinary_.queueing);
   Judge(signs.waiting);
 }
 
 void Admission::Steer(Duration queueing) {
-  const auto in_flight = static_cast<double>(in_flight_);
+  const auto in_flight = static_cast<double>(ordinary_.in_flight);
+  double& window = ordinary_.window;
   const double slack = Milliseconds(kTarget - queueing).count() -
                        (kMillisecondsForEachHalving * std::log2(std::max(1 - refused_share_, 1. / 16)));
   steps_over_ = slack < 0 ? steps_over_ + 1 : 0;
   // A hiccup is no reason for a cut, and nor is a queue that the last cut has yet to shorten.
-  if (slack < 0 && ((!overloaded_ && steps_over_ < kStepsInPeriod) || in_flight > kFastestChange * window_))
+  if (slack < 0 && ((!overloaded_ && steps_over_ < kStepsInPeriod) || in_flight > kFastestChange * window))
     return;
   // A shared scan that is swamped finishes nothing at all, so no news is not good news.
-  if (slack >= 0 && steps_without_news_ > kStepsOfGoodNews) return;
+  if (slack >= 0 && ordinary_.steps_without_news > kStepsOfGoodNews) return;
   // Work that waits for a silent shard or a distant one needs room, and is no load.
   const bool idle = !overloaded_ && queueing < kTarget / 2;
-  window_ *= idle ? kFastestChange : std::max(1 + (kGain * slack), 1 / kFastestChange);
-  window_ = std::clamp(window_, kLeastWindow, std::clamp<double>(2 * in_flight, idle_window_, kMostWork));
+  window *= idle ? kFastestChange : std::max(1 + (kGain * slack), 1 / kFastestChange);
+  const double used = in_flight + static_cast<double>(costly_.in_flight);
+  window = std::clamp(window, kLeastWindow, std::max(2 * used, kIdleWindow));
+}
+
+// It makes way at half of the others' target, and may itself queue for twice that target.
+void Admission::SteerCostlyPart(Duration ordinary_queueing) {
+  const Duration queueing = std::max(2 * ordinary_queueing, costly_.queueing / 2);
+  if (queueing < kTarget && costly_.steps_without_news > kStepsOfGoodNews) return;
+  const double change =
+      queueing < kTarget / 2 ? kFastestChange : 1 + (kGain * Milliseconds(kTarget - queueing).count());
+  const double most = std::max(2 * static_cast<double>(costly_.in_flight), kLeastWindow);
+  costly_.window = std::clamp(costly_.window * std::max(change, 1 / kFastestChange), kLeastCostlyPart,
+                              std::min(most, most_in_flight_ / 3));
 }
 
 void Admission::Judge(bool waiting) {

@@ -4,6 +4,9 @@
 // its way, and grows otherwise. Work that finds it full waits. If work keeps coming faster than it starts,
 // that is overload, and then work that finds the window full is refused at once. So a burst or a stall costs
 // time, and only a lasting excess costs refusals.
+//
+// Costly work waits behind the rest on its whole way, so it takes no room from that. It may fill what the
+// rest leaves of the window, up to a part that shrinks long before the window does.
 #pragma once
 
 #include <chrono>
@@ -20,60 +23,68 @@ class Admission {
   static constexpr Duration kStep = std::chrono::milliseconds(10);
   // With the scan's period and the gateway's own work, it leaves room for the spread within 40 ms.
   static constexpr Duration kTarget = std::chrono::milliseconds(10);
-  static constexpr double kIdleWindow = 1024;
+  static constexpr double kIdleWindow = 1024;  // a burst after a lull starts so much at once
   static constexpr double kLeastWindow = 64;
 
-  // A burst after a lull starts up to `idle_window` at once.
-  explicit Admission(double idle_window = kIdleWindow) : idle_window_(idle_window) {}
+  static constexpr double kLeastCostlyPart = 16;
+
+  struct Claim {
+    bool costly;
+    bool light;  // Its sender uses less than the others. It may exceed the window, which then shrinks for
+                 // them.
+  };
 
   // Whether to take work that reached the machine `age` ago. If so, it is held until it starts or is dropped.
-  // Work that is within its sender's share may exceed the window, which then shrinks for the others.
-  bool Admit(size_t work, Duration age, bool within_share = false);
-  bool WouldAdmit(bool within_share) const;
-  bool HasRoom(bool within_share = false) const {
-    return static_cast<double>(in_flight_) < Limit(within_share);
-  }
-  void Start(size_t work);
-  void Drop(size_t work) { held_ -= work; }
-  void Finish(size_t work) { in_flight_ -= work; }
+  bool Admit(size_t work, Duration age, Claim claim = {});
+  bool WouldAdmit(Claim claim) const;
+  bool HasRoom(Claim claim = {}) const;
+  void Start(size_t work, bool costly = false);
+  void Drop(size_t work, bool costly = false) { Of(costly).held -= work; }
+  void Finish(size_t work, bool costly = false) { Of(costly).in_flight -= work; }
 
   // Notes how long work that has started spent in queues.
-  void Observe(Duration queueing);
+  void Observe(Duration queueing, bool costly = false);
   struct Signs {
     bool waiting = false;               // some work waits for room
     bool stalled = false;               // the work in flight waits for a silent shard
-    Duration least{};                   // that the queueing delay counts as
     size_t most_in_flight = kMostWork;  // that there is memory for
   };
   // Call every kStep.
   void Step(const Signs& signs);
 
+  // The ordinary work, or the costly.
+  struct Class {
+    double window;  // or the part of it
+    size_t in_flight = 0;
+    size_t held = 0;
+    Duration queueing{};  // after the start
+    int steps_without_news = 0;
+    int refusing_for = 0;  // steps, since some was refused
+    // Since the last step.
+    Duration observed{};
+    int observations = 0;
+  };
+  const Class& ordinary() const { return ordinary_; }
+  const Class& costly() const { return costly_; }
   bool overloaded() const { return overloaded_; }
-  double window() const { return window_; }
-  size_t held() const { return held_; }
-  size_t in_flight() const { return in_flight_; }
-  Duration queueing() const { return queueing_; }
+  double window() const { return ordinary_.window; }
+  size_t in_flight() const { return ordinary_.in_flight + costly_.in_flight; }
+  size_t held() const { return ordinary_.held + costly_.held; }
+  Duration in_ports() const { return in_ports_; }
 
  private:
-  double Limit(bool within_share) const { return within_share ? wide_window_ : window_; }
+  Class& Of(bool costly) { return costly ? costly_ : ordinary_; }
   void Steer(Duration queueing);
+  void SteerCostlyPart(Duration ordinary_queueing);
   void Judge(bool waiting);
 
-  double idle_window_;
-  double window_ = idle_window_;
-  double wide_window_ = 2 * window_;
-  size_t in_flight_ = 0;
-  size_t held_ = 0;
+  Class ordinary_{kIdleWindow};
+  Class costly_{kLeastWindow};
+  double most_in_flight_ = kMostWork;
   bool overloaded_ = false;
   int steps_over_ = 0;  // the target, in a row
-  int steps_without_news_ = 0;
-  Duration queueing_{};
-  Duration inside_{};  // its part after the start
-
-  // Since the last step.
-  Duration youngest_ = Duration::max();
-  Duration observed_{};
-  int observations_ = 0;
+  Duration in_ports_{};
+  Duration youngest_ = Duration::max();  // since the last step
 
   // Since the last judgement.
   struct Period {

@@ -123,6 +123,38 @@ TEST(Admission, AStallIsAbsorbedWithoutRefusals) {
   EXPECT_EQ(cluster.Run(2000, 70, 100).refused, 0);
 }
 
+TEST(Admission, AHostThatStealsTimeAtHighLoadCausesNoRefusal) {
+  for (const int capacity : {10, 100}) {
+    Cluster cluster;
+    for (int stall = 0; stall < 60; ++stall) {
+      EXPECT_EQ(cluster.Run(400, capacity * 9 / 10, capacity).refused, 0);
+      EXPECT_EQ(cluster.Run(10 + (stall % 21), capacity * 9 / 10, 0).refused, 0);
+    }
+  }
+}
+
+TEST(Admission, CostlyWorkTakesNoRoomFromTheRestAndMakesWayFirst) {
+  Admission admission;
+  const auto run = [&](Duration ordinary, Duration costly) {
+    for (int step = 0; step < 300; ++step) {
+      admission.Finish(admission.costly().in_flight, true);
+      while (admission.HasRoom({.costly = true}) && admission.Admit(1, {}, {.costly = true}))
+        admission.Start(1, true);
+      admission.Observe(ordinary);
+      admission.Observe(costly, true);
+      admission.Step({.most_in_flight = 6000});
+      ASSERT_TRUE(admission.HasRoom());
+      ASSERT_GE(admission.window(), Admission::kIdleWindow);
+    }
+  };
+  for (const auto& [ordinary, costly] : {std::pair(8, 0), {0, 40}}) {
+    run({}, {});
+    EXPECT_EQ(admission.costly().in_flight, 2000);
+    run(milliseconds(ordinary), milliseconds(costly));
+    EXPECT_EQ(admission.costly().in_flight, Admission::kLeastCostlyPart);
+  }
+}
+
 TEST(Admission, AMomentAtATenthOfCapacityIsAbsorbedToo) {
   Cluster cluster;
   cluster.Run(5000, 70, 100);

@@ -6,8 +6,10 @@ namespace genpin {
 namespace {
 
 struct SilentCall final : Call {
-  std::span<const v1::CandidatesRequest* const> requests() const override { return {}; }
+  std::span<const v1::CandidatesRequest* const> requests() const override { return all; }
   void Deliver(v1::ResponseBatch&, Instant) override {}
+
+  std::vector<const v1::CandidatesRequest*> all;
 };
 
 // Before a server that finishes 100 requests in each step, in order.
@@ -21,20 +23,22 @@ class Intakes : public testing::Test {
     const auto call = std::make_shared<SilentCall>();
     call->arrived = BootClock::now();
     call->sender = sender;
-    intake.Add(Intake::Tickets(requests, Ticket(call, &request, std::chrono::hours(1))));
+    call->all.assign(requests, &request);
+    intake.Add(call, std::chrono::hours(1));
   }
 
   void Step() {
     const size_t done = std::min(in_flight, kCapacity);
     in_flight -= done;
-    intake.Observe(Admission::kStep * in_flight / kCapacity);
-    intake.Finish(done);
+    intake.Observe(Admission::kStep * in_flight / kCapacity, false);
+    intake.Finish(done, false);
     clock.run_one();
   }
 
   void Start(const std::vector<Intake::Tickets>& groups) {
     for (const Intake::Tickets& group : groups) {
       ++groups_started;
+      latest = group;
       in_flight += group.size();
       for (const Ticket& ticket : group) ++started[ticket.call->sender.connection];
     }
@@ -45,6 +49,7 @@ class Intakes : public testing::Test {
   }
 
   const v1::CandidatesRequest request;
+  Tickets latest;  // group
   size_t in_flight = 0;
   size_t groups_started = 0;
   std::array<size_t, 3> started{};
@@ -74,22 +79,35 @@ TEST_F(Intakes, SingleRequestsFormGroupsButALoneCallerNeverWaits) {
   for (int i = 0; i < 100; ++i) {
     Send(kModest, 1);
     ASSERT_EQ(in_flight, 1);
-    intake.Finish(std::exchange(in_flight, 0));
+    intake.Finish(std::exchange(in_flight, 0), false);
   }
   Send(kModest, 4);  // which stay in flight
   in_flight = groups_started = 0;
   for (int i = 0; i < 1600; ++i) {
     Send(kGreedy, 1);
-    intake.Finish(std::exchange(in_flight, 0));
+    intake.Finish(std::exchange(in_flight, 0), false);
   }
   EXPECT_LT(groups_started, 800);
   EXPECT_GT(started[kGreedy.connection], 1600 - 16) << "a full group waits for no timer";
   while (started[kGreedy.connection] < 1600) clock.run_one();
 }
 
+TEST_F(Intakes, OnlyWhatTakesFarLongerThanUsualRaisesASendersPrice) {
+  const auto run = [&](const net::Peer& sender, double seconds, double usual_seconds) {
+    for (int i = 0; i < 100; ++i) {
+      Send(sender, 1);
+      intake.Charge(latest.front(), seconds, usual_seconds);
+      intake.Finish(latest.front().work, latest.front().costly);
+    }
+    return latest.front();
+  };
+  EXPECT_TRUE(run(kGreedy, 0.01, 100e-6).costly);
+  EXPECT_EQ(run(kModest, 0.1, 0.05).work, 1);
+}
+
 // As from a client that sends more only when it has answers.
 TEST_F(Intakes, AStandingQueueHoldsUpOnlyItsSender) {
-  Send(kGreedy, 10'000);
+  for (int batch = 0; batch < 40; ++batch) Send(kGreedy, 250);
   for (int step = 0; step < 50; ++step) {
     const size_t greedy_before = started[kGreedy.connection];
     Step();

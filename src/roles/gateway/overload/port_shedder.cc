@@ -23,8 +23,8 @@ constexpr double kLeastBusy = 0.2;
 // Or a request's life, if that is shorter.
 constexpr Duration kPatience = milliseconds(150);
 constexpr Duration kLull = milliseconds(200);
-// The thread has been doing more than it can, so only this part of that is anyone's share.
-constexpr double kShared = 0.5;
+// A refusal counts as this part of the message.
+constexpr double kRefusing = 0.1;
 constexpr double kBestKept = 0.9;
 // Of the mean message. Refusing a smaller one would save nothing.
 constexpr double kTrifle = 1. / 8;
@@ -38,9 +38,13 @@ bool PortShedder::Admit(const Unparsed& message, Instant now) {
   if (now >= period_.began + kPeriod) Judge(now);
   const double work = 1 + (static_cast<double>(message.bytes) / kBytesInUnit);
   const Duration age = now - message.arrived;
-  const bool within_share = shares_.Ask(message.sender, work) >= work;
   const bool waited = std::min(message.arrived, message.backlog_since) < now - kTarget;
-  const bool refused = shedding_ && message.single && waited && !within_share && work > kTrifle * mean_work_;
+  bool refused = shedding_ && message.single && waited && work > kTrifle * mean_work_;
+  if (shedding_ || behind_for_ > Seconds()) {
+    const FairQueue::Sender sender = senders_.Find(message.sender);
+    refused = refused && !sender.IsLight(false, work);
+    sender.Use(false, refused ? kRefusing * work : work);
+  }
   ++period_.messages;
   period_.came += work;
   period_.waited += work * age;
@@ -55,9 +59,7 @@ void PortShedder::NoteLife(Duration life) {
 
 void PortShedder::Judge(Instant now) {
   const Period period = std::exchange(period_, {.began = now, .cpu_seconds = cpu_seconds_()});
-  // Next to nothing is parsed while a backlog is cleared.
-  most_parsed_ = std::max(kBestKept * most_parsed_, period.came - period.refused);
-  shares_.Divide(kShared * most_parsed_);
+  senders_.Age();
   mean_work_ = std::max(kBestKept * mean_work_, period.came / std::max(period.messages, 1.));
   const Seconds length = now - period.began;
   const Seconds wait = period.waited / std::max(period.came, 1.);

@@ -2,8 +2,7 @@
 // it.
 //
 // If the thread is busy and its messages keep waiting for long, and this is no backlog that is on its way
-// out, then those that have waited are refused unparsed, until next to none is. Senders within their share
-// pass.
+// out, then those that have waited are refused unparsed, until next to none is. Light senders pass.
 #pragma once
 
 #include <functional>
@@ -11,7 +10,7 @@
 #include "base/clock.h"
 #include "base/threads.h"
 #include "roles/gateway/api/candidate_source.h"
-#include "roles/gateway/overload/shares.h"
+#include "roles/gateway/overload/fair_queue.h"
 
 namespace genpin {
 
@@ -32,9 +31,8 @@ class PortShedder {
   void Judge(Instant now);
 
   const std::function<double()> cpu_seconds_;
-  Shares shares_;
-  double most_parsed_ = 0;  // in a period, lately
-  double mean_work_ = 0;    // of a message, likewise
+  FairQueue senders_;     // only its accounts, and only while the thread is behind
+  double mean_work_ = 0;  // of a message, lately
   struct Period {
     Instant began;
     double cpu_seconds = 0;  // by then

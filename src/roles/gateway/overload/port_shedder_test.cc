@@ -71,6 +71,17 @@ TEST(PortShedder, ABacklogThatDrainsInTimeIsNotRefused) {
   EXPECT_EQ(port.Run(5000, 4).refused, 0);
 }
 
+TEST(PortShedder, AHostThatStealsTimeCausesNoRefusal) {
+  for (const Duration life : {40ms, 50ms, 1000ms}) {
+    Port port(life);
+    for (int stall = 10; stall <= 30; ++stall) {
+      port.Run(100, 4);
+      port.Stall(stall, 4);
+      EXPECT_EQ(port.Run(300, 4).refused, 0) << stall << " ms of " << life / 1ms;
+    }
+  }
+}
+
 TEST(PortShedder, ABacklogThatIsPastSavingMakesWay) {
   Port port(50ms);
   port.Run(1000, 4);

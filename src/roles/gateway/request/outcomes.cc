@@ -22,7 +22,7 @@ v1::ResponseBatch& ThreadBatch() {
 Outcomes::~Outcomes() {
   Deliver();
   CountRefusals();
-  if (finished_work_ > 0) intake_.Finish(finished_work_);
+  if (finished_work_ > 0) intake_.Finish(finished_work_, costly_);
   if (answered_) metrics_.latency.Add(latencies_);
 }
 
@@ -68,6 +68,7 @@ v1::ResponseBatch& Outcomes::BatchFor(Ticket& ticket) {
   if (ticket.call != call_) Deliver();
   call_ = std::exchange(ticket.call, nullptr);
   if (ticket.started) finished_work_ += ticket.work;
+  costly_ = ticket.costly;
   return ThreadBatch();
 }
 

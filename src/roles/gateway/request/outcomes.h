@@ -41,6 +41,7 @@ class Outcomes {
   Instant write_by_ = Instant::max();
 
   size_t finished_work_ = 0;
+  bool costly_ = false;  // Tickets that have started together are of one class.
   LatencyTally latencies_;
   bool answered_ = false;
   absl::Status refusal_;

@@ -30,12 +30,10 @@ Instant GiveUpTime(Instant now, Instant deadline) { return now + (deadline - now
 
 // Whether to refuse a request that was admitted, and has `waited` for a worker.
 bool MakesWay(const RequestPath& path, const Ticket& ticket, Duration waited, Instant now) {
-  if (path.debts == nullptr) return false;  // Nobody waits for a trial's.
+  if (!path.live()) return false;  // Nobody waits for a trial's.
   // One that has waited so long for the runs before it would not outlast its own.
   if (ticket.costly) return waited > ticket.deadline - now;
-  // Its sender has run into debt since.
-  return path.priority == Priority::kOrdinary && path.intake.overloaded() &&
-         path.debts->Price(ticket.call->sender, now) > 0;
+  return waited > Admission::kTarget && path.intake.Underpriced(ticket);
 }
 
 // Requests on their way through one generation. It is pinned once, when the flight is made, and the
@@ -159,10 +157,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
     std::vector<double> seconds(requests.size());
     std::vector<absl::Status> embedded =
         generation_.tower->Embed(requests, vectors_, seconds, path_.workers.RestFor(path_.priority));
-    for (size_t i = 0; path_.debts != nullptr && i < requests.size(); ++i) {
-      if (tickets_[i].costly) continue;  // It has paid in advance.
-      path_.debts->Charge(tickets_[i].call->sender, seconds[i], generation_.tower->usual_seconds(), began_);
-    }
+    for (size_t i = 0; path_.live() && i < requests.size(); ++i)
+      path_.intake.Charge(tickets_[i], seconds[i], generation_.tower->usual_seconds());
 
     for (size_t i = 0; i < requests.size(); ++i) {
       const absl::StatusOr<const Selection*> selection = selections_.Add(*requests[i]);
@@ -206,7 +202,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (search_->finished()) return;
     Round round = GatewayGeneration::PlanRound(pin_, *search_, std::move(missing),
                                                path_.scatter.Unreachable(generation_.key.id));
-    ChargeSelections(now);
+    ChargeSelections();
     round.priority = path_.priority;
     round.give_up = GiveUpTime(now, earliest);
     round.deadline = latest;
@@ -231,12 +227,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   // Only the plan shows that a filter, a cap or a Bloom filter will make the replicas score much of the
   // catalog.
-  void ChargeSelections(Instant now) const {
-    for (size_t i = 0; path_.debts != nullptr && i < tickets_.size(); ++i) {
+  void ChargeSelections() const {
+    for (size_t i = 0; path_.live() && i < tickets_.size(); ++i) {
       if (tickets_[i].call == nullptr) continue;
       for (const size_t query : queries_.QueriesOf(i)) {
         if (const std::optional<ScanPrice> price = search_->PriceOf(query))
-          path_.debts->Charge(tickets_[i].call->sender, price->seconds, price->plain_seconds, now);
+          path_.intake.Charge(tickets_[i], price->seconds, price->plain_seconds);
       }
     }
   }
@@ -245,7 +241,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
   void Merge(const RoundResult& result, Instant replied) {
     const Instant now = BootClock::now();
     if (result.end == RoundResult::End::kRetired) return Restart(result.floor);
-    if (rounds_ == 1) path_.intake.Observe(queueing_ + result.queueing + (now - replied));
+    if (rounds_ == 1)
+      path_.intake.Observe(queueing_ + result.queueing + (now - replied), tickets_.front().costly);
     if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
     position_ = std::min(position_, PositionOf(result));

@@ -5,7 +5,6 @@
 
 #include "roles/gateway/audit/audit.h"
 #include "roles/gateway/metrics/metrics.h"
-#include "roles/gateway/overload/debts.h"
 #include "roles/gateway/overload/intake.h"
 #include "roles/gateway/request/positions.h"
 #include "roles/gateway/request/workers.h"
@@ -16,13 +15,14 @@ namespace genpin {
 
 // What every request uses. All of it outlives the workers' running.
 struct RequestPath {
+  bool live() const { return audit != nullptr; }
+
   Node& node;
   std::function<absl::StatusOr<Pin>()> pin;  // the floor, except in a trial
   Intake& intake;
   Priority priority;
   Scatter& scatter;
   Audit* audit;  // null in a trial
-  Debts* debts;  // likewise
   GatewayMetrics& metrics;
   Workers& workers;
   std::shared_ptr<SeenPosition> seen = std::make_shared<SeenPosition>();

@@ -1,0 +1,49 @@
+#include "roles/gateway/overload/ticket.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace genpin {
+namespace {
+
+using std::chrono::milliseconds;
+
+size_t SizeOf(const v1::CandidatesRequest& request) {
+  size_t values = request.item_ids_size() + request.exclude_item_ids_size();
+  for (const auto& [name, feature] : request.features()) {
+    values += 1 + feature.ints_size() + std::max(feature.floats_size(), feature.doubles_size());
+    for (const std::string& text : feature.strings()) values += 1 + (text.size() / sizeof(int64_t));
+  }
+  constexpr size_t kTypical = 256;
+  // Each replica reads a filter's lists, and a string is hashed first.
+  for (const v1::Condition& condition : request.filter()) {
+    values += (kTypical / 8) + ((condition.any_of_ints_size() + condition.none_of_ints_size()) / 4);
+    for (const auto* texts : {&condition.any_of(), &condition.none_of()}) {
+      for (const std::string& text : *texts) values += 1 + (text.size() / 64);
+    }
+  }
+  // The search looks past the items that are capped or seen.
+  values += (request.has_cap() ? kTypical : 0) + (request.exclude_bloom().size() / 48);
+  return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;
+}
+
+Instant DeadlineOf(const v1::CandidatesRequest& request, const Call& call, Duration life) {
+  if (request.timeout_ms() != 0) life = std::min<Duration>(life, milliseconds(request.timeout_ms()));
+  return std::min(call.deadline, call.arrived + life);
+}
+
+uint8_t KindOf(const v1::CandidatesRequest& request, size_t size) {
+  return (size >= Ticket::kCostlyWork ? 1 : 0) + (request.filter().empty() ? 0 : 2) +
+         (request.has_cap() ? 4 : 0) + (request.exclude_bloom().empty() ? 0 : 8);
+}
+
+}  // namespace
+
+Ticket::Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life)
+    : call(std::move(its_call)),
+      request(its_request),
+      deadline(DeadlineOf(*request, *call, life)),
+      size(SizeOf(*request)),
+      kind(KindOf(*request, size)) {}
+
+}  // namespace genpin

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "roles/gateway/api/candidate_source.h"
+
+namespace genpin {
+
+// A request that is owed its one outcome. Its work counts in typical requests.
+struct Ticket {
+  // From so much work, a request waits behind the others at every step.
+  static constexpr size_t kCostlyWork = 4;
+  static constexpr size_t kKinds = 16;
+
+  // It lives no longer than `life`.
+  Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life);
+
+  // Whether it has nothing that could make its search longer than usual.
+  bool plain() const { return kind == 0; }
+
+  std::shared_ptr<Call> call;  // keeps `request` valid; null once the outcome is delivered
+  const v1::CandidatesRequest* request;
+  Instant deadline;
+  size_t size;         // the work that its fields show: a rough measure of both time and memory
+  size_t work = size;  // or more, if its sender's requests of this kind have been taking more
+  uint8_t kind;        // a bit each for being large, a filter, a cap and a Bloom filter
+  bool costly = size >= kCostlyWork;
+  bool started = false;
+};
+
+using Tickets = std::vector<Ticket>;
+
+}  // namespace genpin
