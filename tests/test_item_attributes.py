@@ -79,3 +79,26 @@ def test_a_change_binds_at_once_and_outlasts_additions_rollouts_and_disks(
     pq.write_table(pa.table({"item_id": changed, "craetor": changed}), tmp_path / "typo.parquet")
     refused = cluster.run("items set", "--attributes", tmp_path / "typo.parquet", check=False)
     assert refused.returncode == 1 and 'no generation has the attribute "craetor"' in refused.stderr
+
+
+def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_cluster, attributed, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(attributed[0])
+    cluster.pause(*cluster.nodes("replica"))
+    set_creators(cluster, np.load(attributed[0].ids)[:5], [-7] * 5)
+    with faults.away(next((cluster.directory / "store/default/items/segments").glob("*/*"))):
+        cluster.resume(*cluster.nodes("replica"))
+        wait_for_missing(cluster, [])
+        code, answer = cluster.query(MARKED)
+        assert code == 503 and "change of attributes at position 1" in str(answer)
+        (tmp_path / "marked.jsonl").write_text(json.dumps(attributed[0].first_requests(1)[0] | MARKED))
+        patient = "--timeout-ms", 1000
+        filtered = cluster.start_load(
+            attributed[0], 1000, 3600, *patient, "--requests", tmp_path / "marked.jsonl"
+        )
+        cluster.wait_for_traffic(filtered)
+        plain = cluster.start_load(attributed[0], 200, 2, *patient).summary()
+        filtered.stop()
+        assert plain["complete"] == plain["sent"] and filtered.summary()["complete"] == 0
+    program.wait_until(lambda: cluster.query(MARKED)[0] == 200, "the replica to catch up")
+    assert len(marked(cluster)) == 5

@@ -36,6 +36,9 @@ void Add(CLI::App& app) {
   command.add_option("--store-rate", *megabytes, "The most MB/s that all nodes together read from the store")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  // Off by default. It lets an upload service add videos over gRPC, served within a second, with no access of
+  // its own to etcd or the store. It is off because an upgrade must not open a port that writes. Turn it on
+  // for such a service; `genpin items` does not need it. See journal/item-log.md.
   command
       .add_option("--items-listen", options->items_listen,
                   "Where to serve the gRPC service Items, for writers")

@@ -32,4 +32,9 @@ inline uint64_t PositionIn(const Sections& sections, SectionId id) {
   return highest;
 }
 
+// Of a kDropped. A replica that is behind a scan's least position says so by naming that position.
+inline bool DroppedAsBehind(const Sections& reply) {
+  return reply.Find(SectionId::kLeastPosition).has_value();
+}
+
 }  // namespace genpin

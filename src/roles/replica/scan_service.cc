@@ -42,6 +42,13 @@ Sections WithChangedIds(const Sections& sections, const QueuedScan& scan, uint64
   return std::move(more).Build();
 }
 
+uint64_t PositionOf(const QueuedScan& scan) {
+  uint64_t position = scan.targets.empty() ? 0 : UINT64_MAX;
+  for (const QueuedScan::Target& target : scan.targets)
+    position = std::min(position, target.shard->added ? target.shard->added->view()->position : 0);
+  return position;
+}
+
 Sections OwnCorePool() {
   const std::vector<uint32_t> cpus = AllowedCpus();
   const CpuLimit quota = CpuQuota();
@@ -113,8 +120,13 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     const uint64_t position = AddAddedItems(request, takedowns, scan);
     reply.sections = WithPosition({}, SectionId::kPosition, position);
     const LoadedShard& shard = scan.targets.front().shard->data();
-    if (position >= PositionIn(request.sections, SectionId::kLeastPosition))
+    if (const uint64_t least = PositionIn(request.sections, SectionId::kLeastPosition); position < least) {
+      reply.sections = WithPosition(reply.sections, SectionId::kLeastPosition, least);
+    } else {
       scan.job = ScanJob::Parse(request.payload, shard.dim(), request.sections, shard.attributes().schema());
+    }
+  } else {
+    reply.sections = WithPosition(reply.sections, SectionId::kPosition, PositionOf(scan));
   }
   if (scan.job == nullptr) {
     if (is_scan) metrics_.unanswered.Increment();

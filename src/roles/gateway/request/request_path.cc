@@ -245,6 +245,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       path_.intake.Observe(queueing_ + result.queueing + (now - replied), tickets_.front().costly);
     if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
+    if (result.end == RoundResult::End::kBehind) return GoOnWithoutSelections();
     position_ = std::min(position_, PositionOf(result));
     if (rounds_ == 1 && !result.answers.empty()) path_.seen->Note(position_, now);
     SearchBatch::Setbacks setbacks;
@@ -305,6 +306,17 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (const auto own = queries_.QueriesOf(request); path_.audit != nullptr && own.size() == 1)
       path_.audit->Offer(pin_, queries_.queries()[own.front()], answer, position_);
     outcomes.Respond(ticket, pin_, answer, queries_.VectorsOf(request), position_);
+  }
+
+  // Only a selection goes by attributes, so the requests that have shared its frame start again.
+  void GoOnWithoutSelections() {
+    std::vector<Ticket> tickets = TakeOpenTickets();
+    const absl::Status why = absl::UnavailableError(
+        absl::StrCat("a shard has no copy that has read the change of attributes at position ",
+                     pin_.item_position, " of the item log"));
+    Refuse(path_, tickets,
+           [&](const Ticket& ticket) { return HasSelection(*ticket.request) ? why : absl::OkStatus(); });
+    Start(path_, std::move(tickets), 0);
   }
 
   // A retired generation is never a reason for a partial answer.

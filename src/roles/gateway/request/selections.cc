@@ -17,7 +17,7 @@ absl::StatusOr<const Selection*> Selections::Add(const v1::CandidatesRequest& re
     return absl::InvalidArgumentError(absl::StrFormat(
         "filter has no condition on \"%s\", which this generation requires of every request", name));
   }
-  if (request.filter().empty() && !request.has_cap() && request.exclude_bloom().empty()) return nullptr;
+  if (!HasSelection(request)) return nullptr;
   ASSIGN_OR_RETURN(Selection selection, SelectionOf(request, schema_));
   for (const Condition& condition : selection.filter) used_.set(condition.attribute);
   if (selection.cap) used_.set(selection.cap->attribute);

@@ -13,6 +13,10 @@
 
 namespace genpin {
 
+inline bool HasSelection(const v1::CandidatesRequest& request) {
+  return !request.filter().empty() || request.has_cap() || !request.exclude_bloom().empty();
+}
+
 // One thread at a time. What it is made from must outlive it.
 class Selections {
  public:

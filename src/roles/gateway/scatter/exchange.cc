@@ -9,6 +9,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "io/net/timer.h"
+#include "io/sections/position.h"
 
 namespace genpin {
 namespace {
@@ -188,7 +189,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     ask.pending = false;
     --pending_;
     if (reply != nullptr && reply->header.kind == FrameKind::kDropped) {
-      ask.dropped = true;
+      (DroppedAsBehind(reply->sections) ? behind_ : ask.dropped) = true;
       return Advance();
     }
     if (reply != nullptr && round_.priority == Priority::kOrdinary)
@@ -231,7 +232,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     } else if (std::ranges::any_of(missing,
                                    [&](uint32_t shard) { return lane_.RoutesFor(round_).Heard(shard); })) {
       if (!last_chance) return false;
-      result.end = RoundResult::End::kOverdue;
+      result.end = behind_ ? RoundResult::End::kBehind : RoundResult::End::kOverdue;
       if (!lane_.stalled()) result.queueing = now - round_.planned;
     } else {
       result.missing = std::move(missing);
@@ -305,7 +306,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   std::deque<Ask> asks_;       // all others
   const Ask* last_ = nullptr;  // to be answered
   size_t pending_ = 0;
-  Instant next_;  // when to advance
+  bool behind_ = false;  // a replica, in the item log
+  Instant next_;         // when to advance
   uint64_t cpu_us_ = 0;
 };
 

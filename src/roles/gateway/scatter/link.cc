@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "absl/log/log.h"
+#include "io/sections/position.h"
 #include "rollout/record/fleet/reach.h"
 #include "rollout/record/keys.h"
 #include "search/codes/messages.h"
@@ -98,6 +99,7 @@ void ReplicaLink::Disconnect(bool redial) {
   account_.Forgive();
   holdings_.clear();
   told_ = nullptr;
+  lagging_generation_ = 0;
   ++context_.changes;
   const std::map<uint32_t, Sent> failed = std::exchange(sent_, {});
   if (redial) {
@@ -128,6 +130,8 @@ void ReplicaLink::Upkeep() {
   suspected_ = greeted_ && (quiet_upkeeps_ > 1 || account_.Lag(BootClock::now()) > *context_.patience);
   if (suspected_) Ping();
   if (--upkeeps_until_ping_ <= 0) Probe();
+  if (!holdings_.contains(lagging_generation_)) lagging_generation_ = 0;
+  if (lags()) Inquire(lagging_generation_, BootClock::now());
   for (const auto& [generation, holdings] : holdings_) {
     if (holdings.shards.size() < std::max<size_t>(1, ToHold(holdings.shard_count).size()) &&
         holdings.floor <= generation)
@@ -191,7 +195,7 @@ uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
 }
 
 Duration ReplicaLink::LeastArrears() const {
-  return silent() ? Duration::max() : Duration(draining_ || entry_->draining ? 1 : 0);
+  return silent() ? Duration::max() : Duration(draining_ || entry_->draining || lags() ? 1 : 0);
 }
 
 Duration ReplicaLink::Arrears(Instant now) const {
@@ -253,20 +257,33 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   if (answered)
     queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.report.queued_us);
   const bool dropped = reply.header.kind == FrameKind::kDropped;
-  if (dropped) account_.NoteDrop(BootClock::now());
+  const bool full = dropped && !DroppedAsBehind(reply.sections);
+  if (full) account_.NoteDrop(BootClock::now());
   if (IsOrdinaryScan(sent.header)) {
     account_.Settle(sent.at, BootClock::now());
     if (answered) {
       const Duration round_trip = BootClock::now() - sent.at;
       context_.patience.Observe(round_trip, std::chrono::microseconds(reply.report.queued_us));
       account_.Observe(round_trip, *context_.patience);
-    } else if (dropped) {
+    } else if (full) {
       account_.Observe(Duration::max(),
                        *context_.patience);  // or a copy without room would seem the quickest
     }
   }
   if (reply.header.kind == FrameKind::kHolds && !sent.shards.empty()) LearnHoldings(sent, reply);
+  if (!sent.shards.empty()) LearnPosition(sent, reply);
   if (sent.on_reply) sent.on_reply(answered || dropped ? &reply : nullptr);
+}
+
+void ReplicaLink::LearnPosition(const Sent& sent, const Frame& reply) {
+  const uint64_t generation = sent.header.name.generation;
+  const uint64_t position = PositionIn(reply.sections, SectionId::kPosition);
+  if (!reply.shards.empty() &&
+      (context_.log_front.Lags(position, sent.at) || DroppedAsBehind(reply.sections))) {
+    lagging_generation_ = generation;
+  } else if (generation == lagging_generation_) {
+    lagging_generation_ = 0;
+  }
 }
 
 // Its word replaces ours for the shards that it was asked about.

@@ -12,6 +12,7 @@
 
 #include "io/frames/channel.h"
 #include "roles/gateway/scatter/account.h"
+#include "roles/gateway/scatter/log_front.h"
 #include "roles/node/node.h"
 
 namespace genpin {
@@ -24,6 +25,7 @@ struct LinkContext {
   std::string cluster_id;
   Patience patience;
   uint64_t changes = 0;  // rises whenever it changes who can be asked for what
+  LogFront log_front;
 };
 
 // Use only on its lane's thread.
@@ -77,6 +79,8 @@ class ReplicaLink {
   void Probe();
   // Whether it has lately replied to a scan. If not, its last queue says nothing.
   bool in_use() const { return upkeeps_in_use_ > 0; }
+  // Whether it is behind in the item log. Its answers are right, but lack the newest items.
+  bool lags() const { return lagging_generation_ != 0; }
   const CorePool& pool() const { return pool_; }
   Account& account() { return account_; }
   // How far it is behind, or zero. One that is about to stop counts as just behind, and a silent one as last.
@@ -118,6 +122,7 @@ class ReplicaLink {
   void OnClose(const absl::Status& status);
   void OnFrame(const Frame& reply);
   void LearnHoldings(const Sent& sent, const Frame& reply);
+  void LearnPosition(const Sent& sent, const Frame& reply);
   void Ping();
 
   LinkContext& context_;
@@ -144,6 +149,7 @@ class ReplicaLink {
   uint32_t last_id_ = 0;
   std::map<uint32_t, Sent> sent_;
   std::map<uint64_t, Holdings> holdings_;  // by generation
+  uint64_t lagging_generation_ = 0;
   CorePool pool_;
   Account account_;
   std::array<Duration, kPriorities> queued_{};

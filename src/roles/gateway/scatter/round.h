@@ -18,6 +18,7 @@ struct RoundResult {
     kScanned,  // all but the missing shards, which have no replica that is alive
     kRetired,  // a shard is missing, and a replica has retired the generation
     kOverdue,  // live replicas did not answer in time, or had no room
+    kBehind,   // the same, and one has not reached the least position of the item log that a query needs
   };
 
   // For SearchBatch::Merge. They point into this.

@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "io/frames/channel.h"
 #include "io/net/event_loop.h"
+#include "io/sections/position.h"
 
 namespace genpin {
 namespace {
@@ -200,6 +201,45 @@ TEST_F(ScatterTest, ALinkThatAnswersOutranksTheDirectory) {
   List({&successor}, /*ready=*/0);
   EXPECT_TRUE(Complete());
   List({});
+  EXPECT_TRUE(Complete());
+}
+
+FakeReplica::Script FollowLog(const std::atomic<uint64_t>& position) {
+  return [&](Frame& reply, Channel&) {
+    if (position < PositionIn(reply.sections, SectionId::kLeastPosition)) {
+      reply.header.kind = FrameKind::kDropped;
+      reply.payload = {};
+    }
+    reply.sections = WithPosition(reply.sections, SectionId::kPosition, position);
+    return true;
+  };
+}
+
+TEST_F(ScatterTest, ACopyThatLagsInTheItemLogRestsUntilItHasCaughtUp) {
+  const std::atomic<uint64_t> head = 9;
+  std::atomic<uint64_t> reached = 5;
+  const FakeReplica level(FollowLog(head));
+  const FakeReplica lagging(FollowLog(reached));
+  Start({&level, &lagging});
+  AskUntilTried(lagging);
+  const Instant limit = BootClock::now() + seconds(30);
+  for (int in_a_row = 0; in_a_row < 2000;) {
+    ASSERT_LT(BootClock::now(), limit);
+    in_a_row = PositionIn(Ask().answers.at(0).sections, SectionId::kPosition) == head ? in_a_row + 1 : 0;
+  }
+  reached = 9;
+  for (const int before = lagging.scans(); lagging.scans() < before + 1000; Ask())
+    ASSERT_LT(BootClock::now(), limit);
+}
+
+TEST_F(ScatterTest, CopiesThatAreAllBehindAChangeAreNotTakenForOverloaded) {
+  const std::atomic<uint64_t> reached = 5;
+  const FakeReplica first(FollowLog(reached));
+  const FakeReplica second(FollowLog(reached));
+  Start({&first, &second});
+  sections_ = WithPosition({}, SectionId::kLeastPosition, 6);
+  EXPECT_EQ(Ask().end, End::kBehind);
+  sections_ = {};
   EXPECT_TRUE(Complete());
 }
 
