@@ -56,6 +56,42 @@ class NumpyModel(dict):
         onnx.save(towers.tower(run=None, table=self["views"]), path)
 
 
+class NumpyInterests(dict):
+    """A user has four vectors, each the sum of the views of a quarter of the topics."""
+
+    def __init__(self, seed=0):
+        super().__init__(items=towers.item_vectors(seed))
+
+    def embed_items(self, ids):
+        return self["items"][ids % ITEMS]
+
+    def embed_user(self, request):
+        ids = np.array(request.item_ids, int)
+        return (ids // TOPIC % 4 == np.arange(4)[:, None]).astype(np.float32) @ self["items"][ids]
+
+    def export(self, path):
+        pooling = """
+            row = Mod(item_ids, rows)
+            views = Gather(table, row)
+            interest = Gather(interests, row)
+            interest_row = Unsqueeze(interest, one)
+            own = Equal(interest_row, all_interests)
+            shares = Cast<to=1>(own)
+            weight_row = Unsqueeze(weights, one)
+            own_weights = Mul(shares, weight_row)
+        """
+        tower = towers.tower(
+            "user_vector = MatMul(own_weights, views)",
+            output=f"float[batch,4,{DIM}] user_vector",
+            run=None,
+            pooling=pooling,
+            table=self["items"],
+            interests=np.arange(ITEMS) // TOPIC % 4,
+            all_interests=np.arange(4)[:, None],
+        )
+        onnx.save(tower, path)
+
+
 MODELS = {"numpy": NumpyModel}
 if find_spec("torch"):
     from torch_models import TORCH_MODELS

@@ -65,11 +65,12 @@ BAD_TOWERS = {
         lambda: tower(inputs="float[b,h] weights", pooling="item_ids = Cast<to=7>(weights)" + towers.POOLING),
         "no ids input",
     ),
-    "several vectors": (
+    "too many vectors": (
         lambda: tower(
-            "user_vector = Concat<axis=1>(pooled_row, pooled_row)", output=f"float[b,k,{DIM}] user_vector"
+            f"user_vector = Concat<axis=1>({', '.join(['pooled_row'] * 17)})",
+            output=f"float[b,k,{DIM}] user_vector",
         ),
-        "gives 2 vectors",
+        "has 17 vectors for a user, and the limit is 16",
     ),
     "unknown ids": (
         lambda: tower(pooling=towers.POOLING.replace("Mod(item_ids, rows)", "Identity(item_ids)")),

@@ -7,5 +7,8 @@ namespace genpin {
 
 inline constexpr size_t kMaxRequestFeatures = 4096;
 inline constexpr size_t kMaxRequestConditions = 64;
+// That a request searches with. It may bring so many for each of a few training runs.
+inline constexpr size_t kMaxRequestVectors = 16;
+inline constexpr size_t kMaxQueryVectors = 4 * kMaxRequestVectors;
 
 }  // namespace genpin

@@ -78,7 +78,7 @@ constexpr std::array kRoles = {
     Role{"length_input", "", false, "int64 or int32 [batch] or [batch, 1]",
          [](const Port& port) { return IsIndex(port) && port.shape.size() <= 2 && !IsWide(port); },
          LooksLikeLength},
-    Role{"output", "user_vector", true, "floats [batch, dim]",
+    Role{"output", "user_vector", true, "floats [batch, dim] or [batch, vectors, dim]",
          [](const Port& port) { return IsFloat(port.type) && (HasRank(port, 2) || HasRank(port, 3)); },
          [](std::string_view, const Port&) { return true; }},
 };

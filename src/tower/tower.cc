@@ -6,6 +6,7 @@
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
+#include "base/request_limits.h"
 #include "base/status.h"
 #include "tower/fault.h"
 #include "tower/ports.h"
@@ -102,6 +103,12 @@ absl::StatusOr<std::unique_ptr<Tower>> Tower::Create(std::shared_ptr<const Tower
   RETURN_IF_ERROR(tower->FindRowShape());
   tower->dim_ = tower->row_shape_.back();
   tower->vectors_ = tower->row_shape_.size() == 2 ? tower->row_shape_[0] : 1;
+  if (tower->vectors_ > kMaxRequestVectors) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("its %s has %d vectors for a user, and the limit is %d; export it with the output "
+                        "[batch, dim], or [batch, vectors, dim] with fewer",
+                        ports.output(), tower->vectors_, kMaxRequestVectors));
+  }
   return tower;
 }
 

@@ -4,6 +4,7 @@
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
 #include "base/request_limits.h"
+#include "base/status.h"
 #include "tower/element_types.h"
 #include "tower/signature.h"
 #include "tower/tower.h"
@@ -49,6 +50,26 @@ absl::Status ValidateFeatures(const v1::CandidatesRequest& request) {
   return absl::OkStatus();
 }
 
+absl::Status ValidateQueryVectors(const v1::CandidatesRequest& request) {
+  const auto& vectors = request.query_vectors();
+  if (std::cmp_greater(vectors.size(), kMaxQueryVectors)) {
+    return Refuse("there are %d query_vectors; the limit is %d for a training run, and %d in all",
+                  vectors.size(), kMaxRequestVectors, kMaxQueryVectors);
+  }
+  for (const v1::Vector& vector : vectors) {
+    if (vector.training_run().empty())
+      return Refuse("one of query_vectors has no training_run; name the run whose model made it");
+    if (vector.values().empty()) return Refuse("one of query_vectors has no values");
+    if (!AllFinite(vector.values())) return Refuse("one of query_vectors has a NaN or infinite value");
+    const size_t alike = std::ranges::count(vectors, vector.training_run(), &v1::Vector::training_run);
+    if (alike > kMaxRequestVectors) {
+      return Refuse("there are %d query_vectors of training run \"%.64s\"; the limit is %d", alike,
+                    vector.training_run(), kMaxRequestVectors);
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
@@ -66,6 +87,9 @@ absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
   }
   if (request.count() > kMaxRequestCount)
     return Refuse("count is %d; the limit is %d", request.count(), kMaxRequestCount);
+  if (request.min_per_vector() > 0 && request.has_cap())
+    return Refuse("min_per_vector and cap cannot both be kept; give one of them");
+  if (!request.query_vectors().empty()) RETURN_IF_ERROR(ValidateQueryVectors(request));
   return request.features().empty() ? absl::OkStatus() : ValidateFeatures(request);
 }
 

@@ -1,13 +1,14 @@
 """Judges whole responses of one generation against its reference."""
 
 from functools import partial
+from itertools import islice
 
 import numpy as np
 
 from harness.cap import RowCap
 from harness.eligibility import Rule, TakenDown, cap_of, owed, rules_of
 from harness.record import Exchange
-from harness.reference import Query, Reference
+from harness.reference import Best, Query, Reference
 from harness.verdict import Promise, Verdict
 
 RECALL_FLOOR = 0.95
@@ -29,12 +30,12 @@ def _require(holds: object, promise: Promise, how: str) -> None:
 
 def from_tower(reference: Reference, exchange: Exchange) -> bool:
     """Whether the response carries the user vector that this generation's tower gives."""
-    return _same_vector(exchange.response.user_vector, reference.tower.embed(exchange.request))
+    return _same_vector(exchange.response.user_vector, reference.searched_with(exchange.request))
 
 
 def _same_vector(given: np.ndarray, exact: np.ndarray) -> bool:
     limit = _VECTOR_TOLERANCE * np.linalg.norm(exact)
-    return given.shape == exact.shape and bool(np.linalg.norm(given - exact) <= limit)
+    return given.size == exact.size and bool(np.linalg.norm(given - exact.ravel()) <= limit)
 
 
 def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verdict: Verdict) -> None:
@@ -53,16 +54,41 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         if len(rows) < (1 if cap else exchange.request.count):
             _note_recall(exchange, 1.0, 0, verdict)  # It holds every eligible item.
         else:
-            query = Query(user, len(rows), exact.min(), partial(_counts, rules, rows), cap)
-            searches.append((exchange, rows, exact, query))
-    for (exchange, rows, exact, query), best in zip(
-        searches, reference.best([each[-1] for each in searches])
-    ):
-        # A creator's fourth best, in place of a lost one of three, may well outscore the answer's last.
-        last = np.maximum(best.last, query.cap.bars(rows, best.rows, best.scores) if query.cap else best.last)
-        # Near a score of 0, two sums for one item can differ by more than the tolerance.
-        counted = np.isin(rows, best.rows) | (exact >= last - _TIE_TOLERANCE * abs(last))
+            queries = [Query(user, len(rows), exact.min(), partial(_counts, rules, rows), cap)]
+            if each := exchange.request.min_per_vector:
+                bars = np.sort(reference.vectors(rows) @ user.T, axis=0)[-each]
+                queries += [Query(own[None], each, bar, queries[0].eligible) for own, bar in zip(user, bars)]
+            searches.append((exchange, rows, exact, queries))
+    found = iter(reference.best([query for *_, queries in searches for query in queries]))
+    for exchange, rows, exact, queries in searches:
+        bests = list(islice(found, len(queries)))
+        if each := exchange.request.min_per_vector:
+            rivals = np.setdiff1d(np.concatenate([best.rows for best in bests]), rows)
+            scores = reference.vectors(np.concatenate([rows, rivals])) @ queries[0].vectors.T
+            counted = _counted_with_own_best(scores, len(rows), each)
+        else:
+            counted = _counted(rows, exact, bests[0], queries[0].cap)
         _note_recall(exchange, float(np.mean(counted)), int(np.sum(~counted)), verdict)
+
+
+def _counted(rows: np.ndarray, exact: np.ndarray, best: Best, cap: RowCap | None) -> np.ndarray:
+    """Which of a response's items are in the exact answer, or tie with it."""
+    # A creator's fourth best, in place of a lost one of three, may well outscore the answer's last.
+    last = np.maximum(best.last, cap.bars(rows, best.rows, best.scores) if cap else best.last)
+    # Near a score of 0, two sums for one item can differ by more than the tolerance.
+    return np.asarray(np.isin(rows, best.rows) | (exact >= last - _TIE_TOLERANCE * abs(last)))
+
+
+def _counted_with_own_best(scores: np.ndarray, count: int, each: int) -> np.ndarray:
+    """The same under `min_per_vector`. `scores` are [items, vectors], and the response's items come first."""
+    held = np.arange(len(scores)) < count
+    scores = scores + _TIE_TOLERANCE * abs(scores) * held[:, None]
+    highest = scores.max(1)
+    due = np.zeros(len(scores), bool)
+    for own in scores.T:
+        due[np.lexsort((highest, ~held, -own))[:each]] = True
+    due[np.lexsort((~held, -highest, ~due))[:count]] = True
+    return due[:count]
 
 
 def _counts(rules: list[Rule], held: np.ndarray, rows: np.ndarray) -> np.ndarray:
@@ -100,20 +126,28 @@ def _check_form(exchange: Exchange) -> None:
 
 
 def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Returns the exact user vector, and the returned items' rows and exact scores."""
+    """Returns the exact user vectors, and the returned items' rows and exact scores."""
     response, named = exchange.response, f"generation {exchange.response.generation}"
     if response.training_run:
         _require(response.training_run == reference.training_run, "one generation", f"not {named}'s run")
-    user = reference.tower.embed(exchange.request)
+    user = reference.searched_with(exchange.request)
+    _require(len(user), "one generation", f"the request has no vector for {named}")
     if exchange.request.return_user_vector:
         _require(_same_vector(response.user_vector, user), "one generation", f"not {named}'s user vector")
     rows = reference.rows(response.item_ids)
     _require(np.all(rows >= 0), "one generation", f"an item is not in {named}")
     vectors = reference.vectors(rows)
-    exact = vectors @ user
-    limits = _SCORE_TOLERANCE * np.linalg.norm(user) * np.linalg.norm(vectors, axis=1)
+    index = np.array(response.vector_index, int)
+    _require(len(index) == (len(rows) if len(user) > 1 else 0), "form", "vector_index has a wrong length")
+    _require(np.all(index < len(user)), "form", "vector_index names no vector")
+    index = index if len(user) > 1 else np.zeros(len(rows), int)
+    scores = vectors @ user.T
+    exact = scores.max(1)
+    limits = _SCORE_TOLERANCE * np.linalg.norm(user, axis=1)[index] * np.linalg.norm(vectors, axis=1)
     wrong = np.count_nonzero(~(np.abs(response.scores - exact) <= limits))
     _require(wrong == 0, "one generation", f"{wrong} scores are not {named}'s")
+    named_scores = scores[np.arange(len(rows)), index]
+    _require(np.all(exact - named_scores <= limits), "form", "vector_index is not that of the highest score")
     return user, rows, exact
 
 

@@ -4,7 +4,7 @@ import base64
 import json
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -13,12 +13,20 @@ import numpy as np
 
 DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
-    return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position"""
+    return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position
+    query_vectors min_per_vector routing_key"""
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
-    applied_fields position"""
+    applied_fields position vector_index"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
-_CONFIRMED_FIELDS = {"filter": 12, "cap": 16, "min_position": 17, "exclude_bloom": 19}
+_CONFIRMED_FIELDS = {
+    "filter": 12,
+    "query_vectors": 13,
+    "cap": 16,
+    "min_position": 17,
+    "exclude_bloom": 19,
+    "min_per_vector": 20,
+}
 
 EVENT = np.dtype(
     [
@@ -77,6 +85,17 @@ class Cap:
 
 
 @dataclass
+class Vector:
+    values: np.ndarray
+    training_run: str
+
+    @staticmethod
+    def from_json(message: dict[str, Any]) -> "Vector":
+        fields = _fields(message, "values training_run")
+        return Vector(np.array(fields["values"], np.float32), fields["training_run"])
+
+
+@dataclass
 class Request:
     item_ids: np.ndarray
     weights: np.ndarray
@@ -91,6 +110,8 @@ class Request:
     filter: list[Condition]
     cap: Cap | None
     exclude_bloom: bytes
+    query_vectors: list[Vector]
+    min_per_vector: int
     to_confirm: set[int]  # the numbers of fields that an older gateway would pass over
 
     @staticmethod
@@ -111,6 +132,8 @@ class Request:
             filter=list(map(Condition.from_json, get("filter", []))),
             cap=Cap(cap["attribute"], int(cap["most"])) if (cap := get("cap")) else None,
             exclude_bloom=base64.urlsafe_b64decode(get("exclude_bloom", "") + "=="),
+            query_vectors=list(map(Vector.from_json, get("query_vectors", []))),
+            min_per_vector=int(get("min_per_vector", 0)),
             to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET},
         )
 
@@ -127,6 +150,7 @@ class Response:
     training_run: str  # A gateway before 0.6 does not tell.
     applied_fields: set[int]
     position: int = 0
+    vector_index: list[int] = field(default_factory=list)
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Response":
@@ -142,6 +166,7 @@ class Response:
             training_run=get("training_run", ""),
             applied_fields=set(get("applied_fields", [])),
             position=int(get("position", 0)),
+            vector_index=get("vector_index", []),
         )
 
 

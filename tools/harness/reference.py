@@ -68,7 +68,7 @@ def _row(request: Request, name: str, shape: list[Any]) -> np.ndarray:
 class Query:
     """Asks for the `count`th best eligible score, which is known to be at least `bar`."""
 
-    vector: np.ndarray
+    vectors: np.ndarray  # [vectors, dim]; an item has its highest score
     count: int
     bar: float
     eligible: Callable[[np.ndarray], np.ndarray]  # For each of these rows.
@@ -155,6 +155,13 @@ class Reference:
     def vectors(self, rows: np.ndarray | slice) -> np.ndarray:
         return self._vectors[rows].astype(np.float32, copy=False)
 
+    def searched_with(self, request: Request) -> np.ndarray:
+        """A request's vectors in this generation, as [vectors, dim]. There may be none."""
+        if request.query_vectors:
+            own = [each.values for each in request.query_vectors if each.training_run == self.training_run]
+            return np.array(own, np.float32).reshape(-1, self._vectors.shape[1])
+        return self.tower.embed(request).reshape(-1, self._vectors.shape[1])
+
     def best(self, queries: list[Query]) -> list[Best]:
         cores = len(os.sched_getaffinity(0))
         size = int(np.clip(len(queries) / cores, 64, _MOST_QUERIES))
@@ -174,10 +181,13 @@ class _Scan:
         self._hits: list[tuple[np.ndarray, np.ndarray, np.ndarray]] = []  # query, row, score
 
     def run(self) -> list[Best]:
-        users = np.stack([query.vector for query in self._queries])
+        users = np.concatenate([query.vectors for query in self._queries])
+        starts = np.cumsum([0, *(len(query.vectors) for query in self._queries)])[:-1]
         gathered = 0
         for first in range(0, len(self._reference.shard_of_row), _ITEMS):
             scores = users @ self._reference.vectors(slice(first, first + _ITEMS)).T
+            if len(users) > len(starts):
+                scores = np.maximum.reduceat(scores, starts)
             places = np.flatnonzero(scores > self._bars[:, None])
             query, column = np.divmod(places, scores.shape[1])
             self._hits.append((query, first + column, scores.ravel()[places]))

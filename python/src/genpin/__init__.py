@@ -3,7 +3,7 @@
 from genpin._async_client import AsyncClient
 from genpin._client import Client
 from genpin._filters import Cap, Condition
-from genpin._messages import Candidates, Refused, Request
+from genpin._messages import Candidates, Refused, Request, Vector
 from genpin._seen import SeenFilter
 from genpin._string_ids import hash_catalog, hash_id
 from genpin._writer import LogState, Writer
@@ -18,6 +18,7 @@ __all__ = [
     "Refused",
     "Request",
     "SeenFilter",
+    "Vector",
     "Writer",
     "hash_catalog",
     "hash_id",

@@ -16,10 +16,18 @@ Feature = int | float | str | Collection[int] | Collection[float] | Collection[s
 
 
 @dataclass(frozen=True)
+class Vector:
+    """A vector of your own. It means something only to the items of the training run whose model made it."""
+
+    values: Collection[float] = field(repr=False)
+    training_run: str
+
+
+@dataclass(frozen=True)
 class Request:
     """One user's request. Lists, tuples and one-dimensional NumPy arrays all work."""
 
-    item_ids: Collection[int]  # the viewing history, oldest first
+    item_ids: Collection[int] = ()  # the viewing history, oldest first
     weights: Collection[float] = ()  # empty means all 1
     count: int = 200
     exclude_item_ids: Collection[int] = ()
@@ -32,6 +40,9 @@ class Request:
     cap: Cap | None = None
     exclude_bloom: SeenFilter | bytes | None = None
     min_position: int = 0  # of the item log; wait for it, or else refuse
+    query_vectors: Collection[Vector] = ()  # in place of the tower; those of the serving run are used
+    min_per_vector: int = 0  # The answer has so many of each vector's own best items.
+    routing_key: str | bytes = b""  # such as the user's id
 
     def __repr__(self) -> str:
         # Requests end up in logs and tracebacks, where a viewing history must not.
@@ -50,6 +61,7 @@ class Candidates:
     user_vector: list[float]  # empty unless asked for
     training_run: str = ""  # A gateway before 0.6 does not tell.
     position: int = 0  # Every covered shard had the item log up to here.
+    vector_index: list[int] = field(default_factory=list)  # of several, which gave each item its score
 
 
 class Refused(Exception):
@@ -84,6 +96,12 @@ def _encode_features(features: Mapping[str, Feature] | None) -> dict[str, pb.Fea
     return {} if features is None else {name: _encode_feature(feature) for name, feature in features.items()}
 
 
+def _encode_vectors(vectors: Collection[Vector] | None) -> list[pb.Vector]:
+    return [
+        pb.Vector(values=in_order(each.values), training_run=each.training_run) for each in in_order(vectors)
+    ]
+
+
 _BAD_VALUE = (AttributeError, TypeError, ValueError, OverflowError)
 _IDS = "a list of 64-bit integers, not bytes or text; floats lose ids above 2^53"
 # For each field, its conversion and what it takes.
@@ -108,12 +126,15 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "min_position": (plain_value, "a whole number"),
     "cap": (encode_cap, "a Cap with a whole number"),
     "exclude_bloom": (encode_bloom, "a SeenFilter, or its bytes"),
+    "query_vectors": (_encode_vectors, "a list of Vectors, each a flat list of numbers and a run's name"),
+    "min_per_vector": (plain_value, "a whole number"),
+    "routing_key": (lambda key: key.encode() if isinstance(key, str) else key, "a string or bytes"),
 }
 _UNSET = {each.name: each.default for each in fields(Request) if not each.default}
 # A gateway before 0.6 would ignore these, and not say so.
 _TO_CONFIRM = {
     pb.CandidatesRequest.DESCRIPTOR.fields_by_name[name].number
-    for name in ("filter", "cap", "exclude_bloom", "min_position")
+    for name in ("filter", "cap", "exclude_bloom", "min_position", "query_vectors", "min_per_vector")
 }
 
 
@@ -152,6 +173,7 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         response.user_vector[:],
         response.training_run,
         response.position,
+        response.vector_index[:],
     )
 
 

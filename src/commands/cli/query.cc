@@ -3,6 +3,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "base/file.h"
 #include "base/json.h"
@@ -24,6 +25,8 @@ struct QueryFlags {
   std::optional<std::string> filter;
   std::optional<std::string> cap;
   Path exclude_bloom;
+  std::optional<std::string> query_vectors;
+  uint32_t min_per_vector = 0;
   uint32_t count = 0;
   uint64_t min_generation = 0;
   uint64_t min_position = 0;
@@ -46,7 +49,8 @@ absl::Status ParseIds(std::string_view flag, std::string_view list,
 absl::Status AddJson(std::string_view field, std::string_view value, v1::CandidatesRequest& request) {
   v1::CandidatesRequest part;
   const std::string json = absl::StrFormat(R"({"%s":%s})", field, value);
-  RETURN_IF_ERROR(Annotate(ReadJson(json, UnknownFields::kRefuse, part), absl::StrCat("--", field)));
+  RETURN_IF_ERROR(Annotate(ReadJson(json, UnknownFields::kRefuse, part),
+                           "--" + absl::StrReplaceAll(field, {{"_", "-"}})));
   request.MergeFrom(part);
   return absl::OkStatus();
 }
@@ -65,6 +69,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   v1::CandidatesRequest request;
   if (!flags.features.empty()) RETURN_IF_ERROR(AddJson("features", flags.features, request));
   if (flags.filter) RETURN_IF_ERROR(AddJson("filter", *flags.filter, request));
+  if (flags.query_vectors) RETURN_IF_ERROR(AddJson("query_vectors", *flags.query_vectors, request));
   if (flags.cap) RETURN_IF_ERROR(ParseCap(*flags.cap, *request.mutable_cap()));
   if (!flags.exclude_bloom.empty()) {
     ASSIGN_OR_RETURN(*request.mutable_exclude_bloom(), ReadFile(flags.exclude_bloom));
@@ -73,6 +78,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   RETURN_IF_ERROR(ParseIds("--exclude", flags.exclude, *request.mutable_exclude_item_ids()));
   request.mutable_weights()->Assign(flags.weights.begin(), flags.weights.end());
   request.set_count(flags.count);
+  request.set_min_per_vector(flags.min_per_vector);
   request.set_min_generation(flags.min_generation);
   request.set_min_position(flags.min_position);
   request.set_require_complete(flags.require_complete);
@@ -84,9 +90,13 @@ void PrintTable(const v1::CandidatesResponse& response) {
   if (response.position() > 0) std::cout << ", position " << response.position();
   if (response.partial())
     std::cout << ", partial: missing shards " << absl::StrJoin(response.missing_shards(), ", ");
-  std::cout << absl::StrFormat("\n%4s  %20s  %s\n", "rank", "item", "score");
+  const bool several = !response.vector_index().empty();
+  std::cout << absl::StrFormat("\n%4s  %20s  %sscore\n", "rank", "item", several ? "vector  " : "");
   for (int rank = 0; rank < std::min(response.item_ids_size(), response.scores_size()); ++rank) {
-    std::cout << absl::StrFormat("%4d  %20d  %g\n", rank + 1, response.item_ids(rank), response.scores(rank));
+    std::cout << absl::StrFormat("%4d  %20d  ", rank + 1, response.item_ids(rank));
+    if (rank < response.vector_index_size())
+      std::cout << absl::StrFormat("%6d  ", response.vector_index(rank));
+    std::cout << absl::StrFormat("%g\n", response.scores(rank));
   }
 }
 
@@ -111,6 +121,10 @@ void AddQuery(CLI::App& app) {
   command.add_option("--history", flags->history, "Item ids, oldest first, as 12,34,56; none for a new user");
   command.add_option("--weights", flags->weights, "One for each id of the history; all 1 if not given")
       ->delimiter(',');
+  command.add_option("--query-vectors", flags->query_vectors,
+                     R"(In place of the tower's, as [{"training_run": "run-7", "values": [0.1, 0.7]}])");
+  command.add_option("--min-per-vector", flags->min_per_vector,
+                     "So many of each vector's own best items are in the answer");
   command.add_option("--exclude", flags->exclude, "Item ids to leave out");
   command.add_option("--features", flags->features,
                      R"(Further tower inputs, as {"hour": {"floats": [20.5]}})");

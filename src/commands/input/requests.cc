@@ -7,7 +7,6 @@
 #include <map>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
@@ -65,8 +64,8 @@ absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, const 
   const auto take = [&](std::string_view unit, size_t number, std::string_view json) {
     v1::CandidatesRequest request;
     RETURN_IF_ERROR(Annotate(ParseLine(json, check, request), absl::StrCat(unit, " ", number)));
-    if (!has_history && (absl::StrContains(json, "\"item_ids\"") || absl::StrContains(json, "\"itemIds\"")))
-      has_history = true;
+    static const LazyRE2 kSource = {R"re("(item_ids|itemIds|query_vectors|queryVectors)")re"};
+    if (!has_history && RE2::PartialMatch(json, *kSource)) has_history = true;
     const absl::MutexLock lock(mutex);
     kept.emplace(number * factor, std::move(request));
     if (kept.size() > most) kept.erase(std::prev(kept.end()));

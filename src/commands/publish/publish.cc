@@ -142,10 +142,14 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   manifest.set_pair_digest(PairDigest(pair.run));
   manifest.set_model_digest(ModelDigest(pair.run));
   RETURN_IF_ERROR(CompareWithEarlier(options, catalog, trial, *index, pair, progress));
+  FitOptions fit = options.search;
+  fit.vectors = trial.tower->vectors();
+  if (fit.vectors > 1)
+    pair.notes.push_back(
+        absl::StrFormat("It gives %d vectors for a user, and an item has its highest score.", fit.vectors));
   trial.tower.reset();  // the fit needs the memory
   progress("Checking the pair", 1);
-  ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
-                   FitSearch(options.index, trial.vectors, options.search, progress));
+  ASSIGN_OR_RETURN(*manifest.mutable_calibration(), FitSearch(options.index, trial.vectors, fit, progress));
   if (options.search.mean_recall > 0 && manifest.calibration().settings().mean_recall() == 0)
     pair.notes.emplace_back(
         "The sample cannot show that --mean-recall is met, so every answer keeps the guarantee.");

@@ -18,9 +18,11 @@ inline FieldNumbers FieldsToConfirm(const v1::CandidatesRequest& request) {
   using Request = v1::CandidatesRequest;
   FieldNumbers fields;
   if (!request.filter().empty()) fields.push_back(Request::kFilterFieldNumber);
+  if (!request.query_vectors().empty()) fields.push_back(Request::kQueryVectorsFieldNumber);
   if (request.has_cap()) fields.push_back(Request::kCapFieldNumber);
   if (request.min_position() > 0) fields.push_back(Request::kMinPositionFieldNumber);
   if (!request.exclude_bloom().empty()) fields.push_back(Request::kExcludeBloomFieldNumber);
+  if (request.min_per_vector() > 0) fields.push_back(Request::kMinPerVectorFieldNumber);
   return fields;
 }
 

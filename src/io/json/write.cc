@@ -102,6 +102,7 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   AppendList("missingShards", response.missing_shards(), json);
   AppendList("userVector", response.user_vector(), json);
   absl::StrAppend(&json, R"(,"trainingRun":)", boost::json::serialize(response.training_run()));
+  if (!response.vector_index().empty()) AppendList("vectorIndex", response.vector_index(), json);
   if (!response.applied_fields().empty()) AppendList("appliedFields", response.applied_fields(), json);
   if (response.has_currency()) {
     absl::StrAppend(&json, R"(,"currency":{"currentMs":)", response.currency().current_ms(),

@@ -20,6 +20,7 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   response.mutable_currency()->set_takedown_version(2);
   response.set_training_run("\"ä\\\n");
   response.add_applied_fields(12);
+  response.add_vector_index(15);
   response.set_partial(true);
   response.add_missing_shards(63);
   response.add_item_ids(INT64_MIN);

@@ -56,12 +56,14 @@ enum class SectionId : uint32_t {
   // on, unless they are too many.
   kChangedFrom = 272,
   kChangedIds = 273,
+  // In a scan, which queries are the vectors of one request (search/codes/siblings.h).
+  kSiblings = 340 | kRequired | kByQuery,
 };
 
 // Those that this build takes into Frame::sections.
 inline constexpr std::array kFeatureSections = {
-    SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection, SectionId::kPosition,
-    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds};
+    SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,  SectionId::kPosition,
+    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds, SectionId::kSiblings};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

@@ -10,9 +10,6 @@ namespace genpin {
 absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGeneration& files) {
   auto loaded = std::make_unique<GatewayGeneration>();
   ASSIGN_OR_RETURN(loaded->tower, Tower::Load(files.tower, *files.manifest));
-  if (loaded->tower->vectors() != 1)
-    return absl::FailedPreconditionError(
-        "the tower gives several vectors for a user, and this release searches with one");
   ASSIGN_OR_RETURN(loaded->searcher, Searcher::Open(files.manifest->index(),
                                                     files.manifest->calibration().settings(), files.routing));
   if (loaded->tower->dim() != loaded->searcher->dim()) {
@@ -39,7 +36,7 @@ Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vec
               .takedown_check = pin.takedown_check,
               .restored = pin.restored,
               .request = search.Plan(std::max(unreachable, skipped.size())),
-              .queries = search.open(),
+              .queries = search.planned(),
               .sections = search.sections(),
               .skipped = std::move(skipped)};
   if (round.sections.Find(SectionId::kSelection))

@@ -59,7 +59,8 @@ struct Hit {
   float score;
   ChanceCode chance = kNoChance;  // at least that of losing this item, whatever the seed
   bool has_value = false;
-  int64_t value = 0;  // of the attribute that the query caps
+  uint8_t vector = 0;  // at the gateway, which of the request's gave the score
+  int64_t value = 0;   // of the attribute that the query caps, or else as SiblingHits::kAll says
 };
 
 // What a reply says of one query besides its hits.

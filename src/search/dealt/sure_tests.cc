@@ -165,7 +165,8 @@ void SureTests::AddHit(Candidate candidate, uint32_t item, float score) {
 
 void SureTests::Deliver() {
   for (size_t reader = 0; reader < readers_.size(); ++reader) {
-    if (!found_[reader].empty()) readers_[reader].job->Add(found_[reader], *attributes_);
+    if (!found_[reader].empty())
+      readers_[reader].job->Add(found_[reader], *attributes_, shard_->items().rows);
     found_[reader].clear();
   }
   found_count_ = 0;

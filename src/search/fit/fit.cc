@@ -65,9 +65,9 @@ pb::SearchSettings FitSettings(const Items& sample, MatrixView users) {
   return settings;
 }
 
-// `search` holds the share `held` of the items.
+// `search` holds the share `held` of the items. A row of `users` has all of one user's vectors.
 void Time(const LocalSearch& search, double held, MatrixView users, pb::Calibration& calibration) {
-  std::vector<Query> queries(kTimedQueries);
+  std::vector<Query> queries(kTimedQueries * search.searcher->dim() / users.cols());
   for (size_t i = 0; i < queries.size(); ++i)
     queries[i].vector = RowOf(users, i * users.rows() / queries.size());
   SearchCost cost;
@@ -79,7 +79,8 @@ void Time(const LocalSearch& search, double held, MatrixView users, pb::Calibrat
   const double each = 1e6 / static_cast<double>(cost.queries);
   calibration.set_gateway_cpu_us(each * cost.gateway_seconds);
   calibration.set_replica_cpu_us(each * cost.replica_seconds / held);
-  calibration.set_replica_work(cost.scanned.work(users.cols()) / static_cast<double>(cost.queries) / held);
+  calibration.set_replica_work(cost.scanned.work(search.searcher->dim()) / static_cast<double>(cost.queries) /
+                               held);
 }
 
 }  // namespace
@@ -112,9 +113,9 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
   progress(kStep, 0.5);
   if (options.mean_recall > 0 && !FitScannedShare(search, held, users, settings)) {
     search = {};
-    return FitSearch(directory, user_vectors, {}, progress);
+    return FitSearch(directory, user_vectors, {.vectors = options.vectors}, progress);
   }
-  Time(search, held, users, calibration);
+  Time(search, held, ViewOf(user_vectors, options.vectors * index.dim()), calibration);
   progress(kStep, 1);
   return calibration;
 }

@@ -32,6 +32,7 @@ class TestIndex final : public ItemSource {
     std::vector<int64_t> ids;
     std::vector<float> scores;
     std::vector<uint32_t> missing_shards;
+    std::vector<uint8_t> vector_index;
   };
 
   static int64_t IdOf(int64_t row) { return 3 * (row - 100); }
@@ -74,7 +75,8 @@ class TestIndex final : public ItemSource {
       const auto keep = [&](size_t query, const Answer& answer) {
         results[query] = {{answer.item_ids.begin(), answer.item_ids.end()},
                           {answer.scores.begin(), answer.scores.end()},
-                          {answer.missing_shards.begin(), answer.missing_shards.end()}};
+                          {answer.missing_shards.begin(), answer.missing_shards.end()},
+                          {answer.vector_index.begin(), answer.vector_index.end()}};
       };
       search.RunRound(batch, keep, cost);
     }

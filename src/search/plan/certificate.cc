@@ -30,6 +30,7 @@ void Certificate::Take(const Hit& hit) {
   Tally(hit);
   if (taken_++ == tallied_) --counts_[hit.chance];
   if (taken_ < kLeastAnswer && mean_loss_ > taken_ * mean_loss_each_) heads_hold_ = false;
+  if (taken_ == count_) mean_loss_of_count_ = mean_loss_;
 }
 
 void Certificate::PassOver(const Hit& hit) {
@@ -41,6 +42,16 @@ void Certificate::PassOver(const Hit& hit) {
     if (own.passed_over > kSpareOfAValue) return;
   }
   Tally(hit);
+}
+
+void Certificate::Reserve(std::span<const ChanceCode> chances, uint64_t more, bool spares_suffice) {
+  head_ += chances.size() + more;
+  spares_suffice_ &= spares_suffice;
+  for (const ChanceCode chance : chances) {
+    ++counts_[chance];
+    mean_loss_of_count_ += kChances[chance];
+  }
+  if (count_ < kLeastAnswer && mean_loss_of_count_ > count_ * mean_loss_each_) heads_hold_ = false;
 }
 
 void Certificate::Tally(const Hit& hit) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "absl/container/flat_hash_map.h"
 #include "search/codes/bars.h"
@@ -59,6 +60,8 @@ class Certificate {
   void Take(const Hit& hit);  // into the answer
   // One that is excluded, or that the cap skips in a query with exclusions. A query without any gives none.
   void PassOver(const Hit& hit);
+  // The hits that lead each vector's own ranking, and how many more had to be read there.
+  void Reserve(std::span<const ChanceCode> chances, uint64_t more, bool spares_suffice);
 
   // Whether the answer lies no deeper in the ranking than the round's bars allow for.
   bool Shallow() const;
@@ -85,6 +88,7 @@ class Certificate {
   double mean_loss_each_;  // that a short answer allows for each of its items
   double mean_loss_ = 0;   // of all hits so far
   bool heads_hold_ = true;
+  double mean_loss_of_count_ = 0;  // of those down to the answer's `count`th, and the reserved ones
   ChanceCounts counts_{};
   absl::flat_hash_map<int64_t, OfAValue> values_;
   bool spares_suffice_ = true;

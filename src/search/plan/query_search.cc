@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/plan/forecast.h"
+#include "search/plan/own_best.h"
 
 namespace genpin {
 namespace {
@@ -17,19 +18,25 @@ constexpr double kCrowdingOfSpares = 1.25;
 
 }  // namespace
 
-QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, bool exact)
+QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Directions directions,
+                         bool exact)
     : catalog_(catalog),
+      directions_(std::move(directions)),
       count_(query.count),
+      min_per_vector_(directions_.all().size() > 1 ? query.min_per_vector : 0),
       excluded_(query.excluded.begin(), query.excluded.end()),
       // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
       limit_(wanted() + excluded_.size() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
-  if (query.selection == nullptr || query.selection->empty()) return;
-  selection_.emplace(*query.selection, wanted(), excluded_.size(), catalog.takedowns() > 0);
+  if (query.selection != nullptr && !query.selection->empty())
+    selection_.emplace(*query.selection, wanted(), excluded_.size(), catalog.takedowns() > 0);
+  if (min_per_vector_ > 0)
+    directions_.SeekOwnBest(static_cast<double>(min_per_vector_ + spare_per_vector()) / wanted());
 }
 
-Sample::Cut QuerySearch::CutAt(Sample::Goal goal, std::span<const float> unit,
-                               const PreparedQueries::Query& prepared, bool after_exclusions) {
+uint32_t QuerySearch::spare_per_vector() const { return excludes_any() ? kSpareOfAVector : 0; }
+
+Sample::Cut QuerySearch::CutAt(Sample::Goal goal, bool after_exclusions) {
   const bool listed = after_exclusions && !excluded_.empty();
   const auto eligible = [&](int64_t id) {
     return !catalog_.TakenDown(id) && !(listed && excluded_.contains(id));
@@ -37,11 +44,11 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, std::span<const float> unit,
   const Sample::IdCheck check = listed || catalog_.takedowns() > 0 ? Sample::IdCheck(eligible) : std::nullopt;
   const Sample& sample = catalog_.searcher.sample();
   if (selection_)
-    return selection_->CutAt(sample, goal, unit, prepared, check, catalog_.in_sample.get(), after_exclusions);
+    return selection_->CutAt(sample, goal, directions_, check, catalog_.in_sample.get(), after_exclusions);
   // A further round also looks at more tiles, and in the end at all.
   const float share =
       caution_ == Caution::kExact ? 1 : static_cast<float>(surplus_) * catalog_.searcher.scanned_share();
-  return sample.CutAt(goal, share, unit, prepared, check, catalog_.in_sample.get());
+  return directions_.CutAt(sample, goal, share, check, catalog_.in_sample.get());
 }
 
 bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
@@ -61,11 +68,22 @@ bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
   return left.estimate() == all.estimate() || left.AtLeast(kDeviationsAfterExclusions) >= needed;
 }
 
+std::optional<uint8_t> QuerySearch::ExtraDepth(Sample::Cut cut, uint32_t shards) const {
+  double crowding = selection_ && selection_->capped() && excludes_any() ? kCrowdingOfSpares : 1;
+  std::vector<Sample::Find> finds(directions_.own_finds().begin(), directions_.own_finds().end());
+  if (!finds.empty()) {
+    for (const Sample::Find& find : finds) crowding += double{find.weight} / wanted();
+    finds.insert(finds.end(), cut.best.begin(), cut.best.end());
+    cut.best = finds;
+  }
+  const Searcher& searcher = catalog_.searcher;
+  return ExtraDepthFor(searcher.loss_table(), cut, wanted(), searcher.GroupsIn(shards), crowding);
+}
+
 // Exclusions may hold earlier answers, which know something of the seed. So neither the threshold of a first
 // round nor its extra depth takes any notice of them. Where that will not do, the query takes the bars for
 // any look.
-QueryHeader QuerySearch::Plan(std::span<const float> unit, const PreparedQueries::Query& prepared,
-                              uint32_t shards) {
+QueryHeader QuerySearch::Plan(uint32_t shards) {
   const Searcher& searcher = catalog_.searcher;
   const auto header = [&](const Sample::Cut& cut, uint8_t extra_depth) {
     // A tier leaves items out uncounted, so with exclusions a strict round would not know its depth.
@@ -82,19 +100,16 @@ QueryHeader QuerySearch::Plan(std::span<const float> unit, const PreparedQueries
 
   const Sample::Goal goal = searcher.GoalFor(surplus_ * wanted() * searcher.shards() / shards);
   if (caution_ == Caution::kFirstRound || caution_ == Caution::kLoose) {
-    const Sample::Cut cut = CutAt(goal, unit, prepared, false);
+    const Sample::Cut cut = CutAt(goal, false);
     const bool bears = Bears(cut, goal);
     if (bears && caution_ == Caution::kFirstRound) return header(cut, 0);
     if (bears && !(selection_ && selection_->replicas_test_seen())) {
-      const double crowding = selection_ && selection_->capped() && excludes_any() ? kCrowdingOfSpares : 1;
-      if (const auto extra =
-              ExtraDepthFor(searcher.loss_table(), cut, wanted(), searcher.GroupsIn(shards), crowding))
-        return header(cut, *extra);
+      if (const auto extra = ExtraDepth(cut, shards)) return header(cut, *extra);
     }
     caution_ = Caution::kAnyLook;
     if (!excludes_any()) return header(cut, 0);
   }
-  return header(CutAt(goal, unit, prepared, true), 0);
+  return header(CutAt(goal, true), 0);
 }
 
 bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
@@ -117,9 +132,24 @@ bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
   return true;
 }
 
+std::optional<Setback> QuerySearch::Settle(std::span<std::string_view> replies, uint32_t shards,
+                                           std::vector<Hit>& hits) {
+  hits.clear();
+  if (min_per_vector_ == 0) return Certify(hits, directions_.Gather(replies, hits), shards, nullptr);
+  const auto taken_down = [this](int64_t id) { return catalog_.TakenDown(id); };
+  const auto excluded = [this](int64_t id) { return Excludes(id); };
+  OwnBest own_best;
+  const Extent extent = own_best.Gather(
+      directions_.all(), {min_per_vector_, spare_per_vector(), taken_down, excluded}, replies, hits);
+  const std::optional<Setback> setback = Certify(hits, extent, shards, &own_best);
+  if (!setback) std::move(own_best).Compose(hits, count_);
+  return setback;
+}
+
 // Every reply holds all that it found above its threshold. So above the highest threshold only lost items are
 // lacking, and the certificate bounds the chance that those are many.
-std::optional<Setback> QuerySearch::Settle(std::vector<Hit>& hits, const Extent& extent, uint32_t shards) {
+std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
+                                            const OwnBest* own_best) {
   RoundTerms terms{.caution = sent_.caution,
                    .exclusions = excludes_any(),
                    .most_head = most_head_,
@@ -135,14 +165,13 @@ std::optional<Setback> QuerySearch::Settle(std::vector<Hit>& hits, const Extent&
 
   // With no threshold, nothing was looked at or no shard answered.
   if (extent.threshold != kNoThreshold) {
-    if (hits.size() < wanted() && extent.threshold > sent_.threshold) {
-      limit_ = std::min<uint64_t>(uint64_t{limit_} * kGrowth, UINT32_MAX);
-      return Setback::kLimit;
-    }
-    if (hits.size() < wanted()) {
-      surplus_ *= kGrowth;
-      return Setback::kFewHits;
-    }
+    std::optional<Setback> lack = own_best == nullptr ? std::nullopt : own_best->setback();
+    if (hits.size() < wanted())
+      lack = extent.threshold > sent_.threshold ? Setback::kLimit : Setback::kFewHits;
+    if (lack == Setback::kLimit) limit_ = std::min<uint64_t>(uint64_t{limit_} * kGrowth, UINT32_MAX);
+    if (lack == Setback::kFewHits) surplus_ *= kGrowth;
+    if (lack) return lack;
+    if (own_best != nullptr) own_best->AddTo(certificate);
     if (!certificate.Shallow() || !certificate.Tallies()) {
       reached_ = hits.back().score;
       if (sent_.caution == Caution::kAnyLook) caution_ = Caution::kExact;

@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "base/id_set.h"
 #include "search/plan/certificate.h"
+#include "search/plan/directions.h"
 #include "search/plan/searcher.h"
 #include "search/plan/selection_plan.h"
 #include "search/plan/setback.h"
@@ -19,10 +20,11 @@ namespace genpin {
 
 // The spans must outlive the batch, or last until the query is answered or dropped.
 struct Query {
-  std::span<const float> vector;  // [dim], finite
+  std::span<const float> vector;  // finite; one to kMaxRequestVectors of `dim` values, end to end
   uint32_t count = 200;           // 1 to 2,000
   std::span<const int64_t> excluded;
   const Selection* selection = nullptr;  // checked against the searcher's schema
+  uint32_t min_per_vector = 0;           // not with a cap, nor over `count` in all
 };
 
 // What the queries of a batch search. It must outlive them.
@@ -35,13 +37,17 @@ struct SearchedCatalog {
   const SampleMask::Mask in_sample = searcher.MaskFor(taken_down);
 };
 
-// All scores here are of the query's direction.
+class OwnBest;
+
+// All scores here are of the query's direction, or of its longest vector's.
 class QuerySearch {
  public:
-  QuerySearch(const SearchedCatalog& catalog, const Query& query, bool exact);
+  QuerySearch(const SearchedCatalog& catalog, const Query& query, Directions directions, bool exact);
 
-  // `prepared` is for the sample. So many shards are expected to answer.
-  QueryHeader Plan(std::span<const float> unit, const PreparedQueries::Query& prepared, uint32_t shards);
+  Directions& directions() { return directions_; }
+
+  // So many shards are expected to answer.
+  QueryHeader Plan(uint32_t shards);
   // The query's entry in SectionId::kSelection for that round, if it has one.
   std::string ForReplicas() const { return selection_ ? selection_->ForReplicas() : ""; }
   // Of that round, if it has a Selection.
@@ -50,25 +56,31 @@ class QuerySearch {
     return selection_->Price(catalog_.searcher.sample(), catalog_.searcher.shards());
   }
 
-  // Takes the hits and the joint extent of all replies, which covered so many shards. Leaves the answer in
-  // `hits`, best first, unless it returns a setback. The next Plan then allows for that.
-  std::optional<Setback> Settle(std::vector<Hit>& hits, const Extent& extent, uint32_t shards);
+  // Takes its hits from the front of all replies, which covered so many shards. Leaves the answer in `hits`,
+  // best first, unless it returns a setback. The next Plan then allows for that.
+  std::optional<Setback> Settle(std::span<std::string_view> replies, uint32_t shards, std::vector<Hit>& hits);
 
  private:
   uint32_t wanted() const { return std::max<uint32_t>(count_, kLeastAnswer); }
   bool Excludes(int64_t id) const { return excluded_.contains(id) || (selection_ && selection_->Seen(id)); }
   bool excludes_any() const { return !excluded_.empty() || (selection_ && selection_->any_seen()); }
 
-  Sample::Cut CutAt(Sample::Goal goal, std::span<const float> unit, const PreparedQueries::Query& prepared,
-                    bool after_exclusions);
+  uint32_t spare_per_vector() const;
+
+  Sample::Cut CutAt(Sample::Goal goal, bool after_exclusions);
+  std::optional<uint8_t> ExtraDepth(Sample::Cut cut, uint32_t shards) const;
   // Whether the cut, which took no notice of the exclusions, will do in spite of them.
   bool Bears(const Sample::Cut& cut, Sample::Goal goal) const;
   // Leaves the answer, and gives the certificate all that ranks above its last. False if that cannot be
   // known.
   bool Choose(std::vector<Hit>& hits, Certificate& certificate);
+  std::optional<Setback> Certify(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
+                                 const OwnBest* own_best);
 
   const SearchedCatalog& catalog_;
+  Directions directions_;
   uint32_t count_;
+  uint32_t min_per_vector_;  // 0 with one vector
   absl::flat_hash_set<int64_t> excluded_;
   std::optional<SelectionPlan> selection_;
   double surplus_ = 1;  // ask for this many times the wanted items

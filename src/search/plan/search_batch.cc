@@ -4,25 +4,48 @@
 #include <numeric>
 
 #include "absl/log/check.h"
+#include "base/request_limits.h"
 
 namespace genpin {
+namespace {
+
+size_t VectorsIn(std::span<const Query> queries, size_t dim) {
+  size_t values = 0;
+  for (const Query& query : queries) values += query.vector.size();
+  return values / dim;
+}
+
+}  // namespace
 
 SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> queries,
                          std::shared_ptr<const IdSet> taken_down, Mode mode)
     : catalog_{searcher, std::move(taken_down)},
-      units_(queries.size(), searcher.dim()),
-      lengths_(queries.size()),
+      units_(VectorsIn(queries, searcher.dim()), searcher.dim()),
+      directions_(units_.rows()),
       open_(queries.size()) {
-  CHECK_LE(queries.size(), kMostQueries);
+  CHECK_LE(directions_.size(), kMostQueries);
   std::iota(open_.begin(), open_.end(), 0);
   searches_.reserve(queries.size());
-  for (const uint32_t i : open_) {
-    searches_.emplace_back(catalog_, queries[i], mode == Mode::kExact);
-    lengths_[i] = Normalise(queries[i].vector, units_.row(i).data());
-    // A query of length 0 scores every item 0, so the best along any direction are a right answer.
-    if (lengths_[i] == 0) std::ranges::copy(searcher.sample().tie_breaker(), units_.row(i).data());
+  const size_t dim = searcher.dim();
+  for (Eigen::Index row = 0; const Query& query : queries) {
+    const std::span own = std::span(directions_).subspan(row, query.vector.size() / dim);
+    CHECK_LE(own.size(), kMaxRequestVectors);
+    std::array<double, kMaxRequestVectors> lengths;
+    double longest = 0;
+    for (size_t i = 0; i < own.size(); ++i, ++row) {
+      lengths[i] = Normalise(query.vector.subspan(i * dim, dim), units_.row(row).data());
+      // A vector of length 0 scores every item 0, so the best along any direction are a right answer.
+      if (lengths[i] == 0) std::ranges::copy(searcher.sample().tie_breaker(), units_.row(row).data());
+      own[i].unit = RowOf(units_, row);
+      longest = std::max(longest, lengths[i]);
+    }
+    for (size_t i = 0; i < own.size(); ++i) {
+      if (lengths[i] < longest) own[i].scale = static_cast<float>(lengths[i] / longest);
+    }
+    searches_.emplace_back(catalog_, query, Directions(own, longest), mode == Mode::kExact);
   }
-  prepared_ = searcher.sample().Prepare(ViewOf(Flat(units_), searcher.dim()));
+  prepared_ = searcher.sample().Prepare(ViewOf(Flat(units_), dim));
+  for (size_t i = 0; i < directions_.size(); ++i) directions_[i].prepared = &prepared_[i];
 }
 
 void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
@@ -33,14 +56,15 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
   std::string request;
   request.reserve(open_.size() * (sizeof(QueryHeader) + (catalog_.searcher.dim() * sizeof(float))));
   SectionsBuilder sections;
-  for (uint32_t number = 0; const uint32_t i : open_) {
-    const std::span unit = RowOf(units_, i);
-    const QueryHeader header = searches_[i].Plan(unit, prepared_[i], expected);
-    Append(request, &header);
-    Append(request, unit.data(), unit.size());
+  planned_ = 0;
+  for (const uint32_t i : open_) {
+    Directions& directions = searches_[i].directions();
+    const QueryHeader header = searches_[i].Plan(expected);
+    if (const std::string own = directions.Append(header, catalog_.searcher, request); !own.empty())
+      sections.AddEntry(SectionId::kSiblings, {planned_, own});
     if (const std::string own = searches_[i].ForReplicas(); !own.empty())
-      sections.AddEntry(SectionId::kSelection, {number, own});
-    ++number;
+      sections.AddEntry(SectionId::kSelection, {planned_, own});
+    planned_ += directions.all().size();
   }
   sections_ = std::move(sections).Build();
   return request;
@@ -52,7 +76,7 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
   std::vector<std::string_view> usable;
   for (const ScanReply& reply : replies) {
     const auto is_new = [&](uint32_t shard) { return shard < covered.size() && !covered[shard]; };
-    if (!std::ranges::all_of(reply.shards, is_new) || !WellFormed(reply.bytes, open_.size())) continue;
+    if (!std::ranges::all_of(reply.shards, is_new) || !WellFormed(reply.bytes, planned_)) continue;
     for (const uint32_t shard : reply.shards) covered[shard] = true;
     usable.push_back(reply.bytes);
   }
@@ -64,26 +88,24 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
   thread_local std::vector<Hit> hits;
   std::vector<int64_t> ids;
   std::vector<float> scores;
+  std::vector<uint8_t> vector_index;
   Setbacks setbacks{};
   for (const uint32_t i : std::exchange(open_, {})) {
-    hits.clear();
-    Extent extent;
-    for (std::string_view& reply : usable) {
-      const Extent own = ConsumeHits(reply, hits);
-      extent = {std::max(extent.threshold, own.threshold), extent.passed_over + own.passed_over};
-    }
-    if (const auto setback = searches_[i].Settle(hits, extent, covered.size() - missing.size())) {
+    if (const auto setback = searches_[i].Settle(usable, covered.size() - missing.size(), hits)) {
       ++setbacks[static_cast<size_t>(*setback)];
       open_.push_back(i);
       continue;
     }
+    const Directions& directions = searches_[i].directions();
     ids.resize(hits.size());
     scores.resize(hits.size());
     for (size_t rank = 0; rank < hits.size(); ++rank) {
       ids[rank] = hits[rank].id;
-      scores[rank] = static_cast<float>(hits[rank].score * lengths_[i]);
+      scores[rank] = static_cast<float>(hits[rank].score * directions.length());
     }
-    on_answer(i, {ids, scores, missing});
+    vector_index.resize(directions.all().size() > 1 ? hits.size() : 0);
+    for (size_t rank = 0; rank < vector_index.size(); ++rank) vector_index[rank] = hits[rank].vector;
+    on_answer(i, {ids, scores, missing, vector_index});
   }
   return setbacks;
 }

@@ -21,6 +21,7 @@ struct Answer {
   std::span<const int64_t> item_ids;  // best first
   std::span<const float> scores;
   std::span<const uint32_t> missing_shards;  // ascending; may be all of them
+  std::span<const uint8_t> vector_index;     // by item, if the query has several vectors
 };
 
 // What one ScanJob replied, after it had scanned these shards.
@@ -39,7 +40,7 @@ struct ScanReply {
 //     batch.Merge(replies, on_answer);
 //   }
 //
-// One thread at a time. It takes up to kMostQueries, and planning is cheapest from 24 up.
+// One thread at a time. It takes up to kMostQueries vectors, and planning is cheapest from 24 up.
 class SearchBatch {
  public:
   enum class Mode : uint8_t {
@@ -65,6 +66,8 @@ class SearchBatch {
   std::string Plan(size_t unreachable_shards = 0);
   // They belong to the last Plan's request, and must travel with it.
   const Sections& sections() const { return sections_; }
+  // In that request, one for each vector of an open query.
+  size_t planned() const { return planned_; }
   // Of that request, for a query that is in it and has a Selection.
   std::optional<ScanPrice> PriceOf(size_t query) const { return searches_[query].Price(); }
 
@@ -81,11 +84,12 @@ class SearchBatch {
  private:
   const SearchedCatalog catalog_;
   Matrix units_;
-  std::vector<double> lengths_;
   PreparedQueries prepared_;  // for the sample
+  std::vector<Direction> directions_;
   std::vector<QuerySearch> searches_;
   std::vector<uint32_t> open_;
   Sections sections_;
+  uint32_t planned_ = 0;
 };
 
 }  // namespace genpin

@@ -116,9 +116,8 @@ Eligibility SelectionPlan::Without(std::span<const Value> full, const Sample& sa
   return std::move(masking).Result();
 }
 
-Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::span<const float> unit,
-                                 const PreparedQueries::Query& prepared, Sample::IdCheck check,
-                                 const Eligibility* eligible, bool after_seen) {
+Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Directions& directions,
+                                 Sample::IdCheck check, const Eligibility* eligible, bool after_seen) {
   if (eligible == nullptr) eligible = &sample.tiles().every_item();
   Eligibility filtered;
   unmasked_share_ = 1;
@@ -133,7 +132,7 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::s
   // A share of the tiles that was fitted to plain queries says nothing of where these items lie.
   const auto cut_at = [&](Sample::Goal own, std::span<const Value> full) {
     if (!full.empty()) eligible = &(filtered = Without(full, sample, *eligible));
-    return sample.CutAt(own, 1, unit, prepared, after_seen && any_seen() ? unseen : check, eligible);
+    return directions.CutAt(sample, own, 1, after_seen && any_seen() ? unseen : check, eligible);
   };
   // Tiers that know of exclusions need an exact round. A strict one is cheaper, as deep as it may reach.
   const double tier_items =

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "search/filter/scan_selection.h"
-#include "search/plan/sample.h"
+#include "search/plan/directions.h"
 
 namespace genpin {
 
@@ -30,8 +30,7 @@ class SelectionPlan {
 
   // As Sample::CutAt, for a goal that counts only what the filter and the cap leave, and if `after_seen`, the
   // Bloom filter.
-  Sample::Cut CutAt(const Sample& sample, Sample::Goal goal, std::span<const float> unit,
-                    const PreparedQueries::Query& prepared, Sample::IdCheck check,
+  Sample::Cut CutAt(const Sample& sample, Sample::Goal goal, Directions& directions, Sample::IdCheck check,
                     const Eligibility* eligible, bool after_seen);
   // For the round of the last cut. `plain` would do without a Selection.
   uint32_t Limit(uint32_t plain) const;

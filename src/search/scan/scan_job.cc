@@ -45,16 +45,20 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
   const size_t each = sizeof(QueryHeader) + (dim * sizeof(float));
   if (request.empty() || request.size() % each != 0 || request.size() / each > kMostQueries) return nullptr;
   Selections selections(request.size() / each);
+  std::optional<SiblingQueries> siblings = SiblingQueries::Parse(sections, selections.size());
+  if (!siblings) return nullptr;
   size_t selection_bytes = 0;
   for (const auto [query, bytes] : sections.Entries(SectionId::kSelection)) {
     std::optional<ScanSelection> selection = ScanSelection::Decode(bytes, schema);
     if (query >= selections.size() || !selection) return nullptr;
-    selection_bytes += (1 + selection->tiers.size()) * bytes.size();
+    selection_bytes += siblings->CountOf(query) * (1 + selection->tiers.size()) * bytes.size();
     selections[query] = std::make_unique<ScanSelection>(*std::move(selection));
   }
+  siblings->Spread(selections);
   std::vector<Part> parts = Split(selections);
   std::unique_ptr<ScanJob> job(new ScanJob(std::move(selections), std::move(parts), dim));
   job->most_bytes_ += selection_bytes;
+  job->siblings_ = *std::move(siblings);
   for (size_t i = 0; QueryHeader& header : std::span(job->headers_).first(job->asked_)) {
     float* vector = &job->vectors_[i * dim];
     Consume(request, &header);
@@ -87,7 +91,7 @@ void ScanJob::Prepare(const Codebook& codebook) {
   });
 }
 
-void ScanJob::Add(std::span<const Found> found, const Attributes& attributes) {
+void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, std::span<const float> rows) {
   constexpr size_t kUsualHits = 32;
   for (int step = 0; selects_ && step < kFetchSteps; ++step) {
     for (const auto& [query, hit, item] : found) {
@@ -99,6 +103,8 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes) {
   for (auto [query, hit, item] : found) {
     query = WholeOf(query);
     if (hit.score < threshold(query)) continue;
+    if (siblings_.Has(query) && !siblings_.Keeps(query, vector(0), rows.subspan(item * dim_, dim_), hit))
+      continue;
     if (selects_ && selections_[query] != nullptr) {
       const HitVerdict verdict = Judge(*selections_[query], attributes, item, hit);
       if (verdict == HitVerdict::kSeen) PassOver(query, 1);

@@ -17,6 +17,7 @@
 #include "search/codes/prepared_queries.h"
 #include "search/filter/scan_selection.h"
 #include "search/scan/codebook.h"
+#include "search/scan/sibling_queries.h"
 
 namespace genpin {
 
@@ -60,9 +61,9 @@ class ScanJob {
   struct Found {
     uint32_t query;
     Hit hit;
-    uint32_t item = 0;  // its number in `attributes`
+    uint32_t item = 0;  // its number in `attributes` and `rows`
   };
-  void Add(std::span<const Found> found, const Attributes& attributes);
+  void Add(std::span<const Found> found, const Attributes& attributes, std::span<const float> rows);
   // Adds to Extent::passed_over.
   void PassOver(size_t query, uint64_t items) {
     passed_over_[query].fetch_add(items, std::memory_order_relaxed);
@@ -89,6 +90,7 @@ class ScanJob {
   const Selections selections_;  // null if a query has none
   const bool selects_;
   const std::vector<Part> parts_;
+  SiblingQueries siblings_;
   std::vector<QueryHeader> headers_;
   size_t most_bytes_;
   hwy::AlignedVector<float> vectors_;

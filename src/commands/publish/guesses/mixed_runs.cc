@@ -45,7 +45,7 @@ bool TreatUsersAlike(const HeldOut& a, const HeldOut& b) {
 // Falls back on the run's sketch if its index is no longer in the store.
 absl::StatusOr<std::vector<RowChange>> CompareStoredRows(const Evidence& evidence, const EarlierRun& run) {
   if (run.manifest.index().dim() != evidence.trial.tower->dim()) return run.sketched;
-  Excerpter excerpter(evidence.plan, {});
+  Excerpter excerpter(evidence.plan, {}, run.manifest.index().dim());
   const absl::Status read = ForEachStoredShard(evidence.catalog, run.manifest.index(), evidence.progress,
                                                [&](const Items& shard) { excerpter.Add(shard); });
   if (IsLost(read)) return run.sketched;

@@ -27,14 +27,12 @@ constexpr double kClearGain = 0.05;
 constexpr double kLeastGain = 0.005;
 
 struct User {
-  std::vector<float> vector;
+  std::vector<float> vector;  // all of the user's, end to end
   std::vector<const float*> items;
 };
 
-double WinsOf(const User& user, std::span<const float* const> rivals) {
-  const auto score = [&](const float* item) {
-    return std::transform_reduce(user.vector.begin(), user.vector.end(), item, 0.0F);
-  };
+double WinsOf(const User& user, std::span<const float* const> rivals, size_t dim) {
+  const auto score = [&](const float* item) { return HighestScore(user.vector, {item, dim}); };
   std::vector<float> own(user.items.size());
   std::ranges::transform(user.items, own.begin(), score);
   double wins = 0;
@@ -45,9 +43,9 @@ double WinsOf(const User& user, std::span<const float* const> rivals) {
   return wins / static_cast<double>(own.size() * rivals.size());
 }
 
-double MeanWins(std::span<const User> users, std::span<const float* const> rivals) {
+double MeanWins(std::span<const User> users, std::span<const float* const> rivals, size_t dim) {
   std::vector<double> wins(users.size());
-  ParallelFor(users.size(), [&](size_t i) { wins[i] = WinsOf(users[i], rivals); });
+  ParallelFor(users.size(), [&](size_t i) { wins[i] = WinsOf(users[i], rivals, dim); });
   return std::reduce(wins.begin(), wins.end()) / static_cast<double>(users.size());
 }
 
@@ -55,10 +53,10 @@ double OverRandom(std::span<const User> users, const LocalIndex& index) {
   const std::vector<float> sample = index.SampleVectors(kRivals, /*seed=*/1);
   std::vector<const float*> rivals;
   for (size_t at = 0; at < sample.size(); at += index.description().dim()) rivals.push_back(&sample[at]);
-  return MeanWins(users, rivals);
+  return MeanWins(users, rivals, index.description().dim());
 }
 
-double OverOthers(std::vector<User> users) {
+double OverOthers(std::vector<User> users, size_t dim) {
   for (size_t d = 0; d < users[0].vector.size(); ++d) {
     double sum = 0;
     for (const User& user : users) sum += user.vector[d];
@@ -70,7 +68,7 @@ double OverOthers(std::vector<User> users) {
     const User& other = users[random() % users.size()];
     rival = other.items[random() % other.items.size()];
   }
-  return MeanWins(users, rivals);
+  return MeanWins(users, rivals, dim);
 }
 
 using Vectors = absl::flat_hash_map<int64_t, std::vector<float>>;
@@ -81,11 +79,13 @@ struct Viewer {
 };
 
 std::vector<Viewer> ViewersOf(std::span<const v1::CandidatesRequest> requests, std::span<const float> vectors,
-                              size_t dim) {
+                              size_t most = SIZE_MAX) {
+  const size_t width = vectors.size() / std::max<size_t>(1, requests.size());
+  requests = requests.first(std::min(requests.size(), most));
   std::vector<Viewer> viewers;
   viewers.reserve(requests.size());
   for (size_t i = 0; i < requests.size(); ++i)
-    viewers.push_back({vectors.subspan(i * dim, dim), NewestLiked(requests[i])});
+    viewers.push_back({vectors.subspan(i * width, width), NewestLiked(requests[i])});
   return viewers;
 }
 
@@ -131,7 +131,7 @@ std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
 
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors) {
-  const std::vector<Viewer> viewers = ViewersOf(requests, vectors, index.description().dim());
+  const std::vector<Viewer> viewers = ViewersOf(requests, vectors);
   std::vector<int64_t> all_liked;
   for (const Viewer& viewer : viewers) std::ranges::copy(viewer.ids, std::back_inserter(all_liked));
   const Vectors items = index.VectorsOf(all_liked);
@@ -139,15 +139,15 @@ Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::Candidates
 
   Affinity affinity{.users = users.size()};
   if (!users.empty()) affinity.over_random = OverRandom(users, index);
-  if (users.size() >= kFewestUsersToCompare) affinity.over_others = OverOthers(std::move(users));
+  if (users.size() >= kFewestUsersToCompare)
+    affinity.over_others = OverOthers(std::move(users), index.description().dim());
   return affinity;
 }
 
 int FindShift(const LocalIndex& index, std::span<const int64_t> order,
               std::span<const v1::CandidatesRequest> requests, std::span<const float> vectors,
               const HeldOut& held_out) {
-  const std::vector<Viewer> own = ViewersOf(requests.first(std::min(requests.size(), kUsersForShift)),
-                                            vectors, index.description().dim());
+  const std::vector<Viewer> own = ViewersOf(requests, vectors, kUsersForShift);
   std::vector<Viewer> next;
   for (size_t i = 0; i < std::min(held_out.views.size(), kUsersForShift); ++i) {
     if (!held_out.users[i].empty()) next.push_back({held_out.users[i], {held_out.views[i]}});
@@ -171,7 +171,7 @@ int FindShift(const LocalIndex& index, std::span<const int64_t> order,
       return place == places.end() ? nullptr : Find(items, id_at(place->second + shift));
     });
     if (users.size() < kFewestUsersToCompare) return std::nullopt;
-    return OverOthers(std::move(users));
+    return OverOthers(std::move(users), index.description().dim());
   };
 
   const std::optional<double> as_given = wins(own, 0);

@@ -26,7 +26,7 @@ struct Affinity {
   std::string Describe() const;
 };
 
-// `vectors` [requests, dim] are the tower's.
+// `vectors` [requests, vectors, dim] are the tower's.
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors);
 

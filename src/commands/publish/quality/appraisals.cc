@@ -71,7 +71,7 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
     // These are the same for either tower.
     plan.held_out.insert(of_sample.views.begin(), of_sample.views.end());
     plan.held_out.insert(of_holdout.views.begin(), of_holdout.views.end());
-    Excerpter excerpter(plan, of_sample.users.empty() ? of_holdout.users : of_sample.users);
+    Excerpter excerpter(plan, of_sample.users.empty() ? of_holdout.users : of_sample.users, own.dim());
     RETURN_IF_ERROR(for_each_shard([&](std::span<const int64_t> all_ids, const Items& read) {
       excerpter.Add(read);
       ids.Add(all_ids);

@@ -18,15 +18,15 @@ void KeepMostProminent(std::vector<T>& items, Key key) {
   items.resize(kProminent);
 }
 
-// Of those that are not empty. Empty if all are.
-std::vector<float> MeanUser(std::span<const std::vector<float>> users) {
+// Of the users' vectors, at a mean square length of 1. Empty if all users are.
+std::vector<float> MeanUser(std::span<const std::vector<float>> users, size_t dim) {
   std::vector<float> mean;
   float count = 0;
   for (const std::vector<float>& user : users) {
     if (user.empty()) continue;
-    mean.resize(user.size());
-    std::ranges::transform(user, mean, mean.begin(), std::plus());
-    ++count;
+    mean.resize(dim);
+    for (size_t i = 0; i < user.size(); ++i) mean[i % dim] += user[i];
+    count += std::sqrt(static_cast<float>(user.size()) / static_cast<float>(dim));
   }
   for (float& value : mean) value /= count;
   return mean;
@@ -44,10 +44,9 @@ std::vector<int64_t> Excerpt::NotableIds() const {
   return ids;
 }
 
-Excerpter::Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>> users)
-    : plan_(plan), mean_user_(MeanUser(users)) {
+Excerpter::Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>> users, size_t dim)
+    : plan_(plan), mean_user_(MeanUser(users, dim)) {
   if (mean_user_.empty()) return;
-  const size_t dim = mean_user_.size();
   spread_ =
       std::sqrt(std::max(0.0F, 1 - Dot(mean_user_.data(), mean_user_.data(), dim)) / static_cast<float>(dim));
 }

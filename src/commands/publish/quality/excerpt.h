@@ -41,8 +41,8 @@ struct Excerpt {
 
 class Excerpter {
  public:
-  // `users` are of length 1, or empty. Without any, no item is prominent. `plan` must outlive this.
-  Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>> users);
+  // `users` are those of HeldOut. Without any, no item is prominent. `plan` must outlive this.
+  Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>> users, size_t dim);
 
   // Thread-safe.
   void Add(const Items& shard);

@@ -77,6 +77,13 @@ double SharedItems(const Field& field, std::span<const Answer> answers) {
 
 }  // namespace
 
+float HighestScore(std::span<const float> user, std::span<const float> item) {
+  float score = Dot(user.data(), item.data(), item.size());
+  for (size_t at = item.size(); at < user.size(); at += item.size())
+    score = std::max(score, Dot(&user[at], item.data(), item.size()));
+  return score;
+}
+
 HeldOut HoldOutNewest(const Tower& tower, std::span<const v1::CandidatesRequest> sample) {
   HeldOut held_out;
   std::vector<std::pair<const v1::CandidatesRequest*, int>> chosen;
@@ -104,12 +111,14 @@ Appraisal Appraise(const Tower& tower, HeldOut held_out, Excerpt catalog, const 
   Appraisal it{std::move(held_out), std::move(catalog), WeightsOf(tower)};
   it.ranks.assign(it.held_out.views.size(), INFINITY);
   const size_t dim = tower.dim();
+  const auto vectors = static_cast<Eigen::Index>(tower.vectors());
+  const size_t width = vectors * dim;
   std::vector<size_t> ranked;
   std::vector<float> users;
   for (size_t i = 0; i < it.ranks.size(); ++i) {
     const std::vector<float>& user = it.held_out.users[i];
     const auto viewed = it.catalog.rows.find(it.held_out.views[i]);
-    if (viewed == it.catalog.rows.end() || user.size() != dim || viewed->second.size() != dim) continue;
+    if (viewed == it.catalog.rows.end() || user.size() != width || viewed->second.size() != dim) continue;
     ranked.push_back(i);
     users.insert(users.end(), user.begin(), user.end());
   }
@@ -122,12 +131,14 @@ Appraisal Appraise(const Tower& tower, HeldOut held_out, Excerpt catalog, const 
   ParallelFor((ranked.size() + kUsersAtOnce - 1) / kUsersAtOnce, [&](size_t chunk) {
     const size_t first = chunk * kUsersAtOnce;
     const size_t size = std::min(kUsersAtOnce, ranked.size() - first);
-    const Matrix scores = Times(ViewOf(std::span(users).subspan(first * dim, size * dim), dim), rivals);
+    const Matrix scores = Times(ViewOf(std::span(users).subspan(first * width, size * width), dim), rivals);
     for (size_t i = first; i < first + size; ++i) {
       const int64_t view = it.held_out.views[ranked[i]];
-      const float score = Dot(&users[i * dim], it.catalog.rows.at(view).data(), dim);
-      it.ranks[ranked[i]] = field.RankOf(view, score, RowOf(scores, i - first));
-      answers[i] = field.AnswerOf(RowOf(scores, i - first), length);
+      const float score = HighestScore(std::span(users).subspan(i * width, width), it.catalog.rows.at(view));
+      const Matrix highest =
+          scores.middleRows(static_cast<Eigen::Index>(i - first) * vectors, vectors).colwise().maxCoeff();
+      it.ranks[ranked[i]] = field.RankOf(view, score, Flat(highest));
+      answers[i] = field.AnswerOf(Flat(highest), length);
     }
   });
   it.overlap = SharedItems(field, answers) / length;

@@ -14,10 +14,14 @@ namespace genpin {
 
 inline constexpr double kAnswerLength = 200;
 
+// `user` holds one or more vectors, end to end.
+float HighestScore(std::span<const float> user, std::span<const float> item);
+
 // Sample users whose newest view of positive weight is kept from the tower, with all later ones.
 struct HeldOut {
   std::vector<int64_t> views;
-  std::vector<std::vector<float>> users;  // of length 1; empty where the tower fails
+  // Each one's vectors end to end, which have length 1 as a whole. Empty where the tower fails.
+  std::vector<std::vector<float>> users;
 };
 
 // Takes the same users whatever the tower. It fails on those who lack a feature that it needs.

@@ -230,12 +230,6 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
         "it gives %d dimensions, but index %s has %d; build the index from this tower's item vectors",
         tower->dim(), options.index.string(), manifest.index().dim());
   }
-  if (tower->vectors() != 1) {
-    complaints.Add(
-        "it gives %d vectors for a user, and this release searches with one; export it with the output "
-        "[batch, dim]",
-        tower->vectors());
-  }
   DropPadding(*tower, trial.requests);
   const absl::StatusOr<double> cpu_us = EmbedAll(*tower, trial);
   if (!cpu_us.ok()) {

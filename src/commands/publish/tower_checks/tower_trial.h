@@ -14,7 +14,7 @@ namespace genpin {
 struct TowerTrial {
   std::unique_ptr<Tower> tower;
   std::vector<v1::CandidatesRequest> requests;
-  std::vector<float> vectors;  // [requests, dim]
+  std::vector<float> vectors;  // [requests, vectors, dim]
   StandIns stand_ins;
   bool sealed = false;             // a seal proves that the tower and the index are of one checkpoint
   std::vector<std::string> notes;  // sentences for the operator

@@ -33,6 +33,7 @@ struct AuditedAnswer {
   std::vector<float> scores;
   std::optional<Selection> selection;  // without its Bloom filter, until the search
   std::string seen;
+  uint32_t min_per_vector = 0;
 };
 
 // Nothing if a replica cannot tell.
@@ -114,6 +115,7 @@ void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer, uint
                                  {query.excluded.begin(), query.excluded.end()},
                                  {answer.item_ids.begin(), answer.item_ids.end()},
                                  {answer.scores.begin(), answer.scores.end()}});
+  gathering_->samples.back().min_per_vector = query.min_per_vector;
   if (query.selection != nullptr) {
     AuditedAnswer& sample = gathering_->samples.back();
     sample.selection = {.filter = query.selection->filter, .cap = query.selection->cap};
@@ -127,6 +129,7 @@ void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
   workers_.Post(Priority::kAudit, [this, batch] {
     for (AuditedAnswer& sample : batch->samples) {
       Query& query = batch->queries.emplace_back(sample.vector, sample.count, sample.excluded);
+      query.min_per_vector = sample.min_per_vector;
       if (!sample.selection) continue;
       sample.selection->seen = BloomFilter(sample.seen);
       query.selection = &*sample.selection;

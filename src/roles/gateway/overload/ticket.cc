@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/request_limits.h"
+
 namespace genpin {
 namespace {
 
@@ -24,6 +26,11 @@ size_t SizeOf(const v1::CandidatesRequest& request) {
   }
   // The search looks past the items that are capped or seen.
   values += (request.has_cap() ? kTypical : 0) + (request.exclude_bloom().size() / 48);
+  // Each further vector is most of a search. A caller sends as many for each training run.
+  if (const auto& own = request.query_vectors(); !own.empty()) {
+    const size_t vectors = std::ranges::count(own, own[0].training_run(), &v1::Vector::training_run);
+    values += (std::min(vectors, kMaxRequestVectors) - 1) * kTypical * 3 / 4;
+  }
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;
 }
 

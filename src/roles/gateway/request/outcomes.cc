@@ -41,6 +41,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
   }
   response.mutable_item_ids()->Add(answer.item_ids.begin(), answer.item_ids.end());
   response.mutable_scores()->Add(answer.scores.begin(), answer.scores.end());
+  response.mutable_vector_index()->Add(answer.vector_index.begin(), answer.vector_index.end());
   response.set_partial(!answer.missing_shards.empty());
   response.mutable_missing_shards()->Add(answer.missing_shards.begin(), answer.missing_shards.end());
   if (ticket.request->return_user_vector())

@@ -12,7 +12,7 @@
 #include "io/net/timer.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/request/outcomes.h"
-#include "roles/gateway/request/request_queries.h"
+#include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
 
 namespace genpin {
@@ -20,7 +20,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr uint32_t kDefaultCount = 200;
 // How often to look for a floor that a replica has told us of, or that is being loaded again.
 constexpr Duration kFloorRecheck = milliseconds(2);
 
@@ -55,6 +54,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     AwaitPosition(path, tickets, floor, now);
     if (tickets.empty()) return;
     if (pin->generation->key.id < floor) return StartSoon(path, std::move(tickets), floor);
+    PassOnSurplus(path, tickets, *GatewayGeneration::Of(*pin).tower, floor, waited, batch);
     const Duration gathering = now - tickets.front().call->arrived;
     path.metrics.Time(Step::kGather, gathering);
     const auto flight = std::make_shared<Flight>(path, *std::move(pin), std::move(tickets));
@@ -77,6 +77,22 @@ class Flight : public std::enable_shared_from_this<Flight> {
       path.workers.Post(path.priority, [&path, floor, tickets = std::move(tickets)]() mutable {
         Start(path, std::move(tickets), floor);
       });
+    });
+  }
+
+  // Groups are cut by their requests, whose number of vectors only the pin tells. Leaves as many as a round
+  // takes.
+  static void PassOnSurplus(const RequestPath& path, std::vector<Ticket>& tickets, const Tower& tower,
+                            uint64_t floor, Duration waited, const std::shared_ptr<const BatchToken>& batch) {
+    size_t vectors = 0;
+    const auto surplus = std::ranges::find_if(tickets, [&](const Ticket& ticket) {
+      return (vectors += MostVectors(*ticket.request, tower)) > kMostQueries / 4;
+    });
+    if (surplus == tickets.end()) return;
+    std::vector<Ticket> rest(std::make_move_iterator(surplus), std::make_move_iterator(tickets.end()));
+    tickets.erase(surplus, tickets.end());
+    path.workers.Post(path.priority, [&path, floor, waited, token = batch, rest = std::move(rest)]() mutable {
+      Start(path, std::move(rest), floor, waited, std::move(token));
     });
   }
 
@@ -146,36 +162,30 @@ class Flight : public std::enable_shared_from_this<Flight> {
     std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
   }
 
-  // Runs the pinned tower, the only source of a query.
+  // Makes the queries, of vectors from the pinned tower or of its training run.
   void Embed() {
     std::vector<const v1::CandidatesRequest*> requests;
     requests.reserve(tickets_.size());
     for (const Ticket& ticket : tickets_) requests.push_back(ticket.request);
-    const size_t dim = generation_.tower->dim();
-    const size_t width = generation_.tower->vectors() * dim;
-    vectors_.resize(requests.size() * width);
     std::vector<double> seconds(requests.size());
-    std::vector<absl::Status> embedded =
-        generation_.tower->Embed(requests, vectors_, seconds, path_.workers.RestFor(path_.priority));
+    std::vector<absl::StatusOr<Query>> queries =
+        vectors_.Queries(requests, seconds, path_.workers.RestFor(path_.priority));
     for (size_t i = 0; path_.live() && i < requests.size(); ++i)
       path_.intake.Charge(tickets_[i], seconds[i], generation_.tower->usual_seconds());
 
+    std::vector<absl::Status> embedded(requests.size());
+    queries_.reserve(requests.size());
     for (size_t i = 0; i < requests.size(); ++i) {
       const absl::StatusOr<const Selection*> selection = selections_.Add(*requests[i]);
-      embedded[i].Update(selection.status());
-      if (!embedded[i].ok()) continue;
-      queries_.Add({.vector = std::span(vectors_).subspan(i * width, width),
-                    .count = requests[i]->count() == 0 ? kDefaultCount : requests[i]->count(),
-                    .excluded = requests[i]->exclude_item_ids(),
-                    .selection = *selection},
-                   dim);
+      embedded[i] = queries[i].ok() ? selection.status() : queries[i].status();
+      if (embedded[i].ok()) queries_.emplace_back(*queries[i]).selection = *selection;
     }
     selections_.Report(path_.metrics.attribute_use, began_);
     const auto why = [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; };
     if (std::ranges::any_of(embedded, absl::IsUnavailable) && path_.node.ReloadIfLost(generation_))
       AwaitReload(path_, tickets_, 0, [&](const Ticket& ticket) { return absl::IsUnavailable(why(ticket)); });
     Refuse(path_, tickets_, why);
-    search_.emplace(*generation_.searcher, queries_.queries(), pin_.taken_down);
+    search_.emplace(*generation_.searcher, queries_, pin_.taken_down);
   }
 
   // Plans a round, and sends it to the replicas that hold the pinned generation.
@@ -191,7 +201,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
         Ticket& ticket = tickets_[i];
         if (ticket.call == nullptr) continue;
         if (const absl::Status late = WhyTooLate(ticket.deadline, now); !late.ok()) {
-          for (const size_t query : queries_.QueriesOf(i)) search_->Drop(query);
+          search_->Drop(i);
           outcomes.Refuse(ticket, late);
           continue;
         }
@@ -230,10 +240,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
   void ChargeSelections() const {
     for (size_t i = 0; path_.live() && i < tickets_.size(); ++i) {
       if (tickets_[i].call == nullptr) continue;
-      for (const size_t query : queries_.QueriesOf(i)) {
-        if (const std::optional<ScanPrice> price = search_->PriceOf(query))
-          path_.intake.Charge(tickets_[i], price->seconds, price->plain_seconds);
-      }
+      if (const std::optional<ScanPrice> price = search_->PriceOf(i))
+        path_.intake.Charge(tickets_[i], price->seconds, price->plain_seconds);
     }
   }
 
@@ -252,10 +260,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     {
       Outcomes outcomes(path_.intake, path_.metrics);
       setbacks = search_->Merge(result.Replies(), [&](size_t query, const Answer& answer) {
-        queries_.Take(query, answer, [&](size_t request, const absl::StatusOr<Answer>& whole) {
-          if (!whole.ok()) return outcomes.Refuse(tickets_[request], whole.status());
-          Verify(request, *whole, now, outcomes);
-        });
+        Verify(query, answer, now, outcomes);
       });
     }
     if (!early_.empty()) StartSoon(path_, std::exchange(early_, {}), 0);
@@ -303,9 +308,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
       const absl::Status why = WhyNotWait(ticket, position_, now);
       return why.ok() ? early_.push_back(std::move(ticket)) : outcomes.Refuse(ticket, why);
     }
-    if (const auto own = queries_.QueriesOf(request); path_.audit != nullptr && own.size() == 1)
-      path_.audit->Offer(pin_, queries_.queries()[own.front()], answer, position_);
-    outcomes.Respond(ticket, pin_, answer, queries_.VectorsOf(request), position_);
+    if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[request], answer, position_);
+    outcomes.Respond(ticket, pin_, answer, queries_[request].vector, position_);
   }
 
   // Only a selection goes by attributes, so the requests that have shared its frame start again.
@@ -330,10 +334,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
   const RequestPath& path_;
   const Pin pin_;
   const GatewayGeneration& generation_;
-  std::vector<Ticket> tickets_;  // after Embed, numbered as the requests of `queries_`
-  std::vector<float> vectors_;
+  std::vector<Ticket> tickets_;  // after Embed, numbered as `queries_`
+  RequestVectors vectors_{generation_};
   Selections selections_{generation_.searcher->schema(), generation_.required_filters};
-  RequestQueries queries_;
+  std::vector<Query> queries_;
   std::optional<SearchBatch> search_;
   uint64_t position_ = UINT64_MAX;  // of the item log; the lowest of any round
   std::vector<Ticket> early_;       // for their `min_position`; they start again

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "base/threads.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
 #include "tower/process/session.h"
 
@@ -69,6 +70,8 @@ std::pair<TrialTally::Outcome, TrialTally::Outcome> InTowers(const Pin& serving,
     const GatewayGeneration& generation = GatewayGeneration::Of(pin);
     RETURN_IF_ERROR(
         Selections(generation.searcher->schema(), generation.required_filters).Add(request).status());
+    if (!UsesTower(request)) return absl::OkStatus();
+    RETURN_IF_ERROR(CheckMinPerVector(request, generation.tower->vectors()));
     return generation.tower->EmbedAlone(request).status();
   };
   const absl::Status after = embed(staged);
@@ -97,7 +100,7 @@ class TowerTimer {
  public:
   TowerTimer(const Pin& pin, const std::vector<v1::CandidatesRequest>& requests)
       : tower_(*GatewayGeneration::Of(pin).tower),
-        vectors_(requests.size() * tower_.dim()),
+        vectors_(requests.size() * tower_.vectors() * tower_.dim()),
         alone_ms_(requests.size(), HUGE_VAL) {
     for (const v1::CandidatesRequest& request : requests) requests_.push_back(&request);
   }
@@ -117,7 +120,7 @@ class TowerTimer {
  private:
   void Time(Tower::Requests some, double& least_ms) {
     const double began = ThreadAndTowerCpuSeconds();
-    outcomes_ = tower_.Embed(some, std::span(vectors_).first(some.size() * tower_.dim()));
+    outcomes_ = tower_.Embed(some, vectors_);
     least_ms = std::min(least_ms, 1e3 * (ThreadAndTowerCpuSeconds() - began));
   }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "absl/hash/hash.h"
+#include "roles/gateway/request/request_vectors.h"
 #include "tower/signature.h"
 #include "tower/tower.h"
 
@@ -19,7 +20,7 @@ constexpr size_t kMostForms = 128;
 // tried.
 constexpr size_t kMostBytes = 2 << 20;
 
-bool Fit(const std::vector<size_t>& bytes) {
+bool HaveRoom(const std::vector<size_t>& bytes) {
   return std::reduce(bytes.begin(), bytes.end()) - std::ranges::max(bytes) <= kMostBytes;
 }
 
@@ -36,6 +37,7 @@ size_t FormOf(const v1::CandidatesRequest& request) {
   const auto rough = [](size_t size) { return size < 8 ? size : 4 + std::bit_width(size); };
   const size_t views = request.item_ids_size();
   size_t form = std::bit_width(views);
+  if (request.min_per_vector() > 0) form += absl::HashOf(request.min_per_vector(), request.count());
   for (const auto& [name, feature] : request.features()) {
     const size_t size =
         feature.ints_size() + feature.floats_size() + feature.doubles_size() + feature.strings_size();
@@ -66,11 +68,12 @@ void TrialSample::DropOne() {
 }
 
 void TrialSample::Offer(const v1::CandidatesRequest& request) {
-  if (absl::Uniform(random_, size_t{0}, ++offered_) < window_.places) {
+  // Other vectors may rightly mean nothing to the staged run, so only their filters are tried.
+  if (UsesTower(request) && absl::Uniform(random_, size_t{0}, ++offered_) < window_.places) {
     if (window_.uniform.size() == window_.places) DropOne();
     window_.uniform.push_back(request);
     uniform_bytes_.push_back(window_.uniform.back().SpaceUsedLong());
-    for (; !Fit(uniform_bytes_); window_.places = window_.uniform.size()) DropOne();
+    for (; !HaveRoom(uniform_bytes_); window_.places = window_.uniform.size()) DropOne();
   }
   if (window_.novel.size() == kBatch) return;
   std::vector<size_t> forms = FeaturesNotFinite(request);
@@ -86,7 +89,7 @@ void TrialSample::Offer(const v1::CandidatesRequest& request) {
     return;
   if (!ValidateRequest(request).ok()) return;
   novel_bytes_.push_back(request.SpaceUsedLong());
-  if (!Fit(novel_bytes_)) return novel_bytes_.pop_back();  // A later window may have room for its form.
+  if (!HaveRoom(novel_bytes_)) return novel_bytes_.pop_back();  // A later window may have room for its form.
   met.insert(forms.begin(), forms.end());
   filters_.insert(filter);
   window_.novel.push_back(request);

@@ -1,0 +1,39 @@
+// The vectors that a group's requests search with: the pinned tower's, or their own.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "roles/gateway/generation.h"
+
+namespace genpin {
+
+inline bool UsesTower(const v1::CandidatesRequest& request) { return request.query_vectors().empty(); }
+
+// At least as many as the request searches with, if it is valid.
+size_t MostVectors(const v1::CandidatesRequest& request, const Tower& tower);
+
+// Whether the request's `min_per_vector` fits its answer, with so many vectors.
+absl::Status CheckMinPerVector(const v1::CandidatesRequest& request, size_t vectors);
+
+// One thread at a time. The generation and the validated requests must outlive it.
+class RequestVectors {
+ public:
+  explicit RequestVectors(const GatewayGeneration& generation) : generation_(generation) {}
+
+  // Call it once. The queries have no selection yet, and point into this. `seconds` and `rest` are those of
+  // Tower::Embed.
+  std::vector<absl::StatusOr<Query>> Queries(Tower::Requests requests, std::span<double> seconds,
+                                             double rest);
+
+ private:
+  absl::StatusOr<Query> QueryOf(const v1::CandidatesRequest& request, std::span<const float> vectors) const;
+  absl::StatusOr<Query> FromOwnVectors(const v1::CandidatesRequest& request);
+
+  const GatewayGeneration& generation_;
+  std::vector<float> embedded_;
+  std::vector<std::vector<float>> gathered_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,215 @@
+// Queries with several vectors from plan to merge, beside brute force.
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "absl/base/no_destructor.h"
+#include "search/filter/test_attributes.h"
+#include "search/fit/test_index.h"
+
+namespace genpin {
+namespace {
+
+constexpr Eigen::Index kItems = 30'000;
+constexpr Eigen::Index kDim = 48;
+constexpr Eigen::Index kTopics = 30;
+
+enum Attribute : uint8_t { kTopic, kCreator, kDraw };
+
+struct Catalog {
+  explicit Catalog(Dealing dealing) {
+    Matrix items = Gaussians(kItems, kDim, 2);
+    std::array<std::vector<std::vector<Value>>, 3> columns;
+    for (Eigen::Index item = 0; item < kItems; ++item) {
+      items.row(item) += topics.row(item % kTopics);
+      columns[kTopic].push_back({item % kTopics});
+      columns[kCreator].push_back({item % (40 * kTopics)});
+      columns[kDraw].push_back({item % 997});
+    }
+    AddColumn(attributes, "topic", pb::Attribute::INT64, columns[kTopic]);
+    AddColumn(attributes, "creator", pb::Attribute::INT64, columns[kCreator]);
+    AddColumn(attributes, "draw", pb::Attribute::INT64, columns[kDraw]);
+    index.emplace(std::move(items),
+                  TestIndex::Options{.users = topics, .attributes = attributes, .dealing = dealing});
+  }
+
+  Matrix topics = Gaussians(kTopics, kDim, 1);
+  Attributes attributes;
+  std::optional<TestIndex> index;
+};
+
+class SeveralVectors : public testing::TestWithParam<Dealing> {
+ protected:
+  static Catalog& catalog() {
+    static absl::NoDestructor<std::map<Dealing, Catalog>> catalogs;
+    return catalogs->try_emplace(GetParam(), GetParam()).first->second;
+  }
+  static TestIndex& index() { return *catalog().index; }
+
+  // Each a little shorter than the last.
+  static Matrix Interests(Eigen::Index count, Eigen::Index user) {
+    Matrix vectors = Gaussians(count, kDim, 100 + user);
+    for (Eigen::Index i = 0; i < count; ++i) {
+      vectors.row(i) += catalog().topics.row((user + i) % kTopics);
+      vectors.row(i) /= 1 + (static_cast<float>(i) / 10);
+    }
+    return vectors;
+  }
+
+  static std::set<int64_t> Truth(const Query& query, const Matrix& scores, const IdSet& taken_down) {
+    const Selection selection = query.selection == nullptr ? Selection() : *query.selection;
+    const IdSet excluded(query.excluded);
+    std::vector<int64_t> rows;
+    for (int64_t row = 0; row < kItems; ++row) {
+      const int64_t id = TestIndex::IdOf(row);
+      if (!excluded.contains(id) && !taken_down.contains(id) &&
+          Admits(selection.filter, catalog().attributes, row))
+        rows.push_back(row);
+    }
+    std::set<int64_t> ids;
+    for (Eigen::Index i = 0; i < scores.cols(); ++i) {
+      const auto end = rows.begin() + std::min<ptrdiff_t>(query.min_per_vector, std::ssize(rows));
+      std::ranges::partial_sort(rows, end, std::greater(), [&](int64_t row) { return scores(row, i); });
+      std::transform(rows.begin(), end, std::inserter(ids, ids.end()), TestIndex::IdOf);
+    }
+    const Eigen::VectorXf highest = scores.rowwise().maxCoeff();
+    std::ranges::sort(rows, std::greater(), [&](int64_t row) { return highest[row]; });
+    std::map<Value, uint32_t> counts;
+    for (const int64_t row : rows) {
+      if (ids.size() == query.count) break;
+      const auto& cap = selection.cap;
+      if (!cap || ++counts[catalog().attributes.columns[cap->attribute][row][0]] <= cap->most)
+        ids.insert(TestIndex::IdOf(row));
+    }
+    return ids;
+  }
+
+  static TestIndex::Result Check(const Query& query, std::span<const int64_t> taken_down = {}) {
+    const auto down = std::make_shared<const IdSet>(taken_down);
+    const TestIndex::Result result = index().Search({&query, 1}, down)[0];
+    const Matrix scores = index().items() * ViewOf(query.vector, kDim).transpose();
+    std::set<int64_t> lacking = Truth(query, scores, *down);
+    EXPECT_EQ(std::set(result.ids.begin(), result.ids.end()).size(), lacking.size());
+    EXPECT_EQ(result.vector_index.size(), lacking.size());
+    EXPECT_TRUE(std::ranges::is_sorted(result.scores, std::greater()));
+    for (size_t i = 0; i < result.vector_index.size(); ++i) {
+      const auto own = scores.row(TestIndex::RowOfId(result.ids[i]));
+      EXPECT_NEAR(result.scores[i], own.maxCoeff(), 1e-3);
+      EXPECT_NEAR(result.scores[i], own[result.vector_index[i]], 1e-3);
+      EXPECT_FALSE(down->contains(result.ids[i]) || std::ranges::count(query.excluded, result.ids[i]) > 0);
+      lacking.erase(result.ids[i]);
+    }
+    EXPECT_LE(lacking.size(), std::max(query.count / 20, 2U));
+    return result;
+  }
+};
+
+TEST_P(SeveralVectors, AnItemHasItsHighestScore) {
+  for (Eigen::Index user = 0; const Eigen::Index vectors : {2, 3, 4, 4, 4, 16}) {
+    const Matrix interests = Interests(vectors, user++);
+    for (const uint32_t count : {40, 200, 2000}) Check({Flat(interests), count});
+  }
+}
+
+// One of them may lose an item that the others find.
+TEST_P(SeveralVectors, AlikeVectorsGiveAnItemOnceAndWithItsHighestScore) {
+  for (Eigen::Index user = 0; user < 20; ++user) {
+    Matrix alike = Interests(1, user).replicate(4, 1) + (0.05F * Gaussians(4, kDim, user));
+    alike.row(3) = alike.row(1);
+    EXPECT_THAT(Check({Flat(alike)}).vector_index, testing::Each(testing::Lt(3)));
+    Check({.vector = Flat(alike), .min_per_vector = 50});
+  }
+}
+
+TEST_P(SeveralVectors, TheyShareOneThreshold) {
+  const auto hits = [](std::span<const float> vectors) {
+    SearchBatch batch(*index().search.searcher, std::array{Query{vectors}}, nullptr);
+    const std::string request = batch.Plan();
+    ScanStats stats;
+    const std::string bytes = index().search.Scan(request, stats, batch.sections());
+    std::vector<Hit> all;
+    for (std::string_view reply = bytes; !reply.empty();) ConsumeHits(reply, all);
+    return all.size();
+  };
+  Matrix interests = Interests(8, 0);
+  interests.rowwise().normalize();
+  EXPECT_LT(hits(Flat(interests)), 3 * hits(RowOf(interests, 0)));
+}
+
+TEST_P(SeveralVectors, AWeakVectorGetsItsOwnBest) {
+  for (Eigen::Index user = 0; user < 4; ++user) {
+    Matrix interests = Interests(4, user);
+    interests.row(2) /= user == 0 ? 1e6F : 3;
+    EXPECT_EQ(std::ranges::count(Check({Flat(interests)}).vector_index, 2), 0);
+    for (const auto& [count, each] : {std::pair{200U, 30U}, {200, 50}, {200, 1}, {40, 10}, {2000, 400}})
+      Check({.vector = Flat(interests), .count = count, .min_per_vector = each});
+  }
+}
+
+TEST_P(SeveralVectors, PagesAndTakedownsAreLeftOut) {
+  const Matrix interests = Interests(4, 5);
+  for (const uint32_t each : {0, 30}) {
+    std::vector<int64_t> seen;
+    for (int page = 0; page < 4; ++page) {
+      Check({.vector = Flat(interests), .min_per_vector = each}, seen);
+      const Query query{.vector = Flat(interests), .excluded = seen, .min_per_vector = each};
+      std::ranges::copy(Check(query).ids, std::back_inserter(seen));
+    }
+  }
+}
+
+TEST_P(SeveralVectors, FiltersAndCapsApplyToTheWholeAnswer) {
+  for (Eigen::Index user = 0; user < 3; ++user) {
+    const Matrix interests = Interests(4, user);
+    for (const Value draws : {500, 30, 2, -1}) {
+      const Selection filtered{.filter = {{.attribute = kDraw, .max = draws}}};
+      for (const uint32_t each : {0, 30})
+        Check({.vector = Flat(interests), .selection = &filtered, .min_per_vector = each});
+    }
+    for (const Cap cap : {Cap{kCreator, 1}, {kTopic, 10}, {kTopic, 2}}) {
+      const Selection capped{.cap = cap};
+      const std::vector<int64_t> page = Check({.vector = Flat(interests), .selection = &capped}).ids;
+      Check({.vector = Flat(interests), .excluded = page, .selection = &capped});
+    }
+  }
+}
+
+TEST_P(SeveralVectors, VectorsOfZerosScoreEveryItemZero) {
+  Matrix interests = Interests(3, 0);
+  interests.row(0).setZero();
+  Check({Flat(interests)});
+  // Its own best are any items. So are the answer's last, if the others score too few above zero.
+  const Selection one_topic{.filter = {{.attribute = kTopic, .any_of = {7}}}};
+  interests.bottomRows(2) = -catalog().topics.row(7).replicate(2, 1);
+  for (const Matrix& vectors : {interests, Matrix(0 * interests)}) {
+    for (const uint32_t each : {0, 30}) {
+      const Query query{.vector = Flat(vectors), .selection = &one_topic, .min_per_vector = each};
+      const TestIndex::Result result = index().Search({&query, 1})[0];
+      EXPECT_EQ(std::set(result.ids.begin(), result.ids.end()).size(), 200);
+      EXPECT_THAT(result.scores, testing::Each(0));
+    }
+  }
+}
+
+TEST(SiblingQueries, RefusesAMalformedSection) {
+  const auto parses = [](std::vector<std::pair<uint32_t, std::vector<float>>> families, char hits = 0) {
+    SectionsBuilder sections;
+    for (const auto& [first, scales] : families) {
+      std::string bytes(1, hits);
+      Append(bytes, scales.data(), scales.size());
+      sections.AddEntry(SectionId::kSiblings, {first, bytes});
+    }
+    return SiblingQueries::Parse(std::move(sections).Build(), 20).has_value();
+  };
+  EXPECT_TRUE(parses({{0, {1, 0}}, {18, {0.5F, 1}}}));
+  EXPECT_FALSE(parses({{0, {1, 0}}}, 2));
+  EXPECT_FALSE(parses({{19, {1, 1}}}));
+  EXPECT_FALSE(parses({{0, {1, 1}}, {1, {1, 1}}}));
+  EXPECT_FALSE(parses({{0, {1, NAN}}}));
+  EXPECT_FALSE(parses({{0, std::vector<float>(17, 1)}}));
+}
+
+INSTANTIATE_TEST_SUITE_P(, SeveralVectors, testing::Values(Dealing::kByRuns, Dealing::kAtRandom));
+
+}  // namespace
+}  // namespace genpin

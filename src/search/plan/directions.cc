@@ -1,0 +1,120 @@
+#include "search/plan/directions.h"
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_set.h"
+
+namespace genpin {
+namespace {
+
+// How many of the finds, best first, it takes to meet the goal. Nothing if all do not.
+std::optional<size_t> FindsFor(Sample::Goal goal, std::span<const Sample::Find> finds) {
+  HeadCount count;
+  for (size_t size = 1; size <= finds.size(); ++size) {
+    count.Add(finds[size - 1].weight);
+    if (count.Meets(goal)) return size;
+  }
+  return std::nullopt;
+}
+
+Sample::Find InCommonUnit(Sample::Find find, float scale) {
+  find.score = ToCommonUnit(find.score, scale);
+  find.given *= scale;
+  find.reach *= scale;
+  return find;
+}
+
+}  // namespace
+
+Extent GatherHits(std::span<std::string_view> replies, std::vector<Hit>& hits) {
+  Extent extent;
+  for (std::string_view& reply : replies) {
+    const Extent own = ConsumeHits(reply, hits);
+    extent = {std::max(extent.threshold, own.threshold), extent.passed_over + own.passed_over};
+  }
+  return extent;
+}
+
+// Together they reach the goal at a higher score than any does alone, which makes each one's scan cheaper.
+Sample::Cut Directions::JointCut(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
+                                 const Eligibility* eligible) {
+  thread_local std::vector<Sample::Find> finds;
+  thread_local std::vector<std::pair<Sample::Find, float>> own_best;  // each with its threshold
+  finds.clear();
+  own_best.clear();
+  float threshold = kNoThreshold;
+  for (Direction& direction : all_) {
+    const Sample::Cut cut = sample.CutAt(goal, share, direction.unit, *direction.prepared, check, eligible);
+    direction.alone = cut.threshold;
+    direction.end_level = cut.end_level;
+    // The tiles that --mean-recall leaves out were fitted to a vector's own threshold.
+    direction.highest = cut.end_level < kLevels ? cut.threshold : INFINITY;
+    threshold = std::max(threshold, ToCommonUnit(cut.threshold, direction.scale));
+    for (const Sample::Find& find : cut.best) finds.push_back(InCommonUnit(find, direction.scale));
+    if (own_share_ == 0) continue;
+
+    const double items = goal.items * own_share_;
+    const std::optional<size_t> enough = FindsFor({items, goal.deviations}, cut.best);
+    direction.highest = std::min(direction.highest, enough ? cut.best[*enough - 1].score : cut.threshold);
+    if (direction.scale == 0 || direction.highest == kNoThreshold) continue;
+    for (const Sample::Find& find : cut.best.first(FindsFor({items, 0}, cut.best).value_or(cut.best.size())))
+      own_best.emplace_back(InCommonUnit(find, direction.scale), direction.highest * direction.scale);
+  }
+  std::erase_if(finds, [&](const Sample::Find& find) { return !(find.score >= threshold); });
+  std::ranges::sort(finds, std::greater(), &Sample::Find::score);
+  absl::flat_hash_set<uint32_t> met(finds.size());
+  std::erase_if(finds, [&](const Sample::Find& find) { return !met.insert(find.item).second; });
+  if (const std::optional<size_t> enough = FindsFor(goal, finds)) {
+    finds.resize(*enough);
+    threshold = finds.back().score;
+  }
+  own_finds_.clear();
+  for (auto [find, own_threshold] : own_best) {
+    if (find.score >= threshold) continue;
+    find.score += threshold - own_threshold;
+    find.given += threshold - own_threshold;
+    own_finds_.push_back(find);
+  }
+  return {.threshold = threshold, .best = finds};
+}
+
+std::string Directions::Append(const QueryHeader& header, const Searcher& searcher, std::string& request) {
+  std::string siblings;
+  if (all_.size() > 1)
+    siblings += static_cast<char>(own_share_ > 0 ? SiblingHits::kAll : SiblingHits::kHighest);
+  for (Direction& direction : all_) {
+    QueryHeader own = header;
+    if (all_.size() > 1) {
+      own.threshold = ToOwnUnit(header.threshold, direction.scale);
+      // A vector of zeros scores all items alike, so any that are enough will do.
+      if (direction.scale == 0 && header.threshold == 0) own.threshold = direction.alone;
+      own.threshold = direction.sent = std::min(own.threshold, direction.highest);
+      if (own.threshold == kNoThreshold) own.caution = Caution::kExact;
+      if (own.caution != Caution::kExact) own.end_level = searcher.EndLevelFor(direction.end_level);
+      genpin::Append(siblings, &direction.scale);
+    }
+    genpin::Append(request, &own);
+    genpin::Append(request, direction.unit.data(), direction.unit.size());
+  }
+  return siblings;
+}
+
+// Each direction brings the items that it scores highest, just as each shard brings its own.
+Extent Directions::Gather(std::span<std::string_view> replies, std::vector<Hit>& hits) const {
+  if (all_.size() == 1) return GatherHits(replies, hits);
+  Extent extent;
+  for (uint8_t vector = 0; const Direction& direction : all_) {
+    const size_t first = hits.size();
+    const Extent own = GatherHits(replies, hits);
+    for (Hit& hit : std::span(hits).subspan(first)) {
+      hit.score = ToCommonUnit(hit.score, direction.scale);
+      hit.vector = vector;
+    }
+    extent = {std::max(extent.threshold, ToCommonUnit(own.threshold, direction.scale)),
+              extent.passed_over + own.passed_over};
+    ++vector;
+  }
+  return extent;
+}
+
+}  // namespace genpin

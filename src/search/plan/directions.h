@@ -1,0 +1,66 @@
+// A query's vectors. However many it has, it is planned and settled as one search of one ranking, in which
+// an item has its highest score. See journal/several-vectors.md.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "search/codes/siblings.h"
+#include "search/plan/searcher.h"
+
+namespace genpin {
+
+struct Direction {
+  std::span<const float> unit;
+  const PreparedQueries::Query* prepared = nullptr;  // for the sample
+  float scale = 1;
+  // These are set only among several, by the last cut. Scores are in this direction's own unit.
+  float alone = kNoThreshold;    // meets the goal without the others
+  float highest = kNoThreshold;  // that its threshold may be
+  float sent = kNoThreshold;     // as its threshold
+  int16_t end_level = kLevels;
+};
+
+// Adds the hits that each reply has for its next query, and returns their joint extent.
+Extent GatherHits(std::span<std::string_view> replies, std::vector<Hit>& hits);
+
+// One thread at a time. Scores are in the common unit of siblings.h.
+class Directions {
+ public:
+  // `all` must outlive this. `length` is the longest vector's.
+  Directions(std::span<Direction> all, double length) : all_(all), length_(length) {}
+
+  std::span<const Direction> all() const { return all_; }
+  double length() const { return length_; }
+  // From now on each direction's own best items are sought too, as many as this share of a cut's goal.
+  void SeekOwnBest(double share) { own_share_ = share; }
+
+  // As Sample::CutAt.
+  Sample::Cut CutAt(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
+                    const Eligibility* eligible) {
+    return all_.size() == 1 ? sample.CutAt(goal, share, all_[0].unit, *all_[0].prepared, check, eligible)
+                            : JointCut(sample, goal, share, check, eligible);
+  }
+  // The finds of that cut that are likely to be among a direction's own best, but lie under its threshold.
+  // Each is raised by as much as its direction's threshold is lower.
+  std::span<const Sample::Find> own_finds() const { return own_finds_; }
+
+  // Appends a query for each, and returns the first one's entry in SectionId::kSiblings, if it needs one.
+  std::string Append(const QueryHeader& header, const Searcher& searcher, std::string& request);
+  // As GatherHits, for all of those queries. Not after SeekOwnBest.
+  Extent Gather(std::span<std::string_view> replies, std::vector<Hit>& hits) const;
+
+ private:
+  Sample::Cut JointCut(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
+                       const Eligibility* eligible);
+
+  std::span<Direction> all_;
+  double length_;
+  double own_share_ = 0;
+  std::vector<Sample::Find> own_finds_;
+};
+
+}  // namespace genpin

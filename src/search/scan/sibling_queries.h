@@ -1,0 +1,43 @@
+// Which queries of a ScanJob are the vectors of one request, and what that means for their hits.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "io/sections/sections.h"
+#include "search/codes/siblings.h"
+#include "search/filter/scan_selection.h"
+
+namespace genpin {
+
+// Immutable and thread-safe.
+class SiblingQueries {
+ public:
+  // Null if the section is malformed.
+  static std::optional<SiblingQueries> Parse(const Sections& sections, size_t queries);
+
+  bool Has(size_t query) const { return !members_.empty() && members_[query].size > 1; }
+  // The query itself included.
+  size_t CountOf(size_t query) const { return Has(query) ? members_[query].size : 1; }
+
+  // Gives each sibling the first one's selection, in its own unit.
+  void Spread(std::span<std::unique_ptr<ScanSelection>> selections) const;
+
+  // Whether a sibling is to keep a hit, which it may mark as Outscored. `vectors` are those of all queries.
+  bool Keeps(size_t query, const float* vectors, std::span<const float> row, Hit& hit) const;
+
+ private:
+  struct Member {
+    uint32_t first = 0;
+    uint8_t size = 0;
+    SiblingHits hits = SiblingHits::kHighest;
+    float scale = 1;
+  };
+
+  std::vector<Member> members_;  // by query, or empty
+};
+
+}  // namespace genpin
