@@ -3,10 +3,8 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
-#include <span>
 
-#include "base/clock.h"
+#include "base/peer_share.h"
 
 namespace genpin {
 
@@ -28,47 +26,19 @@ class Patience {
   Duration median_queued_{};
 };
 
-// One copy's dealings with one lane.
-class Account {
+// One copy's dealings with one lane. Its share goes by ordinary frames alone.
+class Account : public PeerShare {
  public:
   Account();
 
-  // An ordinary frame, known by the time it was sent.
-  void Owe(Instant sent) { owed_.push_back(sent); }
-  // Replies come in the order of their frames, but for accidents. So this settles the earlier frames too, and
-  // one lost reply is not held against the copy.
-  void Settle(Instant sent, Instant now);
-  void Forgive() { owed_.clear(); }
-  // The age of the oldest frame that it owes.
-  Duration Lag(Instant now) const { return owed_.empty() ? Duration() : now - owed_.front(); }
   // Whether a further frame would wait in a queue. One old frame alone may be a reply that was lost.
-  bool Queues(Instant now, Duration patience) const { return owed_.size() > 1 && Lag(now) > patience; }
+  bool Queues(Instant now, Duration patience) const { return owed() > 1 && Lag(now) > patience; }
 
   // When the frame of that time is overdue, if it has `patience`. While the copy goes on answering the frames
   // before it, it is only busy, so each of those answers renews the patience, up to a limit.
   Instant OverdueUnlessBusy(Instant sent, Duration patience) const;
   // By how much its oldest frame is overdue in that sense.
   Duration Standstill(Instant now, Duration patience) const;
-
-  // Of a reader of a divided set: how long its frame took, and the `usual` one of the same round.
-  void Compare(Duration took, Duration usual);
-  // The factor by which that has changed its part of the shards. It moves a little with each round, until the
-  // readers take equally long.
-  double Stretch() const;
-
-  void SetCores(double cores) { cores_ = cores; }
-  // Of those, the part that lies in the gateway's aperture.
-  void SetShare(double share) { share_ = share; }
-  void Observe(Duration round_trip, Duration patience);
-  // Call at intervals. A copy that is passed over shows no latency, so its last must not count for ever.
-  void Age();
-
-  // Its recent latency as a share of the patience, or about a half if it has had no frames lately.
-  double RelativeLatency() const;
-
-  // Which of these copies takes the next frame. They take turns, in proportion to their cores, and less often
-  // the slower they have been and the more they owe.
-  static size_t NextInTurn(std::span<Account* const> copies);
 
   // Hedges add load, so a copy takes at most three for ten other frames. One that is cut among several copies
   // counts for each by its `part`.
@@ -81,15 +51,6 @@ class Account {
   bool Full(Instant now) const;
 
  private:
-  double Weight() const;
-
-  std::deque<Instant> owed_;
-  double cores_ = 1;
-  double share_ = 1;
-  double slowness_ = 0;  // the mean logarithm of its recent latencies, against a quick copy's
-  double log_stretch_ = 0;
-  Instant answered_;  // its latest ordinary frame
-  double turn_;       // how many frames it is short of its share
   double hedges_;
   Instant dropped_ = Instant::min();
 };

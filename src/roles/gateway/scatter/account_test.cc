@@ -2,43 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
-#include <cmath>
-
 namespace genpin {
 namespace {
 
 using std::chrono::milliseconds;
-
-std::array<int, 3> Turns(std::array<Account, 3>& copies, int frames) {
-  std::array<int, 3> taken{};
-  while (frames-- > 0) ++taken[Account::NextInTurn(std::array{copies.data(), &copies[1], &copies[2]})];
-  return taken;
-}
-
-TEST(Account, CopiesTakeTurnsByTheirCores) {
-  std::array<Account, 3> copies;
-  for (int i = 0; i < 3; ++i) copies[i].SetCores(i + 1);
-  const std::array taken = Turns(copies, 600);
-  for (int i = 0; i < 3; ++i) EXPECT_NEAR(taken[i], 100 * (i + 1), 2);
-}
-
-TEST(Account, ACopyThatOwesMoreOrIsSlowerTakesFewer) {
-  std::array<Account, 3> copies;
-  for (int i = 0; i < 3; ++i) copies[0].Owe(Instant(milliseconds(i)));
-  for (int i = 0; i < 200; ++i) copies[1].Observe(milliseconds(1414), milliseconds(2000));
-  const std::array taken = Turns(copies, 600);
-  EXPECT_NEAR(taken[0], 100, 2);
-  EXPECT_NEAR(taken[1], 100, 2);
-}
-
-TEST(Account, SlownessIsForgotten) {
-  std::array<Account, 3> copies;
-  for (int i = 0; i < 200; ++i) copies[0].Observe(milliseconds(100), milliseconds(10));
-  EXPECT_LE(Turns(copies, 600)[0], 3);
-  for (int i = 0; i < 500; ++i) copies[0].Age();
-  EXPECT_NEAR(Turns(copies, 600)[0], 200, 3);
-}
 
 TEST(Account, ALostReplyIsNotHeldAgainstACopyThatHasGoneOn) {
   Account copy;
@@ -64,24 +31,6 @@ TEST(Account, ACopyThatGoesOnAnsweringGetsMoreTimeButNotForAFrameThatItHasPassed
   EXPECT_EQ(copy.OverdueUnlessBusy(at(3), kPatience), at(33));
   copy.Settle(at(4), at(101));
   EXPECT_EQ(copy.OverdueUnlessBusy(at(3), kPatience), at(13));
-}
-
-// The first reader has a third of its speed. Latency grows steeply with load, and follows three rounds late.
-TEST(Account, StretchesSettleWhereReadersTakeEquallyLongAndComeBack) {
-  std::array<Account, 2> readers;
-  const auto first_part = [&] {
-    return readers[0].Stretch() / (readers[0].Stretch() + readers[1].Stretch());
-  };
-  const auto latency = [](double load) { return milliseconds(std::lround(100 / std::max(0.05, 1 - load))); };
-  std::deque<double> parts(3, 0.5);
-  for (int round = 0; round < 1000; ++round, parts.pop_front()) {
-    const std::array took{latency(3 * parts.front()), latency(1 - parts.front())};
-    for (const int i : {0, 1}) readers[i].Compare(took[i], (took[0] + took[1]) / 2);
-    parts.push_back(first_part());
-    if (round > 150) ASSERT_NEAR(first_part(), 0.25, 0.01) << round;
-  }
-  for (int i = 0; i < 500; ++i) readers[i % 2].Age();
-  EXPECT_NEAR(first_part(), 0.5, 0.01);
 }
 
 TEST(Account, HedgesAreThreeTenthsOfTheFrames) {

@@ -1,13 +1,11 @@
 #include "roles/gateway/scatter/exchange.h"
 
 #include <algorithm>
-#include <cmath>
 #include <deque>
 #include <memory>
 #include <optional>
 #include <utility>
 
-#include "absl/container/inlined_vector.h"
 #include "io/net/timer.h"
 #include "io/sections/position.h"
 
@@ -51,7 +49,6 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     Instant overdue;
     std::optional<Frame> answer;
     Duration transit{};
-    Duration took{};       // until its answer, if that has come
     bool divided = false;  // whether its shards' set was
   };
 
@@ -198,7 +195,6 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (!round_.done) return;
     if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
     cpu_us_ += reply->report.cpu_us;
-    ask.took = BootClock::now() - ask.sent;
     // An answer that comes second tells nothing of what the round waited for.
     if (ask.covered) return;
     ask.answer = *reply;
@@ -238,7 +234,6 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       result.missing = std::move(missing);
       result.missing.insert(result.missing.end(), round_.skipped.begin(), round_.skipped.end());
       std::ranges::sort(result.missing);
-      CompareReaders(now);
       Fill(answered, result);
     }
     result.cpu_us = cpu_us_;
@@ -246,22 +241,6 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     timer_.cancel();
     std::exchange(round_.done, nullptr)(std::move(result));
     return true;
-  }
-
-  // They were sent the same queries at the same time, so load and chance mostly cancel.
-  void CompareReaders(Instant now) {
-    if (round_.priority != Priority::kOrdinary) return;
-    absl::InlinedVector<std::pair<Account*, Duration>, 8> readers;
-    double logarithms = 0;
-    for (const Ask* ask : root_.replacements) {
-      const Duration took = ask->pending ? now - ask->sent : ask->took;
-      if (!ask->divided || took == Duration()) continue;  // One that failed took no time.
-      readers.emplace_back(&ask->link->account(), took);
-      logarithms += std::log(took.count());
-    }
-    if (readers.empty()) return;
-    const Duration usual(std::llround(std::exp(logarithms / static_cast<double>(readers.size()))));
-    for (const auto& [account, took] : readers) account->Compare(took, usual);
   }
 
   void Fill(std::span<Ask* const> answered, RoundResult& result) {

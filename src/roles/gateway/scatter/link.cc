@@ -115,7 +115,6 @@ void ReplicaLink::Disconnect(bool redial) {
 }
 
 void ReplicaLink::Upkeep() {
-  account_.Age();
   upkeeps_in_use_ = std::max(upkeeps_in_use_ - 1, 0);
   redialled_ = false;
   upkeeps_ungreeted_ = greeted_ ? 0 : upkeeps_ungreeted_ + 1;
@@ -253,21 +252,19 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   }
   if (sent.header.kind == FrameKind::kScan) upkeeps_in_use_ = kUpkeepsInUse;
   draining_ = reply.report.draining != 0;
-  account_.SetCores(std::max(1U, entry_->cores));
   if (answered)
     queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.report.queued_us);
   const bool dropped = reply.header.kind == FrameKind::kDropped;
   const bool full = dropped && !DroppedAsBehind(reply.sections);
   if (full) account_.NoteDrop(BootClock::now());
   if (IsOrdinaryScan(sent.header)) {
-    account_.Settle(sent.at, BootClock::now());
+    const Instant now = BootClock::now();
     if (answered) {
-      const Duration round_trip = BootClock::now() - sent.at;
-      context_.patience.Observe(round_trip, std::chrono::microseconds(reply.report.queued_us));
-      account_.Observe(round_trip, *context_.patience);
-    } else if (full) {
-      account_.Observe(Duration::max(),
-                       *context_.patience);  // or a copy without room would seem the quickest
+      context_.patience.Observe(now - sent.at, std::chrono::microseconds(reply.report.queued_us));
+      context_.usual.Observe(now - sent.at);
+      account_.Answered(sent.at, now, *context_.usual);
+    } else {
+      full ? account_.Refused(sent.at, now) : account_.Settle(sent.at, now);
     }
   }
   if (reply.header.kind == FrameKind::kHolds && !sent.shards.empty()) LearnHoldings(sent, reply);

@@ -24,6 +24,7 @@ struct LinkContext {
   std::shared_ptr<ByteBudget> budget;
   std::string cluster_id;
   Patience patience;
+  UsualLatency usual;
   uint64_t changes = 0;  // rises whenever it changes who can be asked for what
   LogFront log_front;
 };
@@ -83,6 +84,8 @@ class ReplicaLink {
   bool lags() const { return lagging_generation_ != 0; }
   const CorePool& pool() const { return pool_; }
   Account& account() { return account_; }
+  // The part of its cores that lies in the gateway's aperture.
+  void SetShare(double share) { account_.SetCapacity(share * std::max(1U, entry_->cores)); }
   // How far it is behind, or zero. One that is about to stop counts as just behind, and a silent one as last.
   Duration Arrears(Instant now) const;
   // The same for a reader of a divided set, which is behind only once its frames are worth a hedge.

@@ -121,7 +121,7 @@ std::vector<Routes::Copies> Links::CopiesOf(const DataName& name, uint32_t shard
   std::vector<bool> heard(shards);
   for (Held& held : std::views::values(links_)) {
     const auto use = uses.find(&held);
-    held.link->account().SetShare(use == uses.end() ? 1 : use->second.share);
+    held.link->SetShare(use == uses.end() ? 1 : use->second.share);
     for (const uint32_t shard : held.link->ShardsOf(name, shards)) {
       const bool on_ring = held.listed && IsToHold(held.link->entry(), shards, shard);
       if (on_ring && (use == uses.end() || !use->second.shards[shard])) continue;

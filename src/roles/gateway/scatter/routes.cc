@@ -16,40 +16,46 @@
 namespace genpin {
 namespace {
 
-// Twice the relative latency of an ordinary copy.
-constexpr double kTooSlow = 1.4;
+// A multiple of the usual latency.
+constexpr double kTooSlow = 2;
 // Its multiples lie evenly between 0 and 1, however many are taken.
 constexpr double kStride = std::numbers::phi - 1;
 
 using Numbers = absl::InlinedVector<size_t, 16>;
+using Accounts = absl::InlinedVector<PeerShare*, 16>;
 using Readers = absl::InlinedVector<Reader, 4>;
 
-// If more than a third were passed over, the rest would be swamped, and fall behind in turn.
 Numbers FitCopies(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried,
-                  absl::FunctionRef<Duration(ReplicaLink&)> arrears) {
-  absl::InlinedVector<std::pair<Duration, size_t>, 16> ranked;  // arrears, and the copy
+                  absl::FunctionRef<Duration(ReplicaLink&)> arrears_of) {
+  Numbers heard;
+  Numbers silent;
+  absl::InlinedVector<Duration, 16> arrears;
   for (size_t copy = 0; copy < copies.size(); ++copy) {
     if (absl::c_linear_search(tried, copies[copy].get())) continue;
-    ranked.emplace_back(arrears(*copies[copy]), copy);
+    if (copies[copy]->silent()) {
+      silent = {copy};
+    } else {
+      heard.push_back(copy);
+      arrears.push_back(arrears_of(*copies[copy]));
+    }
   }
-  std::ranges::sort(ranked);
-  const auto pass_over = [&](size_t most, auto unfit) {
-    for (; most > 0 && ranked.size() > 1 && unfit(ranked.back()); --most) ranked.pop_back();
-  };
-  pass_over(SIZE_MAX, [&](const auto& last) { return copies[last.second]->silent(); });
-  pass_over(std::max<size_t>(1, ranked.size() / 3), [](const auto& last) { return last.first > Duration(); });
-  const auto numbers = std::views::values(ranked);
-  return {numbers.begin(), numbers.end()};
+  Numbers fit = NotMostBehind(arrears);
+  for (size_t& number : fit) number = heard[number];
+  return fit.empty() ? silent : fit;
+}
+
+Accounts AccountsOf(const Routes::Copies& copies, const auto& numbers) {
+  Accounts accounts;
+  for (const size_t copy : numbers) accounts.push_back(&copies[copy]->account());
+  return accounts;
 }
 
 // Only the next in turn is fit.
 Readers TakingTurns(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried, Instant now) {
   const Numbers fit = FitCopies(copies, tried, [&](ReplicaLink& copy) { return copy.Arrears(now); });
   if (fit.empty()) return {};
-  absl::InlinedVector<Account*, 16> accounts;
-  for (const size_t copy : fit) accounts.push_back(&copies[copy]->account());
   Readers readers(copies.size(), {.fit = false});
-  readers[fit[Account::NextInTurn(accounts)]].fit = true;
+  readers[fit[PeerShare::Next(AccountsOf(copies, fit), now)]].fit = true;
   return readers;
 }
 
@@ -58,14 +64,17 @@ Readers Dividing(const Routes::Copies& copies, uint32_t shards, bool pooled,
   // A stretch can shrink by a shard at a time. But where copies stand by, a slow one can only give up all.
   const bool gradual = shards >= copies.size();
   const Numbers fit = FitCopies(copies, tried, [&](ReplicaLink& copy) {
-    const bool slow = !gradual && copy.account().RelativeLatency() > kTooSlow;
+    const bool slow = !gradual && copy.account().Slowness(now) > kTooSlow;
     return std::max(copy.ArrearsAsReader(now, pooled), Duration(slow ? 1 : 0));
   });
   if (fit.empty()) return {};
   Readers readers;
-  for (const auto& copy : copies)
-    readers.push_back(
-        {std::max<double>(1, copy->entry().cores) * (gradual ? copy->account().Stretch() : 1), false});
+  if (gradual) {
+    const Accounts all = AccountsOf(copies, std::views::iota(size_t{0}, copies.size()));
+    for (const double share : PeerShare::Shares(all, now)) readers.push_back({share, false});
+  } else {
+    for (const auto& copy : copies) readers.push_back({std::max<double>(1, copy->entry().cores), false});
+  }
   for (const size_t copy : fit) readers[copy].fit = true;
   return readers;
 }
