@@ -1,0 +1,213 @@
+"""Measure what faults cost near the peak, with every gateway and replica on cores of its own.
+
+It finds the highest rate that the whole cluster sustains, and plays each fault at a share of that. A fault
+counts from its first moment. Every run is judged by the checker too.
+"""
+
+import argparse
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+from rate import next_rate, settled
+from tail import good
+
+from harness.activity import machine_seconds, stolen_share
+from harness.benchmark import WARMUP_S, Benchmark, add_flags, say
+from harness.checker import check_load
+from harness.cluster import Cluster, Load
+from harness.haproxy import haproxy
+from harness.own_cores import OwnCores, pinned
+from harness.process import Node
+from harness.record import complete, latency_ms
+
+FAULT_S, ZONE_FAULT_S, TRIAL_S = 10, 20, 10
+UNDER_WAY_NS = 40_000_000  # Requests sent so long before a fault may still meet it.
+EVERY_CORE = os.sched_getaffinity(0)
+
+
+@dataclass
+class Stage:
+    benchmark: Benchmark
+    cluster: Cluster
+    cores: OwnCores
+    sample: int
+    highest: int = 0
+
+    def start_load(self, share: float, *flags: object, gateway: str = "") -> Load:
+        """Returns once it is warm."""
+        rate, export = int(share * self.highest), self.benchmark.exports[0]
+        load = self.cluster.start_load(export, rate, 3600, "--sample", self.sample, *flags, gateway=gateway)
+        self.cluster.wait_for_traffic(load)
+        time.sleep(WARMUP_S)
+        return load
+
+    def check(self, load: Load) -> None:
+        with pinned(EVERY_CORE):
+            check_load(self.cluster, load).require_pass()
+
+    def play(self, fault: AbstractContextManager[None], load: Load) -> "Result":
+        """Entering `fault` plays it to its end, and leaving mends the cluster."""
+        machine, began_ns = machine_seconds(), time.time_ns()
+        with fault:
+            stolen, ended_ns = stolen_share(machine, machine_seconds()), time.time_ns()
+            load.stop()
+            events = load.events()
+        events = events[(events["sent_ns"] >= began_ns - UNDER_WAY_NS) & (events["sent_ns"] < ended_ns)]
+        self.cluster.wait_until_ready()
+        self.check(load)
+        share, lost = good(events).mean(), np.count_nonzero(~complete(events))
+        p99 = np.percentile(latency_ms(events), 99)
+        return Result(
+            bool(share >= 0.99), f"{share:.2%}, p99 {p99:.0f}, {lost} lost, {stolen:.0%} stolen", int(lost)
+        )
+
+
+@dataclass
+class Result:
+    met: bool
+    figures: str
+    lost: int = 0  # refused, timed out or partial
+
+
+@contextmanager
+def killed(stage: Stage, nodes: list[Node], seconds: int) -> Iterator[None]:
+    for node in nodes:
+        node.signal(signal.SIGKILL)
+    time.sleep(seconds)
+    yield
+    stage.cores.start(*nodes)
+
+
+@contextmanager
+def paused(stage: Stage, nodes: list[Node], seconds: int) -> Iterator[None]:
+    stage.cluster.pause(*nodes)
+    time.sleep(seconds)
+    yield
+    stage.cluster.resume(*nodes)
+
+
+@contextmanager
+def sick(_: Stage, nodes: list[Node], seconds: int) -> Iterator[None]:
+    """They run for 10 ms in every 100."""
+    for _turn in range(10 * seconds):
+        for number, lasts in ((signal.SIGSTOP, 0.09), (signal.SIGCONT, 0.01)):
+            for node in nodes:
+                node.signal(number)
+            time.sleep(lasts)
+    yield
+
+
+Fault = Callable[[Stage, list[Node], int], AbstractContextManager[None]]
+
+
+def no_fault(stage: Stage) -> Result:
+    return stage.play(paused(stage, [], FAULT_S), stage.start_load(0.8))
+
+
+def one(role: str, share: float, fault: Fault, stage: Stage) -> Result:
+    return stage.play(fault(stage, stage.cluster.nodes(role)[:1], FAULT_S), stage.start_load(share))
+
+
+def zone(fault: Fault, stage: Stage) -> Result:
+    name = stage.cluster.nodes("gateway")[0].zone
+    nodes = [node for node in stage.cluster.nodes() if node.zone == name]
+    return stage.play(fault(stage, nodes, ZONE_FAULT_S), stage.start_load(0.6))
+
+
+def tower_killed(stage: Stage) -> Result:
+    """First the process that holds a gateway's tower, and then the last that another's has started."""
+
+    @contextmanager
+    def fault() -> Iterator[None]:
+        for gateway, which in zip(stage.cluster.nodes("gateway"), (1, -1), strict=False):
+            os.kill(gateway.family()[which], signal.SIGKILL)
+            time.sleep(FAULT_S / 2)
+        yield
+
+    result = stage.play(fault(), stage.start_load(0.8))
+    return Result(result.met and result.lost == 0, result.figures)
+
+
+def restarts(stage: Stage) -> Result:
+    """Unary calls, since a balancer cannot share out a stream."""
+
+    @contextmanager
+    def fault() -> Iterator[None]:
+        for node in stage.cluster.nodes():
+            stage.cluster.kill(node, number=signal.SIGTERM)
+            stage.cores.start(node)
+            if node.role in ("gateway", "replica"):
+                stage.cluster.wait_until_ready(node)
+            time.sleep(4 if node.role == "gateway" else 1)  # The balancer wants two good probes.
+        yield
+
+    with haproxy(stage.cluster) as proxy:
+        result = stage.play(fault(), stage.start_load(0.6, "--unary", gateway=proxy.address))
+        failed = proxy.failed_calls()
+    return Result(
+        result.met and result.lost + failed == 0, f"{result.figures}, {failed} failed at the balancer"
+    )
+
+
+CASES: dict[str, Callable[[Stage], Result]] = {
+    "no-fault": no_fault,
+    **{f"replica-{fault.__name__}": partial(one, "replica", 0.8, fault) for fault in (killed, paused, sick)},
+    **{f"gateway-{fault.__name__}": partial(one, "gateway", 0.6, fault) for fault in (killed, paused, sick)},
+    **{f"zone-{fault.__name__}": partial(zone, fault) for fault in (killed, paused)},
+    "tower-killed": tower_killed,
+    "restarts": restarts,
+}
+
+
+def highest_rate(stage: Stage, rate: int) -> int:
+    """A rate that fails gets a second trial, since one hiccup would make every fault too easy."""
+    held = failed = 0
+    while not settled(held, failed):
+        runs = (stage.benchmark.run(stage.cluster, rate, TRIAL_S, sample=1) for _ in range(2))
+        holds = any(run.sustained for run in runs)
+        say(f"{rate:,}/s {'held' if holds else 'failed'}")
+        held, failed = (rate, failed) if holds else (held, rate)
+        rate = next_rate(held, failed, 1.25)
+    if not held:
+        raise SystemExit("no rate is sustained")
+    return held
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_flags(parser)
+    parser.set_defaults(replicas=6, hosts=6, gateways=3)
+    parser.add_argument("--replica-cores", type=int, default=3)
+    parser.add_argument("--gateway-cores", type=int, default=3)
+    parser.add_argument("--highest", type=int, help="the highest sustained rate, in place of a search")
+    parser.add_argument("--first-rate", type=int, default=12_000, help="of the search")
+    parser.add_argument(
+        "--sample", type=int, default=1000, help="responses of each run to check by brute force"
+    )
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
+    flags = parser.parse_args()
+    benchmark = Benchmark(flags)
+    rows = []
+    with benchmark.cluster() as cluster:
+        cores = OwnCores(cluster, {"replica": flags.replica_cores, "gateway": flags.gateway_cores})
+        cluster.wait_until_ready()
+        stage = Stage(benchmark, cluster, cores, flags.sample)
+        with pinned(cores.spare[1:] or cores.spare):
+            stage.highest = flags.highest or highest_rate(stage, flags.first_rate)
+            for name in flags.cases:
+                result = CASES[name](stage)
+                rows.append(f"| {name} | {'met' if result.met else 'missed'} | {result.figures} |")
+                say(rows[-1])
+    print(f"\n{benchmark}, sustaining {stage.highest:,} requests/s\n")
+    print("| Fault | Target | Complete within 40 ms |\n|---|---|---|", *rows, sep="\n")
+    return 0
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
