@@ -123,7 +123,7 @@ def test_a_silent_gateway_gets_no_caller_until_it_has_answered_a_probe(gateway, 
     wait_until(lambda: callers() > 1, "the gateway to be used again")
 
 
-def test_a_gateway_that_stays_far_slower_than_the_others_rests():
+def test_a_gateway_that_stays_far_slower_than_the_others_is_passed_over():
     gateways = _gateways.Gateways(grpc, [f"127.0.0.1:{port}" for port in (1, 2, 3)], None)  # never called
     slow = []
 
@@ -137,7 +137,7 @@ def test_a_gateway_that_stays_far_slower_than_the_others_rests():
         return count
 
     assert calls_to_the_slow_one() == 2
-    wait_until(lambda: calls_to_the_slow_one() == 0, "it to rest", 10)
+    wait_until(lambda: calls_to_the_slow_one() == 0, "it to be passed over", 10)
 
 
 def test_a_requests_own_demand_is_retried_and_benches_no_gateway(gateway, connect):

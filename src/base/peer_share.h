@@ -32,8 +32,9 @@ class PeerShare {
  public:
   using Weights = absl::InlinedVector<double, 16>;
 
+  PeerShare() = default;
   // `turn` lies between 0 and 1. Senders must differ in it, or all would send to the same peer at once.
-  explicit PeerShare(double turn = 0) : turn_(turn) {}
+  explicit PeerShare(double turn) : turn_(turn) {}
 
   // Its share of the work while all are equally quick. It is above 0.
   void SetCapacity(double capacity) { capacity_ = capacity; }
@@ -46,7 +47,10 @@ class PeerShare {
   void Refused(Instant sent, Instant now);
   // For a reply that says nothing of its speed.
   void Settle(Instant sent, Instant now);
-  void Forgive() { owed_.clear(); }
+  // Forgets what it owes, `but` for so many of the latest pieces.
+  void Forgive(size_t but = 0) {
+    while (owed_.size() > but) owed_.pop_front();
+  }
 
   size_t owed() const { return owed_.size(); }
   // Of the work that it owes; Instant::max() if there is none.
@@ -71,7 +75,7 @@ class PeerShare {
   double log_slowness_ = 0;  // a mean over time, as of the last reply
   Instant last_reply_;
   double last_log_slowness_ = 0, last_part_ = 0;  // of that reply, which counts once the next is known
-  double turn_;                                   // at 1, it is next
+  double turn_ = 0;                               // at 1, it is next
 };
 
 }  // namespace genpin

@@ -1,8 +1,8 @@
 #include "client/balancer.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
-#include <utility>
 
 #include "absl/container/inlined_vector.h"
 
@@ -15,16 +15,13 @@ constexpr Duration kLongestAvoidance = std::chrono::seconds(8);
 constexpr Duration kFullFor = std::chrono::milliseconds(20);
 // A request that gave a gateway less than this to answer says nothing of the gateway.
 constexpr Duration kShortestSilence = std::chrono::milliseconds(25);
-// A slow gateway still gets a send this often, to show whether it has recovered.
-constexpr Duration kSlowFor = std::chrono::milliseconds(250);
-// A latency is remembered for so many responses, which is a few batches, or for this long. No gateway is
-// judged on less time than that, since first responses include the connecting.
-constexpr double kResponsesRemembered = 128;
-constexpr std::chrono::duration<double> kRememberedFor(1);
-// An outlier takes twice the median and this much more. One pause makes none, or its load would swamp the
-// others.
-constexpr Duration kOutlierMargin = std::chrono::milliseconds(10);
-constexpr Duration kOutlierAfter = std::chrono::milliseconds(250);
+// A gateway that takes so many times the usual gets next to no sends, and a probe this often.
+constexpr double kFarSlower = 1.5;
+constexpr Duration kSlowProbePeriod = std::chrono::milliseconds(250);
+// First responses include the connecting, and the growth of windows.
+constexpr Duration kWarmingUp = std::chrono::seconds(1);
+// A send is overdue after twice the usual latency and this.
+constexpr Duration kOverdueMargin = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -42,81 +39,63 @@ bool Balancer::Remove(size_t index) {
   return gateway.unanswered == 0;
 }
 
-Duration Balancer::SlowAbove() const {
-  Duration sum{};
-  int count = 0;
-  for (const Gateway& gateway : gateways_) {
-    if (gateway.listed() && gateway.latency > Duration()) sum += gateway.latency, ++count;
-  }
-  return (sum / std::max(count, 1) * 21 / 20) + std::chrono::microseconds(500);
+void Balancer::Sent(size_t index, Instant now) {
+  Gateway& gateway = gateways_[index];
+  if (gateway.unanswered++ == 0 || now > gateway.last_sent) gateway.share.Owe(gateway.last_sent = now);
 }
 
-bool Balancer::Gateway::outlier() const {
-  return far_slower_since && last_response >= *far_slower_since + kOutlierAfter;
-}
-
-void Balancer::FindOutliers(Instant now) {
-  absl::InlinedVector<Duration, 32> latencies;
-  for (const Gateway& gateway : gateways_) {
-    if (gateway.listed() && now < gateway.last_response + kRememberedFor)
-      latencies.push_back(gateway.latency);
-  }
-  Duration limit = Duration::max();
-  if (!latencies.empty()) {
-    auto* const median = latencies.begin() + ((latencies.size() - 1) / 2);
-    std::ranges::nth_element(latencies, median);
-    limit = (2 * *median) + kOutlierMargin;
-  }
-  for (Gateway& gateway : gateways_) {
-    gateway.far_slower_since =
-        gateway.latency > limit ? std::optional(gateway.far_slower_since.value_or(now)) : std::nullopt;
-  }
+Balancer::Gateway& Balancer::EndRequest(size_t index) {
+  Gateway& gateway = gateways_[index];
+  // Sends that end with no response are never settled.
+  gateway.share.Forgive(/*but=*/--gateway.unanswered);
+  return gateway;
 }
 
 void Balancer::Took(size_t index, Instant sent, Instant now) {
   Gateway& gateway = gateways_[index];
-  const bool first = gateway.latency == Duration();
-  if (first) gateway.first_response = now;
-  const double elapsed = (now - std::exchange(gateway.last_response, now)) / kRememberedFor;
-  const double weight = first ? 1 : std::clamp(elapsed, 1 / kResponsesRemembered, 1.);
-  gateway.latency += std::chrono::duration_cast<Duration>((now - sent - gateway.latency) * weight);
+  usual_.Observe(now - sent);
+  if (!gateway.first_response) gateway.first_response = now;
+  now < *gateway.first_response + kWarmingUp ? gateway.share.Settle(sent, now)
+                                             : gateway.share.Answered(sent, now, *usual_);
 }
 
 size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
-  FindOutliers(now);
-  const Duration slow_above = SlowAbove();
   const auto rank = [&](size_t index) {
     const Gateway& gateway = gateways_[index];
     const bool failed = now < gateway.avoid_until || gateway.avoid_for > Duration::zero();
     const bool hopeless = gateway.kind == Kind::kReserve ? gateway.silent : gateway.kind == Kind::kBehindName;
     const bool full = now < gateway.full_until;
-    const bool judged = gateway.last_response - gateway.first_response >= kRememberedFor;
-    const bool slow = judged && gateway.latency > slow_above && now < gateway.last_response + kSlowFor;
-    return std::tuple(failed && hopeless, std::ranges::count(tried, index), failed,
-                      gateway.kind == Kind::kReserve, full, gateway.outlier(), gateway.unanswered, slow);
+    return std::tuple(!gateway.listed(), failed && hopeless, std::ranges::count(tried, index), failed,
+                      gateway.kind == Kind::kReserve, full);
   };
-  std::optional<size_t> best;
-  for (size_t step = 1; step <= gateways_.size(); ++step) {
-    const size_t index = (last_choice_ + step) % gateways_.size();
-    if (gateways_[index].listed() && (!best || rank(index) < rank(*best))) best = index;
+  const auto all = std::views::iota(size_t{0}, gateways_.size());
+  const auto lowest = rank(std::ranges::min(all, {}, rank));
+  absl::InlinedVector<size_t, 16> best;
+  absl::InlinedVector<Duration, 16> arrears;
+  for (const size_t index : all) {
+    if (rank(index) != lowest) continue;
+    best.push_back(index);
+    arrears.push_back(gateways_[index].share.Lag(now) - (2 * *usual_) - kOverdueMargin);
   }
-  return last_choice_ = best.value();
+  const auto fit = NotMostBehind(arrears);
+  absl::InlinedVector<PeerShare*, 16> shares;
+  for (const size_t number : fit) shares.push_back(&gateways_[best[number]].share);
+  return best[fit[PeerShare::Next(shares, now)]];
 }
 
 std::optional<size_t> Balancer::ToProbe(Instant now) const {
   for (size_t index = 0; index < gateways_.size(); ++index) {
     const Gateway& gateway = gateways_[index];
-    const bool due = gateway.avoid_for > Duration::zero()
-                         ? now >= gateway.avoid_until
-                         : gateway.outlier() && now >= gateway.last_answer + kSlowFor;
+    const bool due = gateway.avoid_for > Duration::zero() ? now >= gateway.avoid_until
+                                                          : now >= gateway.last_sent + kSlowProbePeriod &&
+                                                                gateway.share.Slowness(now) > kFarSlower;
     if (gateway.listed() && due && gateway.unanswered == 0) return index;
   }
   return std::nullopt;
 }
 
 void Balancer::Answered(size_t index, Instant now) {
-  Gateway& gateway = gateways_[index];
-  --gateway.unanswered;
+  Gateway& gateway = EndRequest(index);
   gateway.last_answer = now;
   gateway.avoid_for = {};
 }
@@ -128,8 +107,7 @@ void Balancer::Full(size_t index, Instant now) {
 }
 
 void Balancer::Failed(size_t index, Instant now) {
-  Gateway& gateway = gateways_[index];
-  --gateway.unanswered;
+  Gateway& gateway = EndRequest(index);
   gateway.silent = false;
   // One fault fails many requests, and counts once.
   if (now < gateway.avoid_until) return;
@@ -140,6 +118,7 @@ void Balancer::Failed(size_t index, Instant now) {
 void Balancer::TimedOut(size_t index, Instant sent, Instant now) {
   // Avoiding a gateway that is merely slow would overload the others in turn.
   Gateway& gateway = gateways_[index];
+  if (now - sent > *usual_) gateway.share.Answered(sent, now, *usual_);  // It takes at least that long.
   if (gateway.last_answer < sent) {
     if (gateway.silent_since <= gateway.last_answer) gateway.silent_since = sent;
     if (now - gateway.silent_since >= kShortestSilence) {
@@ -148,7 +127,7 @@ void Balancer::TimedOut(size_t index, Instant sent, Instant now) {
       return;
     }
   }
-  --gateway.unanswered;
+  EndRequest(index);
 }
 
 }  // namespace genpin

@@ -226,7 +226,7 @@ Attempt Dispatcher::Launch(Flight flight, size_t gateway, Instant now) {
   flight.name = gateways_[gateway].name;
   flights_.emplace(tag, std::move(flight));
   deadlines_.emplace(deadline, tag);
-  balancer_.Sent(gateway);
+  balancer_.Sent(gateway, now);
   if (deadline < timer_due_) {
     timer_due_ = deadline;
     timer_wake_.Signal();

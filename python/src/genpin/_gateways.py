@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import functools
 import importlib
-import random
-import statistics
 import sys
 import threading
 import time
@@ -19,13 +17,12 @@ import grpc
 from genpin import _forks
 from genpin._messages import Refused
 from genpin._names import Names
+from genpin._shares import Share, UsualLatency, next_in_turn
 from genpin._tls_files import TlsFiles
 from genpin.v1 import candidates_pb2 as pb
 
 REST_SECONDS = 2.0  # between tests of a gateway that failed
 REFRESH_SECONDS = 1.0
-# A gateway rests once it has taken twice the median and a margin more, for several calls and for this long.
-OUTLIER_MARGIN, OUTLIER_CALLS, OUTLIER_SECONDS = 0.01, 3, 0.25
 
 # The last two are what gRPC makes of a proxy's reset or error page.
 # RESOURCE_EXHAUSTED is absent: a retry would feed the overload.
@@ -106,8 +103,7 @@ class Gateway:
         self.reserve, self.has_reserve = reserve, address is not None
         self.rest_until = 0.0  # 0 while it is answering
         self.silent = False  # when it last failed
-        self.latency: float | None = None  # of single requests, lately
-        self._late: list[float] = []  # when it answered far later than most do: the first times, and the last
+        self.share = Share()
         self._blocking = api is grpc
         self._background: Any = None  # kept, or it would be cancelled
 
@@ -123,15 +119,6 @@ class Gateway:
 
     def rest(self) -> None:
         self.rest_until = time.monotonic() + REST_SECONDS
-
-    def took(self, seconds: float, limit: float) -> None:
-        self.latency = seconds if self.latency is None else 0.8 * self.latency + 0.2 * seconds
-        if self.latency <= limit:
-            self._late = []
-        elif seconds > limit:
-            self._late = late = [*self._late[: OUTLIER_CALLS - 1], time.monotonic()]
-            if len(late) == OUTLIER_CALLS and late[-1] >= late[0] + OUTLIER_SECONDS:
-                self.rest()
 
     def probe(self) -> None:
         """It may still be silent, so no caller waits for this."""
@@ -155,7 +142,7 @@ class Gateway:
 
 
 class Gateways:
-    """Takes the gateways in turn. Thread-safe. Before the first call it starts nothing, and may fork."""
+    """Chooses among the gateways. Thread-safe. Before the first call it starts nothing, and may fork."""
 
     def __init__(self, api: Any, addresses: str | Sequence[str], tls_dir: str | PathLike[str] | None) -> None:
         self._targets = split_addresses(addresses, "gateway")
@@ -166,7 +153,7 @@ class Gateways:
         self._leaving: list[Gateway] = []
         self._calls: list[Gateway] = []  # once for each open call
         self._lock, self._refreshed, self._closed = threading.Lock(), 0.0, False
-        self._turn = random.randrange(1 << 16)
+        self._usual = UsualLatency()
 
     def has_several(self) -> bool:
         return len(self._targets) > 1 or len(self._current) > 2
@@ -189,16 +176,17 @@ class Gateways:
             ranks = {each: each.rank(tried) for each in self._current.values()}
             lowest = min(ranks.values())
             best = [each for each, rank in ranks.items() if rank == lowest]
-            self._turn += 1
-            self._calls.append(chosen := best[self._turn % len(best)])
+            turn = next_in_turn([each.share for each in best], time.monotonic())
+            self._calls.append(chosen := best[turn])
+            chosen.share.owed += 1
         try:
             yield chosen
         finally:
             self._calls.remove(chosen)
+            chosen.share.owed = self._calls.count(chosen)
 
     def took(self, gateway: Gateway, seconds: float) -> None:
-        latencies = [each.latency for each in self._current.values() if each.latency is not None]
-        gateway.took(seconds, 2 * statistics.median_low(latencies or [seconds]) + OUTLIER_MARGIN)
+        gateway.share.answered(seconds, self._usual.observe(seconds), time.monotonic())
 
     def failed(self, gateway: Gateway, silent: bool = False) -> None:
         gateway.rest()
