@@ -82,6 +82,10 @@ def test_added_items_are_served_once_and_outlast_every_process(
         with pytest.raises(program.CommandError):
             add_items(cluster, known)
         assert_right(cluster, exports[0], position)
+        cluster.kill(*cluster.nodes("replica"))
+        cluster.restart(*cluster.nodes("replica"))
+        wait_for_missing(cluster, [])
+        assert_right(cluster, exports[0], position)
 
     nodes = cluster.nodes()
     cluster.kill(*nodes)
@@ -99,6 +103,8 @@ def test_added_items_are_served_once_and_outlast_every_process(
     )
     faults.flip_byte(segment)
     cluster.kill(*cluster.nodes("replica"))
+    for node in cluster.nodes("replica"):
+        faults.wipe_disk(node)
     cluster.restart(*cluster.nodes("replica"))
     cluster.wait_for_status(
         "the damage to show", lambda status: "genpin items repair" in str(status["problems"])

@@ -100,9 +100,11 @@ class Chaos:
                 self._active.append((names, ExitStack()))
                 self._active[-1][1].enter_context(fault())
         if not self._rollouts or self._rollouts[-1].done():
-            export = self._exports[len(self._rollouts) % 2]
-            self._rollouts.append(self._cluster.start_publish(export, "--allow-older"))
+            self._rollouts.append(self._next_rollout())
         time.sleep(self._draw.uniform(0.2, 4))
+
+    def _next_rollout(self) -> Rollout:
+        return self._cluster.start_publish(self._exports[len(self._rollouts) % 2], "--allow-older")
 
     def _heal_one(self) -> None:
         names, undo = self._active.pop(0)

@@ -1,1 +1,1 @@
-genpin_library(simulation genpin_controller genpin_node genpin_operator absl::log_globals)
+genpin_library(simulation genpin_controller genpin_items genpin_node genpin_operator absl::log_globals)

@@ -31,7 +31,7 @@ class RunningReplica final : public Replica {
     ASSIGN_OR_RETURN(TlsContext peer_tls, TlsClientContext(options.security));
     relay_.emplace(ItemLog(StoreLayout(*store_)));
     options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
-    follower_.emplace(*etcd_, StoreLayout(*store_), std::move(peer_tls),
+    follower_.emplace(*etcd_, StoreLayout(*store_), options.data_dir, std::move(peer_tls),
                       std::bind_front(&RunningReplica::takedowns, this), registry_);
     options.other_memory = std::bind_front(&ItemFollower::bytes, &*follower_);
     ASSIGN_OR_RETURN(node_, Node::Start(options, std::bind_front(&RunningReplica::Load, this),

@@ -14,6 +14,13 @@ namespace {
 
 constexpr size_t kShardsAtOnce = 8;
 
+absl::StatusOr<std::string> ReadLocalPart(const File& file, uint64_t offset, uint64_t bytes) {
+  if (bytes > file.Size().value_or(0)) return absl::DataLossError("the file is truncated");
+  std::string part(bytes, 0);
+  RETURN_IF_ERROR(file.Read(offset, part.data(), bytes));
+  return part;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
@@ -35,11 +42,15 @@ absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::Inde
 }
 
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::IndexDescription& index,
-                                                      const std::vector<uint32_t>& shards) {
+                                                      const std::vector<uint32_t>& shards, LocalFiles local) {
   std::vector<std::optional<std::vector<int64_t>>> found(shards.size());
   const auto read_shard = [&, terms = StoreDeadline::Current()](size_t i) -> absl::Status {
     const StoreDeadline deadline(terms);
-    const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(shards[i])).sha256());
+    const std::string& digest = index.shards(static_cast<int>(shards[i])).sha256();
+    if (const absl::StatusOr<File> file = local(digest); file.ok())
+      found[i] = ReadHomedIds(std::bind_front(ReadLocalPart, std::cref(*file))).value_or(std::nullopt);
+    if (found[i]) return absl::OkStatus();
+    const std::string key = StoreLayout::FileKey(digest);
     const auto read = [&](uint64_t offset, uint64_t bytes) { return store.GetPart(key, offset, bytes); };
     absl::StatusOr<std::optional<std::vector<int64_t>>> homed = ReadHomedIds(read);
     if (!homed.ok()) return Annotate(homed.status(), key);

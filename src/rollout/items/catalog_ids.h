@@ -11,11 +11,14 @@
 
 namespace genpin {
 
+// Opens a file of the index by its SHA-256, if this machine has it.
+using LocalFiles = absl::FunctionRef<absl::StatusOr<File>(std::string_view)>;
+
 // Those for which `wanted` holds, ascending. It is called on several threads.
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
                                                     absl::FunctionRef<bool(int64_t)> wanted);
 // Those whose home is one of `shards`, which ascend. It reads only their part.
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::IndexDescription& index,
-                                                      const std::vector<uint32_t>& shards);
+                                                      const std::vector<uint32_t>& shards, LocalFiles local);
 
 }  // namespace genpin

@@ -45,9 +45,15 @@ absl::Status ItemGap::ReadIds(const pb::ItemStream& stream, uint64_t after, uint
                               absl::FunctionRef<void(int64_t)> visit) const {
   if (after >= through) return absl::OkStatus();
   ASSIGN_OR_RETURN(std::vector<SegmentName> names, log_.ListSegments(stream, after));
-  std::erase_if(names, [&](const SegmentName& name) { return name.position > through; });
+  std::erase_if(names, [&](const SegmentName& name) {
+    return (name.is_pack() ? name.previous_position : name.position) > through;
+  });
+  after = std::max(after, stream.trimmed());
   return log_.ReadSegments(stream, names, [&](const pb::ItemSegment& segment) {
-    for (const pb::ItemBatch& batch : segment.batches()) std::ranges::for_each(batch.ids(), visit);
+    for (const pb::ItemBatch& batch : segment.batches()) {
+      const uint64_t position = PositionOf(segment, batch);
+      if (after < position && position <= through) std::ranges::for_each(batch.ids(), visit);
+    }
     return absl::OkStatus();
   });
 }

@@ -1,11 +1,12 @@
 #include "rollout/items/item_log.h"
 
 #include <algorithm>
-#include <map>
+#include <set>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "base/json.h"
 #include "base/parallel_try.h"
 #include "base/sha256.h"
@@ -20,32 +21,40 @@ constexpr size_t kShortDigest = 16;
 // A store takes tens of milliseconds over each, and a run has tens of thousands.
 constexpr size_t kSegmentsAtOnce = 8;
 
-absl::Status Lost(std::string_view training_run, uint64_t position) {
+}  // namespace
+
+absl::Status ItemLog::Lost(std::string_view training_run, uint64_t position) {
   return absl::DataLossError(
       absl::StrFormat("position %d of the item log is missing or damaged under %s in the store; restore it "
                       "from a backup, or run `genpin items repair`",
-                      position, ItemLog::SegmentPrefix(training_run)));
+                      position, SegmentPrefix(training_run)));
 }
 
-}  // namespace
-
 std::optional<SegmentName> SegmentName::Parse(std::string_view text) {
+  const bool pack = absl::ConsumePrefix(&text, kPack);
   const std::vector<std::string_view> parts = absl::StrSplit(text, '-');
   SegmentName name;
-  if (parts.size() != 4 || !absl::SimpleAtoi(parts[0], &name.position) || !IsDigest(parts[1]) ||
+  if (parts.size() != (pack ? 5 : 4) ||
+      text.find_first_not_of("-0123456789abcdef") != std::string_view::npos ||
+      !absl::SimpleAtoi(parts[0], &name.position) || !IsDigest(parts[1]) ||
       !absl::SimpleAtoi(parts[2], &name.previous_position) || name.previous_position >= name.position)
     return std::nullopt;
   name.digest = parts[1];
   name.previous_digest = parts[3];
+  if (pack) name.packed_digest = parts[4];
   return name;
 }
+
+std::string SegmentName::Mark() const { return is_pack() ? packed_digest : digest.substr(0, kShortDigest); }
 
 SegmentName SegmentName::After(const SegmentName& previous, uint64_t position, std::string digest) {
   return {position, std::move(digest), previous.position, previous.digest.substr(0, kShortDigest)};
 }
 
 std::string SegmentName::ToString() const {
-  return absl::StrFormat("%010d-%s-%d-%s", position, digest, previous_position, previous_digest);
+  const std::string text =
+      absl::StrFormat("%010d-%s-%d-%s", position, digest, previous_position, previous_digest);
+  return is_pack() ? absl::StrCat(kPack, text, "-", packed_digest) : text;
 }
 
 const pb::ItemStream& StreamOf(const pb::ItemLogHead& head, std::string_view training_run) {
@@ -105,53 +114,33 @@ absl::StatusOr<pb::ItemLogHead> ItemLog::ReadHead(Etcd& etcd) const {
   return Confirm(std::move(head));
 }
 
-absl::StatusOr<std::vector<SegmentName>> ItemLog::ListSegments(const pb::ItemStream& stream, uint64_t after,
-                                                               std::vector<uint64_t>* lost) const {
-  after = std::max(after, stream.trimmed());
-  std::multimap<uint64_t, SegmentName> known;
-  const auto note = [&](std::string_view text) {
-    if (const std::optional<SegmentName> name = SegmentName::Parse(text))
-      known.emplace(name->position, *name);
-  };
-  std::ranges::for_each(stream.recent(), note);
-  if (known.empty() || known.rbegin()->first <= after) return std::vector<SegmentName>();
-  std::vector<SegmentName> chain = {known.rbegin()->second};
-  if (known.begin()->second.previous_position > after) {
-    const std::string prefix = SegmentPrefix(stream.training_run());
-    ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog_.store().List(prefix));
-    for (const StoredObject& object : objects) note(std::string_view(object.key).substr(prefix.size()));
-  }
-  const auto given_up = [&](uint64_t position) { return std::ranges::count(stream.lost(), position) > 0; };
-  while (chain.back().previous_position > after) {
-    const uint64_t wanted = chain.back().previous_position;
-    const auto [first, end] = known.equal_range(wanted);
-    auto found = std::find_if(first, end, [&](const auto& one) { return chain.back().Follows(one.second); });
-    if (found == end) {
-      if (lost == nullptr && !given_up(wanted)) return Lost(stream.training_run(), wanted);
-      if (!given_up(wanted)) lost->push_back(wanted);
-      // Its name is gone with it. Whatever is stored before it was submitted by some client.
-      if (first == known.begin() || std::prev(first)->first <= after) break;
-      found = std::prev(first);
-    }
-    chain.push_back(found->second);
-  }
-  std::erase_if(chain, [&](const SegmentName& name) { return given_up(name.position); });
-  std::ranges::reverse(chain);
-  return chain;
-}
-
 absl::StatusOr<std::vector<uint64_t>> ItemLog::FindLost(const pb::ItemStream& stream) const {
-  std::vector<uint64_t> lost;
-  ASSIGN_OR_RETURN(const std::vector<SegmentName> names, ListSegments(stream, 0, &lost));
+  const std::string prefix = SegmentPrefix(stream.training_run());
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> stored, ListStored(stream.training_run()));
+  std::vector<SegmentName> damaged;
   absl::Mutex mutex;
   const auto check = [&](const SegmentName& name) -> absl::StatusOr<pb::ItemSegment> {
     const absl::Status status = ReadSegment(stream.training_run(), name).status();
     if (!absl::IsDataLoss(status)) RETURN_IF_ERROR(status);
     const absl::MutexLock lock(mutex);
-    if (!status.ok()) lost.push_back(name.position);
+    if (!status.ok()) damaged.push_back(name);
     return pb::ItemSegment();
   };
-  RETURN_IF_ERROR(FetchSegments(names, check, [](const pb::ItemSegment&) { return absl::OkStatus(); }));
+  RETURN_IF_ERROR(FetchSegments(stored, check, [](const pb::ItemSegment&) { return absl::OkStatus(); }));
+  for (const SegmentName& name : damaged) {
+    if (name.is_pack()) RETURN_IF_ERROR(catalog_.store().Delete(prefix + name.ToString()));
+  }
+  std::vector<uint64_t> lost;
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, ListSegments(stream, 0, {.lost = &lost}));
+  std::set<std::string> intact;
+  for (const SegmentName& name : stored) intact.insert(name.digest);
+  for (const SegmentName& name : damaged) {
+    intact.erase(name.digest);
+    if (PackOver(chain, name) != nullptr) RETURN_IF_ERROR(catalog_.store().Delete(prefix + name.ToString()));
+  }
+  for (const SegmentName& name : chain) {
+    if (!name.is_pack() && !intact.contains(name.digest)) lost.push_back(name.position);
+  }
   std::ranges::sort(lost);
   return lost;
 }

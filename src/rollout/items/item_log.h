@@ -12,6 +12,9 @@
 // the log, and what a writer stored before it lost a race is never read. etcd has a copy of that entry, the
 // head, which readers watch. It is only a hint: the store decides.
 //
+// A pack is a short cut through a stream's chain: one object with the content of several segments in a row,
+// which follows what the first follows, and is followed as the last is. Anyone may write one at any time.
+//
 // journal/item-log.md has the reasons.
 #pragma once
 
@@ -31,6 +34,8 @@ namespace genpin {
 inline constexpr uint32_t kItemLogFormat = 1;
 
 struct SegmentName {
+  static constexpr std::string_view kPack = "pack-";  // begins a pack's name
+
   // Nothing for any other object's name.
   static std::optional<SegmentName> Parse(std::string_view text);
   // `previous` is empty for a stream's first.
@@ -38,19 +43,40 @@ struct SegmentName {
 
   std::string ToString() const;
   bool Follows(const SegmentName& other) const {
-    return previous_position == other.position && other.digest.starts_with(previous_digest);
+    return previous_position == other.position && other.Mark() == previous_digest;
   }
+  bool is_pack() const { return !packed_digest.empty(); }
+  // What the next segment has as `previous_digest`.
+  std::string Mark() const;
 
   uint64_t position = 0;
   std::string digest;
   uint64_t previous_position = 0;
   std::string previous_digest;  // its start
+  std::string packed_digest;    // the same of a pack's last segment
+  uint64_t bytes = 0;           // if it comes from a listing
+};
+
+inline uint64_t PositionOf(const pb::ItemSegment& segment, const pb::ItemBatch& batch) {
+  return batch.position() > 0 ? batch.position() : segment.position();
+}
+
+struct ChainOptions {
+  // The first is to follow the segment that was read last, if the store still allows that.
+  bool resuming = false;
+  // These are preferred, and need no listing.
+  std::span<const SegmentName> at_hand;
+  // If given, it gets the positions of those that the listing lacks, and they are passed over.
+  std::vector<uint64_t>* lost = nullptr;
 };
 
 // An empty one if the log has nothing for that run. The run "" has the changes of attributes.
 const pb::ItemStream& StreamOf(const pb::ItemLogHead& head, std::string_view training_run);
 // Of position 0 if it has none.
 SegmentName LastSegmentOf(const pb::ItemStream& stream);
+
+// The pack of `chain` that makes `name` needless, or null.
+const SegmentName* PackOver(std::span<const SegmentName> chain, const SegmentName& name);
 
 // The log as the store has it. Thread-safe, and cheap to copy.
 class ItemLog {
@@ -81,11 +107,15 @@ class ItemLog {
   // It has all that was acknowledged before the call.
   absl::StatusOr<pb::ItemLogHead> ReadHead(Etcd& etcd) const;
 
-  // The stream's segments with positions above `after` that are not trimmed or given up, in order. If `lost`
-  // is given, it gets the positions of those that the listing lacks, and they are passed over too. It lists
-  // the store only for a reader that is far behind.
+  // The stream's segments and packs with positions above `after` that are not trimmed or given up, in order.
+  // The first may be a pack that has earlier batches too. It lists the store only for a reader that is far
+  // behind.
   absl::StatusOr<std::vector<SegmentName>> ListSegments(const pb::ItemStream& stream, uint64_t after,
-                                                        std::vector<uint64_t>* lost = nullptr) const;
+                                                        const ChainOptions& options = {}) const;
+  // All that the store has of a stream under names that begin so, whether in its chain or not.
+  absl::StatusOr<std::vector<SegmentName>> ListStored(std::string_view training_run,
+                                                      std::string_view start = "") const;
+  static absl::Status Lost(std::string_view training_run, uint64_t position);
   // Verifies it.
   absl::StatusOr<pb::ItemSegment> ReadSegment(std::string_view training_run, const SegmentName& name) const;
   // Calls `visit` for each in order. Several are fetched at a time.
@@ -96,6 +126,7 @@ class ItemLog {
   static absl::Status FetchSegments(std::span<const SegmentName> names, Fetcher fetch, Visitor visit);
 
   // Reads all of the stream. Returns the positions that are missing or damaged, and not given up yet.
+  // Deletes what is damaged if other objects may stand in for it.
   absl::StatusOr<std::vector<uint64_t>> FindLost(const pb::ItemStream& stream) const;
 
  private:

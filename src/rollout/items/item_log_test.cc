@@ -6,6 +6,7 @@
 #include "absl/log/check.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_gap.h"
+#include "rollout/items/item_packer.h"
 #include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
 #include "testing/memory_etcd.h"
@@ -54,11 +55,22 @@ class ItemLogTest : public testing::Test, public Environment {
     ASSIGN_OR_RETURN(const std::vector<SegmentName> names, log.ListSegments(stream, after));
     std::vector<int64_t> ids;
     RETURN_IF_ERROR(log.ReadSegments(stream, names, [&](const pb::ItemSegment& segment) {
-      for (const pb::ItemBatch& batch : segment.batches())
-        ids.insert(ids.end(), batch.ids().begin(), batch.ids().end());
+      for (const pb::ItemBatch& batch : segment.batches()) {
+        if (PositionOf(segment, batch) > after) ids.insert(ids.end(), batch.ids().begin(), batch.ids().end());
+      }
       return absl::OkStatus();
     }));
     return ids;
+  }
+  void Pack(const std::string& run) { CHECK_OK(PackStream(log, StreamOf(Head(), run))); }
+  absl::Status SweepKeeping(const std::string& run, ItemTrimmer& trimmer) {
+    std::vector<KeptGeneration> kept(1);
+    kept[0].index.set_training_run(run);
+    return trimmer.Sweep([&] { return kept; });
+  }
+  void Damage(const std::string& key) {
+    CHECK_OK(store.Delete(key));
+    CHECK_OK(store.Create(key, "damaged"));
   }
   std::string FirstSegment(const std::string& run) {
     return store.List(ItemLog::SegmentPrefix(run))->front().key;
@@ -225,6 +237,48 @@ TEST_F(ItemLogTest, TrimmingTakesOnlyWhatNoKeptGenerationHasReadForAWhile) {
   EXPECT_EQ(catalog.ListNumbers(ItemLog::kEntries)->front(), 16);
   Add("gone", {5});
   EXPECT_THAT(Read("gone").value(), ElementsAre(5));
+}
+
+TEST_F(ItemLogTest, PacksKeepALongStreamShortAndReplaceItsSegmentsAfterAWhile) {
+  std::vector<int64_t> expected;
+  while (expected.size() < 450) {
+    if (Add("a", {expected.emplace_back(expected.size() + 1)}) % 10 == 0) Pack("a");
+  }
+  const size_t objects = log.ListSegments(StreamOf(Head(), "a"), 0)->size();
+  EXPECT_LT(objects, 40);
+  ItemTrimmer trimmer(etcd, catalog, *this, std::chrono::hours(1));
+  CHECK_OK(SweepKeeping("a", trimmer));
+  EXPECT_GT(store.List(ItemLog::kSegments)->size(), 450);
+  EXPECT_EQ(log.ListSegments(StreamOf(Head(), "a"), 333, {.resuming = true})->front().previous_position, 333);
+  now += std::chrono::hours(1);
+  CHECK_OK(SweepKeeping("a", trimmer));
+  EXPECT_EQ(store.List(ItemLog::kSegments)->size(), objects);
+  EXPECT_EQ(Read("a").value(), expected);
+  EXPECT_EQ(Read("a", 333).value(), std::vector(expected.begin() + 333, expected.end()));
+  EXPECT_LT(log.ListSegments(StreamOf(Head(), "a"), 333, {.resuming = true})->front().previous_position, 333);
+
+  pb::IndexDescription next;
+  next.set_training_run("b");
+  next.set_position(333);
+  ItemGap gap(log, "a", next);
+  CHECK_OK(gap.Update(Head(), 335));
+  EXPECT_THAT(gap.Missing(IdSet()), ElementsAre(334, 335));
+}
+
+TEST_F(ItemLogTest, APackAndItsSegmentsStandInForEachOther) {
+  std::vector<int64_t> expected;
+  while (expected.size() < 50) Add("a", {expected.emplace_back(expected.size() + 1)});
+  Pack("a");
+  Damage(store.List(ItemLog::kSegments)->back().key);
+  ItemTrimmer trimmer(etcd, catalog, *this, {});
+  EXPECT_TRUE(absl::IsDataLoss(SweepKeeping("a", trimmer)));
+  EXPECT_TRUE(absl::IsDataLoss(Read("a").status()));
+  EXPECT_THAT(log.FindLost(StreamOf(Head(), "a")).value(), IsEmpty());
+  EXPECT_EQ(Read("a").value(), expected);
+  Pack("a");
+  Damage(FirstSegment("a"));
+  EXPECT_THAT(log.FindLost(StreamOf(Head(), "a")).value(), IsEmpty());
+  EXPECT_EQ(Read("a").value(), expected);
 }
 
 }  // namespace

@@ -37,8 +37,9 @@ absl::Status ItemTrimmer::Sweep(absl::FunctionRef<absl::StatusOr<std::vector<Kep
     if (!run.empty()) now.unused[run] = UnusedThrough(run, LastSegmentOf(stream).position, kept);
   }
   looks_.push_back(now);
+  const absl::Status unpacked = DeletePacked(head, now.at);
   while (looks_.size() > 1 && now.at - looks_[1].at >= grace_) looks_.pop_front();
-  if (now.at - looks_.front().at < grace_) return absl::OkStatus();
+  if (now.at - looks_.front().at < grace_) return unpacked;
 
   for (auto [run, through] : now.unused) {
     for (Look& look : looks_) through = std::min(through, look.unused[run]);
@@ -56,7 +57,31 @@ absl::Status ItemTrimmer::Sweep(absl::FunctionRef<absl::StatusOr<std::vector<Kep
     if (now.changes.contains(key)) RETURN_IF_ERROR(store.Delete(key));
   }
   ASSIGN_OR_RETURN(head, log_.ReadHead(etcd_));
-  return Delete(head, std::min(head.position(), looks_.front().position));
+  RETURN_IF_ERROR(Delete(head, std::min(head.position(), looks_.front().position)));
+  return unpacked;
+}
+
+absl::Status ItemTrimmer::DeletePacked(const pb::ItemLogHead& head, Instant now) {
+  std::map<std::string, Instant> waiting;
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    ASSIGN_OR_RETURN(const std::vector<SegmentName> stored, log_.ListStored(stream.training_run()));
+    ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, log_.ListSegments(stream, 0));
+    std::set<const SegmentName*> verified;
+    for (const SegmentName& name : stored) {
+      const SegmentName* const pack = PackOver(chain, name);
+      if (pack == nullptr) continue;
+      const std::string key = ItemLog::SegmentPrefix(stream.training_run()) + name.ToString();
+      if (const auto found = packed_since_.try_emplace(key, now).first; now - found->second < grace_) {
+        waiting.insert(*found);
+        continue;
+      }
+      if (verified.insert(pack).second)
+        RETURN_IF_ERROR(log_.ReadSegment(stream.training_run(), *pack).status());
+      RETURN_IF_ERROR(log_.catalog().store().Delete(key));
+    }
+  }
+  packed_since_ = std::move(waiting);
+  return absl::OkStatus();
 }
 
 absl::Status ItemTrimmer::Delete(const pb::ItemLogHead& head, uint64_t aged) const {

@@ -14,7 +14,7 @@ namespace genpin {
 
 // A part goes only once this object has found it unused for a while. So a run that is staged again soon after
 // an abort has its additions, and a copy of the store that is under way finds all that it needs. Changes of
-// attributes are never trimmed. Not thread-safe.
+// attributes go only where a pack replaces them. Not thread-safe.
 class ItemTrimmer {
  public:
   ItemTrimmer(Etcd& etcd, StoreLayout catalog, Environment& environment, Duration grace)
@@ -31,13 +31,15 @@ class ItemTrimmer {
     std::set<std::string> changes;           // the keys of those that are stored
   };
 
+  absl::Status DeletePacked(const pb::ItemLogHead& head, Instant now);
   absl::Status Delete(const pb::ItemLogHead& head, uint64_t aged) const;
 
   Etcd& etcd_;
   const ItemLog log_;
   Environment& environment_;
   const Duration grace_;
-  std::deque<Look> looks_;  // of which only the first may be older than the grace
+  std::map<std::string, Instant> packed_since_;  // by key
+  std::deque<Look> looks_;                       // of which only the first may be older than the grace
 };
 
 }  // namespace genpin

@@ -47,7 +47,8 @@ class EntryComposer final : public LogComposer {
       stream.set_dim(change.dim());
     }
     pb::ItemSegment& segment = segments_[change.training_run()];
-    for (pb::ItemBatch& batch : *change.mutable_batches()) *segment.add_batches() = std::move(batch);
+    for (pb::ItemBatch& batch : *change.mutable_batches())
+      (*segment.add_batches() = std::move(batch)).clear_position();
     bytes_ += bytes.size();
     return absl::OkStatus();
   }

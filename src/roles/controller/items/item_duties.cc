@@ -11,6 +11,7 @@
 #include "io/store/deadline.h"
 #include "roles/controller/items/item_room.h"
 #include "roles/controller/upkeep/sweep.h"
+#include "rollout/items/item_packer.h"
 #include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
 #include "rollout/record/store/own_store.h"
@@ -29,6 +30,7 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kLookInterval = 2s;
 constexpr Duration kEtcdTimeout = 3s;
 constexpr Duration kGapInterval = 250ms;
+constexpr Duration kPackInterval = 30s;
 constexpr Duration kTrimInterval = 10min;
 constexpr int kSecondsBetweenWarnings = 10;
 constexpr size_t kMostRelays = 16;
@@ -55,6 +57,7 @@ ItemDuties::ItemDuties(Etcd& etcd, StoreLayout catalog, Led led)
       gap_(etcd, catalog),
       writer_(std::bind_front(&ItemDuties::KeepWriting, this)),
       gap_watcher_(std::bind_front(&ItemDuties::KeepWatchingGap, this)),
+      packer_(std::bind_front(&ItemDuties::KeepPacking, this)),
       trimmer_(std::bind_front(&ItemDuties::KeepTrimming, this)) {}
 
 void ItemDuties::KeepWriting(const std::stop_token& stop) {
@@ -105,6 +108,29 @@ void ItemDuties::KeepWatchingGap(const std::stop_token& stop) {
     const absl::Status status = state == nullptr ? absl::OkStatus() : gap_.Look(*state->record);
     LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
         << "cannot compare the staged generation with the item log: " << status.message();
+  }
+}
+
+void ItemDuties::KeepPacking(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
+  uint64_t packed = 0;  // the head's position when all was
+  const auto pack = [&](const pb::Record& record) -> absl::Status {
+    ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout));
+    ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ParseHead(found.Find(ItemLog::kHeadKey)));
+    if (head.position() == packed) return absl::OkStatus();
+    RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
+    absl::Status status;
+    for (const pb::ItemStream& stream : head.entry().streams()) {
+      if (LastSegmentOf(stream).position > packed) status.Update(PackStream(ItemLog(catalog_), stream));
+    }
+    if (status.ok()) packed = head.position();
+    return status;
+  };
+  while (Pause(stop, kPackInterval)) {
+    const std::shared_ptr<const ClusterState> state = led_();
+    const absl::Status status = state == nullptr ? absl::OkStatus() : pack(*state->record);
+    LOG_IF(WARNING, !status.ok() && !stop.stop_requested())
+        << "cannot pack the item log: " << status.message();
   }
 }
 

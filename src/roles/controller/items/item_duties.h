@@ -23,6 +23,7 @@ class ItemDuties {
   void KeepWriting(const std::stop_token& stop);
   void WriteWhileLeading(const std::stop_token& stop);
   void KeepWatchingGap(const std::stop_token& stop);
+  void KeepPacking(const std::stop_token& stop);
   void KeepTrimming(const std::stop_token& stop);
 
   Etcd& etcd_;
@@ -31,6 +32,7 @@ class ItemDuties {
   GapWatch gap_;
   std::jthread writer_;
   std::jthread gap_watcher_;
+  std::jthread packer_;
   std::jthread trimmer_;
 };
 

@@ -5,6 +5,8 @@
 
 #include "absl/log/log.h"
 #include "base/status.h"
+#include "io/store/deadline.h"
+#include "roles/node/files/disk_cache.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
 
@@ -14,6 +16,7 @@ namespace {
 constexpr size_t kMasksKept = 16;
 // A reader that is far behind shows its progress in parts of this size, which are quick to build.
 constexpr size_t kItemsAtOnce = 1 << 15;
+constexpr std::chrono::seconds kPatienceWithListing{2};
 
 bool IsTail(const std::shared_ptr<const AddedPart>& part) { return part->items().size() < kTailItems; }
 
@@ -21,7 +24,7 @@ bool IsTail(const std::shared_ptr<const AddedPart>& part) { return part->items()
 bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread, const SegmentName& last) {
   if (last.position <= stream.trimmed()) return true;
   if (std::ranges::any_of(stream.lost(), [&](uint64_t lost) { return lost >= last.position; })) return true;
-  return unread.empty() ? LastSegmentOf(stream).digest == last.digest : unread.front().Follows(last);
+  return unread.empty() ? LastSegmentOf(stream).Mark() == last.Mark() : unread.front().Follows(last);
 }
 
 }  // namespace
@@ -44,11 +47,12 @@ ServedShard::Mask AddedPart::Only(const std::vector<uint32_t>& shards) const {
 }
 
 AddedShards::AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
-                         std::vector<uint32_t> shards)
+                         std::vector<uint32_t> shards, Path data_dir)
     : reader_(std::move(reader)),
       manifest_(std::move(manifest)),
       shards_(std::move(shards)),
-      held_(index().shards_size()) {
+      held_(index().shards_size()),
+      data_dir_(std::move(data_dir)) {
   for (const uint32_t shard : shards_) held_[shard] = true;
 }
 
@@ -87,35 +91,54 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   if (!unread.empty() && stream.dim() != index().dim())
     return absl::DataLossError("the item log has vectors of another size for this training run");
   if (!unread.empty() && !in_catalog_) {
-    ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards_));
+    const auto local = [&](std::string_view digest) { return DiskCache(data_dir_).OpenFile(digest); };
+    ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards_, local));
   }
   auto next = unread.begin();
-  const auto fetch = [&](const SegmentName& name) {
-    return reader_->Read(stream.training_run(), name, held_.size(), shards_);
-  };
+  const auto fetch = [&](const SegmentName& name) { return Fetch(stream.training_run(), name); };
   RETURN_IF_ERROR(ItemLog::FetchSegments(unread, fetch, [&](const pb::ItemSegment& segment) {
     advancing_.AssertHeld();
-    RETURN_IF_ERROR(Take(segment));
+    RETURN_IF_ERROR(Take(segment, std::max(index().position(), stream.trimmed())));
     last_ = *next++;
     return taken_.size() >= kItemsAtOnce ? Show(last_.position, takedowns) : absl::OkStatus();
   }));
   return Show(head.position(), takedowns);
 }
 
+absl::StatusOr<pb::ItemSegment> AddedShards::Fetch(std::string_view run, const SegmentName& name) const {
+  const SegmentShelf& shelf = run.empty() ? changes_shelf_ : shelf_;
+  if (std::optional<pb::ItemSegment> kept = shelf.Read(name)) return *std::move(kept);
+  absl::StatusOr<pb::ItemSegment> segment = reader_->Read(run, name, run.empty() ? 0 : held_.size(), shards_);
+  if (segment.ok()) shelf.Write(name, *segment);
+  return segment;
+}
+
+// The store's packs are shorter than what the disk has gathered, so they come first.
+absl::StatusOr<std::vector<SegmentName>> AddedShards::ListAllChanges(const pb::ItemStream& stream) const {
+  {
+    const StoreDeadline deadline(kPatienceWithListing);
+    if (auto chain = log_.ListSegments(stream, 0); chain.ok()) return chain;
+  }
+  return log_.ListSegments(stream, 0, {.at_hand = changes_shelf_.Names()});
+}
+
 absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
-  ASSIGN_OR_RETURN(std::vector<SegmentName> unread, log_.ListSegments(stream, last_change_.position));
+  std::vector<SegmentName> unread;
+  if (last_change_.position > 0) {
+    ASSIGN_OR_RETURN(unread, log_.ListSegments(stream, last_change_.position, {.resuming = true}));
+  }
   // A change that the store has lost still holds here, unless a later one replaces it.
-  if (!Continues(stream, unread, last_change_)) {
-    ASSIGN_OR_RETURN(unread, log_.ListSegments(stream, 0));
+  if (last_change_.position == 0 || !Continues(stream, unread, last_change_)) {
+    ASSIGN_OR_RETURN(unread, ListAllChanges(stream));
   }
   if (unread.empty()) return absl::OkStatus();
   AttributeChanges later(index().attributes());
-  const auto fetch = [&](const SegmentName& name) { return reader_->Read("", name); };
+  const auto fetch = [&](const SegmentName& name) { return Fetch("", name); };
   RETURN_IF_ERROR(ItemLog::FetchSegments(unread, fetch, [&](const pb::ItemSegment& segment) -> absl::Status {
     for (const pb::ItemBatch& batch : segment.batches()) {
       ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
-      recent_.Note(segment.position(), batch.ids());
-      later.Note(segment.position(), batch.ids(), attributes);
+      recent_.Note(PositionOf(segment, batch), batch.ids());
+      later.Note(PositionOf(segment, batch), batch.ids(), attributes);
     }
     return absl::OkStatus();
   }));
@@ -132,12 +155,15 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
   changes_.Absorb(std::move(later));
   changed_values_ = changes_.size();
   last_change_ = unread.back();
+  if (unread.front().is_pack()) changes_shelf_.DropPacked(unread);
   return absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemStream& stream) {
+  const uint64_t after = std::max(index().position(), last_.position);
+  const std::vector<SegmentName> on_disk = last_.position == 0 ? shelf_.Names() : std::vector<SegmentName>();
   ASSIGN_OR_RETURN(std::vector<SegmentName> unread,
-                   log_.ListSegments(stream, std::max(index().position(), last_.position)));
+                   log_.ListSegments(stream, after, {.resuming = last_.position > 0, .at_hand = on_disk}));
   if (Continues(stream, unread, last_)) return unread;
   LOG(WARNING) << "the store's item log has been set back, so this replica reads it anew";
   last_ = {};
@@ -148,11 +174,12 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemS
   return absl::AbortedError("the item log has been set back");
 }
 
-absl::Status AddedShards::Take(const pb::ItemSegment& segment) {
+absl::Status AddedShards::Take(const pb::ItemSegment& segment, uint64_t after) {
   const size_t dim = index().dim();
   taken_.columns.resize(index().attributes_size());
   for (const pb::ItemBatch& batch : segment.batches()) {
     const std::span<const int64_t> ids = batch.ids();
+    if (PositionOf(segment, batch) <= after) continue;
     if (std::ranges::none_of(ids, [&](int64_t id) { return Holds(id); })) continue;
     ASSIGN_OR_RETURN(const Attributes given, ColumnsOf(batch));
     const Attributes attributes = given.Under(index().attributes(), ids.size());
@@ -160,7 +187,7 @@ absl::Status AddedShards::Take(const pb::ItemSegment& segment) {
       const int64_t id = ids[row];
       if (!Holds(id) || std::ranges::binary_search(*in_catalog_, id) || !added_.insert(id).second) continue;
       const float* const vector = batch.vectors().data() + (row * dim);
-      recent_.Note(segment.position(), {&id, 1});
+      recent_.Note(PositionOf(segment, batch), {&id, 1});
       taken_.ids.push_back(id);
       taken_.vectors.insert(taken_.vectors.end(), vector, vector + dim);
       for (size_t number = 0; number < taken_.columns.size(); ++number)

@@ -15,6 +15,7 @@
 #include "absl/synchronization/mutex.h"
 #include "roles/replica/added/recent_ids.h"
 #include "roles/replica/added/segment_relay.h"
+#include "roles/replica/added/segment_shelf.h"
 #include "roles/replica/served_shard.h"
 #include "rollout/items/item_log.h"
 #include "search/format/homes.h"
@@ -52,11 +53,12 @@ class AddedShards {
 
   // `shards` ascend. It begins with no items.
   AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
-              std::vector<uint32_t> shards);
+              std::vector<uint32_t> shards, Path data_dir = {});
 
   const std::vector<uint32_t>& shards() const { return shards_; }
   std::shared_ptr<const View> view() const;
   const RecentIds& recent() const { return recent_; }
+  const SegmentShelf& shelf() const { return shelf_; }
   size_t items() const;
   uint64_t bytes() const;
 
@@ -70,10 +72,12 @@ class AddedShards {
  private:
   const pb::IndexDescription& index() const { return manifest_->index(); }
   bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }
+  absl::StatusOr<pb::ItemSegment> Fetch(std::string_view run, const SegmentName& name) const;
+  absl::StatusOr<std::vector<SegmentName>> ListAllChanges(const pb::ItemStream& stream) const;
   absl::Status ReadChanges(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListUnread(const pb::ItemStream& stream)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  absl::Status Take(const pb::ItemSegment& segment) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  absl::Status Take(const pb::ItemSegment& segment, uint64_t after) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // Makes what has been taken visible, as all of the log up to `position`.
   absl::Status Show(uint64_t position, const Takedowns& takedowns) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::shared_ptr<const AddedPart>> Build(AddedRows rows, const Takedowns& takedowns) const;
@@ -83,6 +87,9 @@ class AddedShards {
   const std::shared_ptr<const pb::Manifest> manifest_;
   const std::vector<uint32_t> shards_;
   std::vector<bool> held_;  // by shard
+  const Path data_dir_;
+  const SegmentShelf shelf_ = SegmentShelf::OfAdditions(data_dir_, index(), shards_);
+  const SegmentShelf changes_shelf_ = SegmentShelf::OfChanges(data_dir_);
 
   absl::Mutex advancing_;
   SegmentName last_ ABSL_GUARDED_BY(advancing_);  // that was taken

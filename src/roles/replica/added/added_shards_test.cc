@@ -8,8 +8,11 @@
 
 #include "absl/log/check.h"
 #include "io/grpc/server.h"
+#include "roles/node/files/disk_cache.h"
+#include "roles/replica/added/item_follower.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/item_client.h"
+#include "rollout/items/item_packer.h"
 #include "rollout/items/item_writer.h"
 #include "search/build/build.h"
 #include "search/format/description.h"
@@ -86,6 +89,10 @@ class AddedShardsTest : public testing::Test, public Environment {
     return ItemClient(etcd, log.catalog(), *this).Append(change, Instant::max()).value();
   }
   absl::Status Advance(AddedShards& added) { return added.Advance(log.ReadHead(etcd).value(), {}); }
+  void Pack() {
+    for (const pb::ItemLogHead head = log.ReadHead(etcd).value(); const auto& stream : head.entry().streams())
+      CHECK_OK(PackStream(log, stream));
+  }
 
   using Rated = std::multimap<int64_t, Value>;
   static void Collect(const Shard& shard, Rated& rated) {
@@ -190,6 +197,59 @@ TEST_F(AddedShardsTest, ReplicasShareOneReadingOfTheStoreAndGoOnWithoutTheirRela
   AddedShards added(reader, manifest, own);
   CHECK_OK(Advance(added));
   EXPECT_EQ(Held(added), Due(Ids(200, 500), 2, own));
+}
+
+TEST_F(AddedShardsTest, PacksGiveTheSameItemsAndOnlyTheLastOfEachValue) {
+  for (int64_t step = 0; step < 200; ++step) {
+    const uint64_t position = Write("run", Ids(1000 + (10 * step), 10), -1);
+    if (step == 49) manifest->mutable_index()->set_position(position);
+    Write("", Ids(1000 + (5 * step), 1000), step);
+  }
+  AddedShards unpacked(reader, manifest, own);
+  CHECK_OK(Advance(unpacked));
+  ASSERT_EQ(Held(unpacked).size(), Due(Ids(1500, 1500), 0, own).size());
+  Pack();
+  segments_read = 0;
+  AddedShards packed(reader, manifest, own);
+  CHECK_OK(Advance(packed));
+  EXPECT_EQ(Held(packed), Held(unpacked));
+  EXPECT_EQ(segments_read, 2 * 17);
+  const std::vector<SegmentName> changes = log.ListStored("").value();
+  EXPECT_LT(changes.back().bytes, 3 * changes.front().bytes);
+}
+
+TEST_F(AddedShardsTest, ARestartNeedsNoStoreUnlessItsDiskLacksMoreThanTheNewestEntry) {
+  const Path disk = directory / "disk";
+  std::filesystem::create_directories(disk);
+  for (const pb::FileRef& file : manifest->index().shards())
+    CHECK_OK(DiskCache(disk).Write(ReadFile(directory / file.name()).value()));
+  std::filesystem::create_directories(directory / "away");
+  const std::unique_ptr<Store> away = OpenStore((directory / "away").string()).value();
+  std::filesystem::remove(directory / "away");
+  const auto start = [&](Store& its_store) {
+    prometheus::Registry registry;
+    return ItemFollower(
+               etcd, StoreLayout(its_store), disk, nullptr, [] { return Takedowns(); }, registry)
+        .Join({.manifest = manifest, .shard = own[0], .shards = own});
+  };
+  for (int64_t step = 0; step < 80; ++step) {
+    Write("run", Ids(10 * step, 10), 1);
+    Write("", Ids(0, 800), step);
+    if (step == 40) Pack();
+  }
+  CHECK_OK(start(store));
+  const Rated due = Due(Ids(kCatalog, 700), 79, own);
+  EXPECT_EQ(Held(*start(*away).value()), due);
+  const uint64_t newest = Write("run", Ids(800, 100), 79);
+  EXPECT_EQ(start(*away).value()->view()->position, newest - 1);
+  EXPECT_EQ(Held(*start(*away).value()), due);
+  Write("run", Ids(900, 100), 79);
+  EXPECT_FALSE(start(*away).ok());
+
+  const Path shelf = start(store).value()->shelf().directory();
+  std::filesystem::resize_file(std::filesystem::directory_iterator(shelf)->path(), 66);
+  EXPECT_EQ(Held(*start(store).value()), Due(Ids(kCatalog, 900), 79, own));
+  EXPECT_EQ(start(*away).value()->view()->position, newest + 1);
 }
 
 }  // namespace

@@ -22,12 +22,21 @@ constexpr Duration kIdleInterval = 5s;
 constexpr Duration kPatienceWithEtcd = 45s;
 constexpr int kSecondsBetweenWarnings = 10;
 
+pb::ItemLogHead WithoutNewestEntry(pb::ItemLogHead head) {
+  for (pb::ItemStream& stream : *head.mutable_entry()->mutable_streams()) {
+    if (LastSegmentOf(stream).position == head.position()) stream.mutable_recent()->RemoveLast();
+  }
+  head.set_position(head.position() - 1);
+  return head;
+}
+
 }  // namespace
 
-ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, TlsContext tls,
+ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
                            std::function<Takedowns()> takedowns, prometheus::Registry& registry)
     : etcd_(etcd),
       log_(catalog),
+      data_dir_(std::move(data_dir)),
       reader_(std::make_shared<SegmentReader>(log_, std::move(tls))),
       takedowns_(std::move(takedowns)),
       position_(
@@ -59,8 +68,14 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
     }
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
-  const auto added = std::make_shared<AddedShards>(reader_, files.manifest, std::move(shards));
-  RETURN_IF_ERROR(Annotate(added->Advance(head, takedowns_()), "cannot catch up with the item log"));
+  const auto added = std::make_shared<AddedShards>(reader_, files.manifest, std::move(shards), data_dir_);
+  std::set<Path> shelves = {added->shelf().directory()};
+  for (const auto& other : All()) shelves.insert(other->shelf().directory());
+  SegmentShelf::Clean(data_dir_, shelves);
+  // The store may have gone between the newest entry's commit and its reading. Then no replica has that one.
+  const absl::Status level = added->Advance(head, takedowns_());
+  if (!absl::IsUnavailable(level) || !added->Advance(WithoutNewestEntry(head), takedowns_()).ok())
+    RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
   {
     const absl::MutexLock lock(mutex_);
     std::erase_if(followed_, [](const Followed& one) { return one.added.expired(); });

@@ -19,8 +19,8 @@ namespace genpin {
 // Thread-safe. What it is given must outlive it.
 class ItemFollower {
  public:
-  ItemFollower(Etcd& etcd, StoreLayout catalog, TlsContext tls, std::function<Takedowns()> takedowns,
-               prometheus::Registry& registry);
+  ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
+               std::function<Takedowns()> takedowns, prometheus::Registry& registry);
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
   // as long as anyone holds them.
@@ -52,6 +52,7 @@ class ItemFollower {
 
   Etcd& etcd_;
   const ItemLog log_;
+  const Path data_dir_;
   const std::shared_ptr<SegmentReader> reader_;
   const std::function<Takedowns()> takedowns_;
   prometheus::Gauge& position_;

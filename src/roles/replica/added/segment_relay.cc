@@ -5,10 +5,10 @@
 
 #include "absl/log/log.h"
 #include "absl/synchronization/notification.h"
-#include "base/sha256.h"
 #include "base/status.h"
 #include "io/grpc/protocol.h"
 #include "io/store/deadline.h"
+#include "roles/replica/added/segment_shelf.h"
 #include "rollout/items/batch_columns.h"
 #include "search/format/homes.h"
 
@@ -38,6 +38,7 @@ absl::StatusOr<pb::ItemSegment> PartOf(const pb::ItemSegment& whole, const pb::R
     }
     if (rows.empty()) continue;
     pb::ItemBatch& some = *part.add_batches();
+    some.set_position(batch.position());
     const std::span<const float> vectors = batch.vectors();
     const size_t dim = vectors.size() / batch.ids_size();
     for (const uint32_t row : rows) {
@@ -74,13 +75,9 @@ class SegmentCall final : public rpc::ClientCall {
     if (!done_.WaitForNotificationWithTimeout(absl::FromChrono(kCallTimeout)))
       return absl::DeadlineExceededError("it is too slow");
     RETURN_IF_ERROR(outcome_);
-    const std::string_view sealed = bytes_;
-    const size_t cut = std::min(sealed.find('\n'), sealed.size());
-    pb::ItemSegment segment;
-    if (cut == sealed.size() || Sha256Of(sealed.substr(cut + 1)) != sealed.substr(0, cut) ||
-        !segment.ParseFromString(sealed.substr(cut + 1)))
-      return absl::DataLossError("its reply is damaged");
-    return segment;
+    std::optional<pb::ItemSegment> segment = UnsealSegment(bytes_);
+    if (!segment) return absl::DataLossError("its reply is damaged");
+    return *std::move(segment);
   }
 
  private:
@@ -173,6 +170,8 @@ absl::StatusOr<pb::ItemSegment> SegmentReader::Read(std::string_view run, const 
   request.set_name(name.ToString());
   request.set_shard_count(shard_count);
   request.mutable_shards()->Assign(shards.begin(), shards.end());
+  // A pack of changes may be too large for a relay, and each reader needs all of it.
+  if (name.is_pack() && run.empty()) return log_.ReadSegment(run, name);
   for (const std::string& relay : RelaysFor(name)) {
     RETURN_IF_ERROR(StoreDeadline::Check());
     absl::StatusOr<pb::ItemSegment> segment = Ask(relay, request);
@@ -182,7 +181,8 @@ absl::StatusOr<pb::ItemSegment> SegmentReader::Read(std::string_view run, const 
     const absl::MutexLock lock(mutex_);
     shunned_until_[relay] = BootClock::now() + kShunTime;
   }
-  return log_.ReadSegment(run, name);
+  ASSIGN_OR_RETURN(const pb::ItemSegment whole, log_.ReadSegment(run, name));
+  return PartOf(whole, request);
 }
 
 std::vector<std::string> SegmentReader::RelaysFor(const SegmentName& name) {

@@ -64,7 +64,7 @@ class SegmentReader {
   const ItemLog& log() const { return log_; }
   void SetRelays(std::vector<std::string> addresses);
 
-  // It has at least the items whose home is one of `shards`, of `shard_count`. With a count of 0, it has all.
+  // It has the items whose home is one of `shards`, of `shard_count`. With a count of 0, it has all.
   absl::StatusOr<pb::ItemSegment> Read(std::string_view run, const SegmentName& name,
                                        uint32_t shard_count = 0, const std::vector<uint32_t>& shards = {});
 

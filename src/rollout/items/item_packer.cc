@@ -1,0 +1,93 @@
+#include "rollout/items/item_packer.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "absl/container/flat_hash_set.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "rollout/items/batch_columns.h"
+
+namespace genpin {
+namespace {
+
+// A relay passes so much on in good time.
+constexpr uint64_t kMostBytesOfAdditions = 8 << 20;
+// Values are dropped only within a pack, so it must have room for two of each. In a replica they take more.
+constexpr uint64_t kMostBytesOfChanges = 256 << 20;
+constexpr size_t kLeastMembers = 16;
+
+// The end of `row` that is worth a pack now. A member is written again only once those after it are as large.
+std::span<const SegmentName> WorthPacking(std::span<const SegmentName> row) {
+  size_t first = row.size();
+  for (uint64_t later = 0, member = row.size(); member-- > 0; later += row[member].bytes) {
+    if (!row[member].is_pack() || row[member].bytes <= later) first = member;
+  }
+  return row.size() - first >= kLeastMembers ? row.subspan(first) : row.last(0);
+}
+
+absl::Status DropReplacedValues(pb::ItemSegment& pack) {
+  std::map<std::string, absl::flat_hash_set<int64_t>> set_later;  // by attribute
+  google::protobuf::RepeatedPtrField<pb::ItemBatch> kept;
+  for (const pb::ItemBatch& batch : pack.batches() | std::views::reverse) {
+    ASSIGN_OR_RETURN(const Attributes all, ColumnsOf(batch));
+    for (size_t number = 0; const pb::Attribute& attribute : all.schema) {
+      Attributes one{.columns = {all.columns[number++]}};
+      *one.schema.Add() = attribute;
+      absl::flat_hash_set<int64_t>& ids = set_later[attribute.name()];
+      std::vector<uint32_t> rows;
+      for (int row = batch.ids_size(); row-- > 0;) {
+        if (ids.insert(batch.ids(row)).second) rows.push_back(row);
+      }
+      if (rows.empty()) continue;
+      pb::ItemBatch& last = *kept.Add();
+      last.set_position(batch.position());
+      for (const uint32_t row : rows) last.add_ids(batch.ids(static_cast<int>(row)));
+      SetColumns(one.Select(rows), 0, last);
+    }
+  }
+  std::reverse(kept.pointer_begin(), kept.pointer_end());
+  *pack.mutable_batches() = std::move(kept);
+  return absl::OkStatus();
+}
+
+absl::Status WritePack(const ItemLog& log, const pb::ItemStream& stream,
+                       std::span<const SegmentName> members) {
+  if (members.size() < 2) return absl::OkStatus();
+  pb::ItemSegment pack;
+  pack.set_format(kItemLogFormat);
+  pack.set_training_run(stream.training_run());
+  pack.set_position(members.back().position);
+  RETURN_IF_ERROR(log.ReadSegments(stream, members, [&](const pb::ItemSegment& segment) {
+    for (const pb::ItemBatch& batch : segment.batches())
+      (*pack.add_batches() = batch).set_position(PositionOf(segment, batch));
+    return absl::OkStatus();
+  }));
+  if (stream.training_run().empty()) RETURN_IF_ERROR(DropReplacedValues(pack));
+  const std::string bytes = pack.SerializeAsString();
+  const SegmentName name{pack.position(), Sha256Of(bytes), members.front().previous_position,
+                         members.front().previous_digest, members.back().Mark()};
+  const absl::Status created =
+      log.catalog().store().Create(ItemLog::SegmentPrefix(stream.training_run()) + name.ToString(), bytes);
+  return absl::IsAlreadyExists(created) ? absl::OkStatus() : created;
+}
+
+}  // namespace
+
+absl::Status PackStream(const ItemLog& log, const pb::ItemStream& stream) {
+  ASSIGN_OR_RETURN(std::vector<SegmentName> chain, log.ListSegments(stream, 0));
+  // Readers go to those that the head names without a listing, so they must stay.
+  while (!chain.empty() && std::ranges::count(stream.recent(), chain.back().ToString()) > 0) chain.pop_back();
+  const uint64_t most = stream.training_run().empty() ? kMostBytesOfChanges : kMostBytesOfAdditions;
+  auto first = chain.begin();
+  uint64_t bytes = 0;
+  for (auto member = first; member != chain.end(); bytes += member++->bytes) {
+    if (bytes + member->bytes <= most) continue;
+    RETURN_IF_ERROR(WritePack(log, stream, {std::exchange(first, member), member}));
+    bytes = 0;
+  }
+  return WritePack(log, stream, WorthPacking({first, chain.end()}));
+}
+
+}  // namespace genpin
