@@ -65,12 +65,16 @@ def main() -> int:
     kinds: list[dict[str, object]] = [
         {"filter": [newest], "count": UPLOADS},
         {"filter": [newest, mild], "count": UPLOADS},
+        {"filter": [mild, {"attribute": "creator", "any_of_ints": [1, 2]}]},
         {},
     ]
-    requests = (user | kinds[number % 3] for number, user in enumerate(exports[1].first_requests(60)))
+    requests = (
+        user | kinds[number % len(kinds)] for number, user in enumerate(exports[1].first_requests(60))
+    )
     (directory / "requests.jsonl").write_text("\n".join(map(json.dumps, requests)))
     rng, stop = np.random.default_rng(args.seed), threading.Event()
     uploaded: list[int] = []
+    writer: RecordingWriter
 
     def repeat(job: Callable[[], object]) -> None:
         while not stop.wait(args.seconds / UPLOADS):
@@ -83,13 +87,14 @@ def main() -> int:
 
     def rate_again() -> None:
         ids = rng.choice(late[: len(uploaded) + 100], 50, replace=False)
-        writer.set_attributes(ids, {"age_rating": [[0, 18, None][i] for i in rng.integers(3, size=50)]})
+        states = rng.integers(3, size=50).tolist()
+        writer.set_attributes(ids, {"age_rating": [[0, 18, None][i] for i in states], "creator": states})
 
     with (
         Cable() as cable,
         ThreadPoolExecutor(3) as pool,
         local_cluster(directory / "cluster", args.shards, 3, "--gateways", 2) as cluster,
-        RecordingWriter(cluster, exports) as writer,
+        (writer := RecordingWriter(cluster, exports)),
     ):
         cluster.publish(catalogs[1])
         chaos = ItemChaos(cluster, cable, catalogs, args.seed)

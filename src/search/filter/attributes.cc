@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <numeric>
 
@@ -28,6 +29,29 @@ Column SelectFrom(const Column& column, std::span<const uint32_t> items) {
   for (const uint32_t item : items)
     selected.Add(item == Attributes::kNoItem ? std::span<const Value>() : column[item]);
   return std::move(selected).Build();
+}
+
+std::optional<Value> Converted(Value value, pb::Attribute::Type from, pb::Attribute::Type to) {
+  if (from == to) return value;
+  if (from == pb::Attribute::STRING || to == pb::Attribute::STRING) return std::nullopt;
+  if (to == pb::Attribute::FLOAT) return FloatValue(static_cast<double>(value));
+  const auto number = std::bit_cast<double>(value < 0 ? INT64_MIN - value : value);
+  return number == std::trunc(number) && std::abs(number) < 0x1p63 ? std::optional(static_cast<Value>(number))
+                                                                   : std::nullopt;
+}
+
+Column Converted(const Column& column, const pb::Attribute& from, const pb::Attribute& to) {
+  if (Alike(from, to)) return column;
+  ColumnBuilder converted;
+  std::vector<Value> values;
+  for (size_t item = 0; item < column.size(); ++item, values.clear()) {
+    for (const Value value : column[item]) {
+      if (const std::optional<Value> same = Converted(value, from.type(), to.type())) values.push_back(*same);
+    }
+    if (!to.list() && values.size() > 1) values.clear();
+    converted.Add(values);
+  }
+  return std::move(converted).Build();
 }
 
 }  // namespace
@@ -129,8 +153,9 @@ Attributes Attributes::Copied() const {
 Attributes Attributes::Under(const Schema& other, size_t size) const {
   Attributes under{.schema = other};
   for (const pb::Attribute& attribute : other) {
-    const std::optional<uint32_t> own = FindAlike(schema, attribute);
-    under.columns.push_back(own ? columns[*own] : SelectFrom({}, std::vector(size, kNoItem)));
+    const std::optional<uint32_t> own = FindAttribute(schema, attribute.name());
+    under.columns.push_back(own ? Converted(columns[*own], schema[static_cast<int>(*own)], attribute)
+                                : SelectFrom({}, std::vector(size, kNoItem)));
   }
   return under;
 }

@@ -9,15 +9,12 @@ size_t AttributeChanges::size() const {
 }
 
 void AttributeChanges::Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes) {
-  for (size_t number = 0; const pb::Attribute& attribute : changes.schema) {
-    const Column& column = changes.columns[number++];
-    const std::optional<uint32_t> own = FindAttribute(schema_, attribute.name());
-    if (!own) continue;
-    const bool alike = Alike(attribute, schema_[static_cast<int>(*own)]);
-    for (size_t item = 0; item < ids.size(); ++item) {
-      const std::span values = alike ? column[item] : std::span<const Value>();
-      changed_[*own][ids[item]] = {position, {values.begin(), values.end()}};
-    }
+  for (size_t number = 0; number < changed_.size(); ++number) {
+    const auto own = schema_.begin() + static_cast<int>(number);
+    if (!FindAttribute(changes.schema, own->name())) continue;
+    const Column column = changes.Under(Schema(own, own + 1), ids.size()).columns[0];
+    for (size_t item = 0; item < ids.size(); ++item)
+      changed_[number][ids[item]] = {position, {column[item].begin(), column[item].end()}};
   }
 }
 
@@ -34,6 +31,7 @@ std::span<const Value> AttributeChanges::ValuesOf(size_t attribute, int64_t id,
 }
 
 void AttributeChanges::ApplyTo(std::span<ShardAttributes* const> shards, uint64_t after) const {
+  std::vector<ShardAttributes::Changes> all;
   for (size_t attribute = 0; attribute < changed_.size(); ++attribute) {
     std::vector<int64_t> ids;
     ColumnBuilder column;
@@ -45,8 +43,9 @@ void AttributeChanges::ApplyTo(std::span<ShardAttributes* const> shards, uint64_
     if (ids.empty()) continue;
     Attributes changes{.columns = {std::move(column).Build()}};
     *changes.schema.Add() = schema_[static_cast<int>(attribute)];
-    for (ShardAttributes* const shard : shards) shard->Change(ids, changes);
+    all.push_back({std::move(ids), std::move(changes)});
   }
+  for (ShardAttributes* const shard : shards) shard->Change(all);
 }
 
 }  // namespace genpin

@@ -21,8 +21,8 @@ class AttributeChanges {
 
   size_t size() const;
 
-  // Call in the log's order. A value of another type than the schema's counts as none, so that no filter goes
-  // by the one that it was meant to replace.
+  // Call in the log's order. A value that the schema's type cannot hold counts as none, so that no filter
+  // goes by the one that it was meant to replace.
   void Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes);
   // Takes later ones.
   void Absorb(AttributeChanges later);
@@ -30,7 +30,8 @@ class AttributeChanges {
   // `own`, unless it has been changed.
   std::span<const Value> ValuesOf(size_t attribute, int64_t id, std::span<const Value> own) const;
 
-  // Applies those with positions above `after`.
+  // Applies those with positions above `after`, to each shard in one step. Column by column, an item
+  // could pass a filter that neither its old values pass nor its new.
   void ApplyTo(std::span<ShardAttributes* const> shards, uint64_t after) const;
 
  private:

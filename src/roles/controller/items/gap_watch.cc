@@ -1,9 +1,12 @@
 #include "roles/controller/items/gap_watch.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "rollout/items/lost_values.h"
+#include "search/filter/attributes.h"
 
 namespace genpin {
 namespace {
@@ -21,6 +24,8 @@ absl::Status GapWatch::Look(const pb::Record& record) {
     head_.reset();
     gap_.reset();
     takedowns_ = {};
+    values_checked_ = 0;
+    lost_values_.clear();
   }
   if (!record.has_staged() || record.floor().id() == 0 || StagedIsRollback(record)) return absl::OkStatus();
   absl::StatusOr<std::string> objection = Find(record);
@@ -50,26 +55,44 @@ absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
   const StoreLayout& catalog = log_.catalog();
   if (!gap_) {
     ASSIGN_OR_RETURN(const pb::Manifest staged, catalog.ReadManifest(record.staged().manifest()));
+    staged_ = staged.index();
+    const absl::StatusOr<pb::Manifest> serving = catalog.ReadManifest(record.floor().manifest());
     serving_run_ = ClaimInHistory(record, record.floor()).training_run();
     if (serving_run_.empty()) {
-      ASSIGN_OR_RETURN(const pb::Manifest serving, catalog.ReadManifest(record.floor().manifest()));
-      serving_run_ = serving.training_run();
+      RETURN_IF_ERROR(serving.status());
+      serving_run_ = serving->training_run();
     }
-    staged_ = staged.index();
+    has_new_types_ = std::ranges::any_of(staged_.attributes(), [&](const pb::Attribute& attribute) {
+      return !serving.ok() ||
+             std::ranges::none_of(serving->index().attributes(), std::bind_front(Alike, attribute));
+    });
     gap_.emplace(log_, serving_run_, staged_);
   }
   // `publish` has checked this, but before its upload.
   if (const absl::Status usable = CheckPosition(head, serving_run_, staged_); !usable.ok())
     return absl::StrCat("may lack added items, as ", usable.message());
+  // Later writes have the staged generation's types, so they can only mend.
+  if (has_new_types_ &&
+      (values_checked_ == 0 ||
+       (!lost_values_.empty() && LastSegmentOf(StreamOf(head, "")).position > values_checked_))) {
+    ASSIGN_OR_RETURN(lost_values_, DescribeLostValues(log_, head, staged_));
+    values_checked_ = head.position();
+  }
+  ASSIGN_OR_RETURN(const std::string missing, FindMissing(record, head, *gap_));
+  return absl::StrCat(lost_values_, lost_values_.empty() || missing.empty() ? "" : ". It also ", missing);
+}
+
+absl::StatusOr<std::string> GapWatch::FindMissing(const pb::Record& record, const pb::ItemLogHead& head,
+                                                  ItemGap& gap) {
   // Those that were added since it was staged are their writers' to add to both runs.
   const pb::ItemLogEntry& entry = head.entry();
   RETURN_IF_ERROR(
-      gap_->Update(head, entry.staged() == record.staged().id() ? entry.staged_after() : UINT64_MAX));
-  if (gap_->empty()) return "";
+      gap.Update(head, entry.staged() == record.staged().id() ? entry.staged_after() : UINT64_MAX));
+  if (gap.empty()) return "";
   if (takedowns_.version != record.takedowns()) {
-    ASSIGN_OR_RETURN(takedowns_, TakedownLog(catalog).Read(TakedownsInForce(record), takedowns_));
+    ASSIGN_OR_RETURN(takedowns_, TakedownLog(log_.catalog()).Read(TakedownsInForce(record), takedowns_));
   }
-  const size_t missing = gap_->Missing(*takedowns_.ids).size();
+  const size_t missing = gap.Missing(*takedowns_.ids).size();
   if (missing == 0) return "";
   return absl::StrFormat(
       "lacks %d of the items that were added to the serving run. It goes on by itself once they are added to "

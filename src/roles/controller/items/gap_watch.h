@@ -1,4 +1,4 @@
-// Finds the added items that the staged generation would drop, for the hold `fresh-gap`.
+// Finds the added items and values that the staged generation would drop, for the hold `fresh-gap`.
 #pragma once
 
 #include <optional>
@@ -23,6 +23,8 @@ class GapWatch {
  private:
   static std::string SubjectOf(const pb::Record& record);
   absl::StatusOr<std::string> Find(const pb::Record& record);
+  absl::StatusOr<std::string> FindMissing(const pb::Record& record, const pb::ItemLogHead& head,
+                                          ItemGap& gap);
 
   Etcd& etcd_;
   const ItemLog log_;
@@ -32,6 +34,9 @@ class GapWatch {
   pb::IndexDescription staged_;
   std::optional<ItemGap> gap_;
   Takedowns takedowns_;
+  bool has_new_types_ = false;
+  uint64_t values_checked_ = 0;  // up to this position
+  std::string lost_values_;
 
   mutable absl::Mutex mutex_;
   std::string judged_ ABSL_GUARDED_BY(mutex_);

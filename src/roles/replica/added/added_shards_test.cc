@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <numeric>
+#include <thread>
 
 #include "absl/log/check.h"
 #include "io/grpc/server.h"
@@ -14,6 +15,7 @@
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_packer.h"
 #include "rollout/items/item_writer.h"
+#include "rollout/items/lost_values.h"
 #include "search/build/build.h"
 #include "search/format/description.h"
 #include "testing/memory_etcd.h"
@@ -250,6 +252,65 @@ TEST_F(AddedShardsTest, ARestartNeedsNoStoreUnlessItsDiskLacksMoreThanTheNewestE
   std::filesystem::resize_file(std::filesystem::directory_iterator(shelf)->path(), 66);
   EXPECT_EQ(Held(*start(store).value()), Due(Ids(kCatalog, 900), 79, own));
   EXPECT_EQ(start(*away).value()->view()->position, newest + 1);
+}
+
+TEST(AttributeChangesTest, NoReaderSeesOneColumnChangedWithoutTheOther) {
+  const auto both = [](size_t items, Value value) {
+    Attributes attributes = Ratings(items, value);
+    (*attributes.schema.Add() = attributes.schema[0]).set_name("twin");
+    attributes.columns.push_back(attributes.columns[0]);
+    return attributes;
+  };
+  const Schema schema = both(1, 0).schema;
+  AddedRows rows{Ids(0, 2000), std::vector<float>(2000 * kDim, 1), std::vector<ColumnBuilder>(2)};
+  for (const Value id : rows.ids) {
+    for (ColumnBuilder& column : rows.columns) column.Add({&id, 1});
+  }
+  const auto part =
+      BuildPart(rows, schema, Codebook::For(kDim, 1, {}, kGuaranteedMissChance).value()).value();
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const auto index = part->attributes().Current();
+      ASSERT_EQ(index->attributes().columns[0][0][0], index->attributes().columns[1][0][0]);
+    }
+  });
+  for (Value value = 1; value <= 300; ++value) {
+    AttributeChanges changes(schema);
+    changes.Note(value, rows.ids, both(rows.size(), value));
+    changes.ApplyTo({{&part->attributes()}}, 0);
+  }
+}
+
+TEST(AttributeChangesTest, AValueHoldsUnderEveryTypeThatCanHoldIt) {
+  const auto under = [](Value value, pb::Attribute::Type from, pb::Attribute::Type to, bool list = false) {
+    Attributes given = Ratings(1, value);
+    given.schema[0].set_type(from);
+    Schema schema = given.schema;
+    schema[0].set_type(to);
+    schema[0].set_list(list);
+    AttributeChanges changes(schema);
+    changes.Note(1, Ids(7, 1), given);
+    const std::span values = changes.ValuesOf(0, 7, {&value, 1});
+    return std::vector(values.begin(), values.end());
+  };
+  using Type = pb::Attribute;
+  EXPECT_THAT(under(18, Type::INT64, Type::FLOAT), testing::ElementsAre(FloatValue(18)));
+  EXPECT_THAT(under(FloatValue(-3), Type::FLOAT, Type::INT64), testing::ElementsAre(-3));
+  EXPECT_THAT(under(5, Type::STRING, Type::STRING, /*list=*/true), testing::ElementsAre(5));
+  EXPECT_THAT(under(FloatValue(2.5), Type::FLOAT, Type::INT64), testing::IsEmpty());
+  EXPECT_THAT(under(18, Type::INT64, Type::STRING), testing::IsEmpty());
+}
+
+TEST_F(AddedShardsTest, ValuesThatAGenerationCannotHoldAreCounted) {
+  pb::IndexDescription index = manifest->index();
+  const auto lost = [&] { return DescribeLostValues(log, log.ReadHead(etcd).value(), index).value(); };
+  index.set_position(Write("", Ids(0, 50), 18));
+  Write("run", Ids(200, 3), 1);
+  Write("", Ids(201, 4), 18);
+  index.mutable_attributes(0)->set_type(pb::Attribute::FLOAT);
+  EXPECT_EQ(lost(), "");
+  index.mutable_attributes(0)->set_type(pb::Attribute::STRING);
+  EXPECT_THAT(lost(), testing::HasSubstr("gave 5 items"));
 }
 
 }  // namespace

@@ -68,14 +68,17 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
     }
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
-  const auto added = std::make_shared<AddedShards>(reader_, files.manifest, std::move(shards), data_dir_);
+  auto added = std::make_shared<AddedShards>(reader_, files.manifest, shards, data_dir_);
   std::set<Path> shelves = {added->shelf().directory()};
   for (const auto& other : All()) shelves.insert(other->shelf().directory());
   SegmentShelf::Clean(data_dir_, shelves);
   // The store may have gone between the newest entry's commit and its reading. Then no replica has that one.
-  const absl::Status level = added->Advance(head, takedowns_());
-  if (!absl::IsUnavailable(level) || !added->Advance(WithoutNewestEntry(head), takedowns_()).ok())
-    RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
+  absl::Status level = added->Advance(head, takedowns_());
+  if (absl::IsUnavailable(level)) {
+    added = std::make_shared<AddedShards>(reader_, files.manifest, shards, data_dir_);
+    level = added->Advance(WithoutNewestEntry(head), takedowns_());
+  }
+  RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
   {
     const absl::MutexLock lock(mutex_);
     std::erase_if(followed_, [](const Followed& one) { return one.added.expired(); });

@@ -43,20 +43,23 @@ std::shared_ptr<const AttributeIndex> ShardAttributes::Current() const {
   return current_;
 }
 
-void ShardAttributes::Change(std::span<const int64_t> ids, const Attributes& changes) {
-  absl::flat_hash_map<int64_t, uint32_t> row_of;
-  for (uint32_t row = 0; row < ids.size(); ++row) row_of[ids[row]] = row;
-  std::vector<uint32_t> items;
-  std::vector<uint32_t> rows;
-  for (uint32_t item = 0; item < ids_.size(); ++item) {
-    const auto row = row_of.find(ids_[item]);
-    if (row == row_of.end()) continue;
-    items.push_back(item);
-    rows.push_back(row->second);
-  }
-  if (items.empty()) return;
+void ShardAttributes::Change(std::span<const Changes> all) {
   const absl::MutexLock one_at_a_time(changing_);
-  auto other = std::make_shared<const AttributeIndex>(Current()->With(items, changes.Select(rows)));
+  std::shared_ptr<const AttributeIndex> other = Current();
+  for (const auto& [ids, changes] : all) {
+    absl::flat_hash_map<int64_t, uint32_t> row_of;
+    for (uint32_t row = 0; row < ids.size(); ++row) row_of[ids[row]] = row;
+    std::vector<uint32_t> items;
+    std::vector<uint32_t> rows;
+    for (uint32_t item = 0; item < ids_.size(); ++item) {
+      const auto row = row_of.find(ids_[item]);
+      if (row == row_of.end()) continue;
+      items.push_back(item);
+      rows.push_back(row->second);
+    }
+    if (!items.empty())
+      other = std::make_shared<const AttributeIndex>(other->With(items, changes.Select(rows)));
+  }
   const absl::MutexLock lock(mutex_);
   current_.swap(other);
 }

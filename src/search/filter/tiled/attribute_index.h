@@ -51,7 +51,15 @@ class ShardAttributes {
   const Schema& schema() const { return schema_; }
   std::shared_ptr<const AttributeIndex> Current() const;
   // As Attributes::With, but by id. It passes over ids that the shard lacks. Every later Current() shows it.
-  void Change(std::span<const int64_t> ids, const Attributes& changes);
+  void Change(std::span<const int64_t> ids, const Attributes& changes) {
+    Change({{Changes{{ids.begin(), ids.end()}, changes}}});
+  }
+  // The same for several, of which any Current() shows all or none.
+  struct Changes {
+    std::vector<int64_t> ids;
+    Attributes attributes;
+  };
+  void Change(std::span<const Changes> all);
 
  private:
   const std::span<const int64_t> ids_;
