@@ -116,6 +116,18 @@ def test_a_graph_in_any_form_must_come_from_the_model_given(tmp_path, name):
         write_tower(tmp_path, new, 0, "run", export=lambda _, path: save(form(old["views"]), path))
 
 
+@pytest.mark.parametrize("name", sorted(FORMS.keys() - {"rearranged", "packed into four bits"}))
+def test_a_stale_table_is_found_beside_a_fresh_tensor(tmp_path, name):
+    form, old, new = FORMS[name], NumpyModel(), NumpyModel()
+    new["views"] *= np.float32(1.001)
+
+    def export(given, path):
+        save(form(old["views"]), path, bias=given["items"][0])
+
+    with pytest.raises(ValueError, match="'table' of shape"):
+        write_tower(tmp_path, new, 0, "run", export=export)
+
+
 def test_a_graph_whose_bias_alone_is_stale_is_refused(tmp_path):
     model, (bias, constant) = NumpyModel(), NumpyModel(1)["items"][:2]
     model["bias"] = bias + np.float32(1e-3)

@@ -89,6 +89,11 @@ absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
     return Refuse("count is %d; the limit is %d", request.count(), kMaxRequestCount);
   if (request.min_per_vector() > 0 && request.has_cap())
     return Refuse("min_per_vector and cap cannot both be kept; give one of them");
+  if (std::cmp_greater(request.like_item_ids_size(), kMaxRequestVectors))
+    return Refuse("like_item_ids has %d ids; the limit is %d", request.like_item_ids_size(),
+                  kMaxRequestVectors);
+  if (!request.like_item_ids().empty() && !request.query_vectors().empty())
+    return Refuse("like_item_ids and query_vectors both take the tower's place; give one of them");
   if (!request.query_vectors().empty()) RETURN_IF_ERROR(ValidateQueryVectors(request));
   return request.features().empty() ? absl::OkStatus() : ValidateFeatures(request);
 }

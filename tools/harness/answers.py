@@ -15,6 +15,7 @@ RECALL_FLOOR = 0.95
 LEAST_COUNT = 200  # A shorter answer is the head of one this long.
 _VECTOR_TOLERANCE = 1e-3  # of the user vector's length
 _SCORE_TOLERANCE = 0.005  # of |user| x |item|
+_ITEM_VECTOR_TOLERANCE = 0.005  # of the item's length
 _TIE_TOLERANCE = 1e-5  # of the last exact score
 
 
@@ -137,6 +138,7 @@ def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndar
     rows = reference.rows(response.item_ids)
     _require(np.all(rows >= 0), "one generation", f"an item is not in {named}")
     vectors = reference.vectors(rows)
+    _check_item_vectors(exchange, vectors)
     index = np.array(response.vector_index, int)
     _require(len(index) == (len(rows) if len(user) > 1 else 0), "form", "vector_index has a wrong length")
     _require(np.all(index < len(user)), "form", "vector_index names no vector")
@@ -149,6 +151,19 @@ def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndar
     named_scores = scores[np.arange(len(rows)), index]
     _require(np.all(exact - named_scores <= limits), "form", "vector_index is not that of the highest score")
     return user, rows, exact
+
+
+def _check_item_vectors(exchange: Exchange, exact: np.ndarray) -> None:
+    given = exchange.response.item_vectors
+    _require(
+        given.size == exact.size * exchange.request.return_item_vectors,
+        "form",
+        "item_vectors has a wrong length",
+    )
+    if given.size:
+        errors = np.linalg.norm(given.reshape(exact.shape) - exact, axis=1)
+        close = errors <= _ITEM_VECTOR_TOLERANCE * np.linalg.norm(exact, axis=1)
+        _require(close.all(), "one generation", "item_vectors are not the items' own")
 
 
 def _check_eligibility(rows: np.ndarray, rules: list[Rule], cap: RowCap | None) -> None:

@@ -14,10 +14,10 @@ import numpy as np
 DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
     return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position
-    query_vectors min_per_vector routing_key"""
+    query_vectors min_per_vector routing_key like_item_ids return_item_vectors"""
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
-    applied_fields position vector_index"""
+    applied_fields position vector_index item_vectors"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
 _CONFIRMED_FIELDS = {
     "filter": 12,
@@ -26,6 +26,8 @@ _CONFIRMED_FIELDS = {
     "min_position": 17,
     "exclude_bloom": 19,
     "min_per_vector": 20,
+    "like_item_ids": 14,
+    "return_item_vectors": 21,
 }
 
 EVENT = np.dtype(
@@ -112,6 +114,8 @@ class Request:
     exclude_bloom: bytes
     query_vectors: list[Vector]
     min_per_vector: int
+    liked: np.ndarray
+    return_item_vectors: bool
     to_confirm: set[int]  # the numbers of fields that an older gateway would pass over
 
     @staticmethod
@@ -122,7 +126,7 @@ class Request:
             item_ids=item_ids,
             weights=np.array(get("weights") or np.ones(len(item_ids)), np.float32),
             count=int(get("count", 0)) or DEFAULT_COUNT,
-            excluded=_ids(get("exclude_item_ids", [])),
+            excluded=_ids([*get("exclude_item_ids", []), *get("like_item_ids", [])]),
             min_generation=int(get("min_generation", 0)),
             min_position=int(get("min_position", 0)),
             require_complete=get("require_complete", False),
@@ -134,6 +138,8 @@ class Request:
             exclude_bloom=base64.urlsafe_b64decode(get("exclude_bloom", "") + "=="),
             query_vectors=list(map(Vector.from_json, get("query_vectors", []))),
             min_per_vector=int(get("min_per_vector", 0)),
+            liked=_ids(get("like_item_ids", [])),
+            return_item_vectors=get("return_item_vectors", False),
             to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET},
         )
 
@@ -151,6 +157,7 @@ class Response:
     applied_fields: set[int]
     position: int = 0
     vector_index: list[int] = field(default_factory=list)
+    item_vectors: np.ndarray = field(default_factory=lambda: np.zeros(0))
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Response":
@@ -166,6 +173,7 @@ class Response:
             training_run=get("training_run", ""),
             applied_fields=set(get("applied_fields", [])),
             position=int(get("position", 0)),
+            item_vectors=np.array(get("item_vectors", []), np.float32),
             vector_index=get("vector_index", []),
         )
 

@@ -157,6 +157,9 @@ class Reference:
 
     def searched_with(self, request: Request) -> np.ndarray:
         """A request's vectors in this generation, as [vectors, dim]. There may be none."""
+        if len(request.liked):
+            rows = self.rows(request.liked)
+            return self.vectors(rows if np.all(rows >= 0) else rows[:0])
         if request.query_vectors:
             own = [each.values for each in request.query_vectors if each.training_run == self.training_run]
             return np.array(own, np.float32).reshape(-1, self._vectors.shape[1])

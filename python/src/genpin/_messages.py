@@ -42,6 +42,9 @@ class Request:
     min_position: int = 0  # of the item log; wait for it, or else refuse
     query_vectors: Collection[Vector] = ()  # in place of the tower; those of the serving run are used
     min_per_vector: int = 0  # The answer has so many of each vector's own best items.
+    like_item_ids: Collection[int] = ()  # in place of the tower: these items' own vectors
+    return_item_vectors: bool = False
+    explain_item_id: int | None = None
     routing_key: str | bytes = b""  # such as the user's id
 
     def __repr__(self) -> str:
@@ -62,6 +65,22 @@ class Candidates:
     training_run: str = ""  # A gateway before 0.6 does not tell.
     position: int = 0  # Every covered shard had the item log up to here.
     vector_index: list[int] = field(default_factory=list)  # of several, which gave each item its score
+    item_vectors: list[list[float]] = field(default_factory=list)  # empty unless asked for
+    explanation: "Explanation | None" = None  # if asked for
+
+
+@dataclass(frozen=True)
+class Explanation:
+    """Why an answer holds or lacks the request's `explain_item_id`."""
+
+    reason: str  # such as "OUTSCORED"
+    message: str
+    failed_conditions: list[int]  # their places in `filter`
+    rank: int  # by score among the eligible items, from 1; 0 if it is not one
+    rank_is: str  # "COUNTED", "ABOUT" or "BEYOND"
+    score: float | None
+    vector_index: int | None
+    shard: int | None
 
 
 class Refused(Exception):
@@ -128,13 +147,26 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "exclude_bloom": (encode_bloom, "a SeenFilter, or its bytes"),
     "query_vectors": (_encode_vectors, "a list of Vectors, each a flat list of numbers and a run's name"),
     "min_per_vector": (plain_value, "a whole number"),
+    "like_item_ids": (lambda ids: int64s(in_order(ids)), _IDS),
+    "return_item_vectors": (plain_value, "True or False"),
+    "explain_item_id": (lambda item: int64s([item])[0], "a 64-bit integer"),
     "routing_key": (lambda key: key.encode() if isinstance(key, str) else key, "a string or bytes"),
 }
 _UNSET = {each.name: each.default for each in fields(Request) if not each.default}
 # A gateway before 0.6 would ignore these, and not say so.
 _TO_CONFIRM = {
     pb.CandidatesRequest.DESCRIPTOR.fields_by_name[name].number
-    for name in ("filter", "cap", "exclude_bloom", "min_position", "query_vectors", "min_per_vector")
+    for name in (
+        "filter",
+        "cap",
+        "exclude_bloom",
+        "min_position",
+        "query_vectors",
+        "min_per_vector",
+        "like_item_ids",
+        "return_item_vectors",
+        "explain_item_id",
+    )
 }
 
 
@@ -163,6 +195,29 @@ def ignored_field(request: pb.CandidatesRequest, response: pb.CandidatesResponse
     return None
 
 
+def _name_of(enum: Any, number: int) -> str:
+    """A later release may have more."""
+    return str(enum.Name(number) if number in enum.values() else number)
+
+
+def _decode_explanation(it: pb.Explanation) -> Explanation:
+    return Explanation(
+        _name_of(it.Reason, it.reason),
+        it.message,
+        it.failed_conditions[:],
+        it.rank,
+        _name_of(it.Precision, it.rank_is),
+        it.score if it.HasField("score") else None,
+        it.vector_index if it.HasField("vector_index") else None,
+        it.shard if it.HasField("shard") else None,
+    )
+
+
+def _rows(values: list[float], count: int) -> list[list[float]]:
+    dim = len(values) // count
+    return [values[first : first + dim] for first in range(0, len(values), dim)]
+
+
 def decode(response: pb.CandidatesResponse) -> Candidates:
     return Candidates(
         response.generation,
@@ -174,13 +229,14 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         response.training_run,
         response.position,
         response.vector_index[:],
+        _rows(response.item_vectors[:], len(response.item_ids)) if response.item_vectors else [],
+        _decode_explanation(response.explanation) if response.HasField("explanation") else None,
     )
 
 
 def decode_refusal(refusal: pb.Refusal) -> Refused:
     codes = (code for code in grpc.StatusCode if code.value[0] == refusal.code)
-    known = refusal.reason in pb.Refusal.Reason.values()
-    reason = pb.Refusal.Reason.Name(refusal.reason) if known else str(refusal.reason)
+    reason = _name_of(pb.Refusal.Reason, refusal.reason)
     return Refused(next(codes, grpc.StatusCode.UNKNOWN), refusal.message, reason if refusal.reason else "")
 
 

@@ -20,6 +20,7 @@ struct QueryFlags {
   Flags<ClientTarget> target;
   std::string history;
   std::vector<float> weights;
+  std::string like;
   std::string exclude;
   std::string features;
   std::optional<std::string> filter;
@@ -31,6 +32,7 @@ struct QueryFlags {
   uint64_t min_generation = 0;
   uint64_t min_position = 0;
   bool require_complete = false;
+  bool return_item_vectors = false;
   bool json = false;
 };
 
@@ -75,6 +77,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
     ASSIGN_OR_RETURN(*request.mutable_exclude_bloom(), ReadFile(flags.exclude_bloom));
   }
   RETURN_IF_ERROR(ParseIds("--history", flags.history, *request.mutable_item_ids()));
+  RETURN_IF_ERROR(ParseIds("--like", flags.like, *request.mutable_like_item_ids()));
   RETURN_IF_ERROR(ParseIds("--exclude", flags.exclude, *request.mutable_exclude_item_ids()));
   request.mutable_weights()->Assign(flags.weights.begin(), flags.weights.end());
   request.set_count(flags.count);
@@ -82,6 +85,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   request.set_min_generation(flags.min_generation);
   request.set_min_position(flags.min_position);
   request.set_require_complete(flags.require_complete);
+  request.set_return_item_vectors(flags.return_item_vectors);
   return request;
 }
 
@@ -121,6 +125,7 @@ void AddQuery(CLI::App& app) {
   command.add_option("--history", flags->history, "Item ids, oldest first, as 12,34,56; none for a new user");
   command.add_option("--weights", flags->weights, "One for each id of the history; all 1 if not given")
       ->delimiter(',');
+  command.add_option("--like", flags->like, "Item ids whose own vectors take the tower's place");
   command.add_option("--query-vectors", flags->query_vectors,
                      R"(In place of the tower's, as [{"training_run": "run-7", "values": [0.1, 0.7]}])");
   command.add_option("--min-per-vector", flags->min_per_vector,
@@ -139,7 +144,9 @@ void AddQuery(CLI::App& app) {
   command.add_option("--min-position", flags->min_position,
                      "Wait for this position of the item log, or fail");
   command.add_flag("--require-complete", flags->require_complete, "Fail rather than answer in part");
-  command.add_flag("--json", flags->json, "Print the response as JSON");
+  CLI::Option* const json = command.add_flag("--json", flags->json, "Print the response as JSON");
+  command.add_flag("--return-item-vectors", flags->return_item_vectors, "Include the items' vectors")
+      ->needs(json);
   OnRun(command, [flags] { return Ask(*flags); });
 }
 

@@ -64,7 +64,8 @@ absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, const 
   const auto take = [&](std::string_view unit, size_t number, std::string_view json) {
     v1::CandidatesRequest request;
     RETURN_IF_ERROR(Annotate(ParseLine(json, check, request), absl::StrCat(unit, " ", number)));
-    static const LazyRE2 kSource = {R"re("(item_ids|itemIds|query_vectors|queryVectors)")re"};
+    static const LazyRE2 kSource = {
+        R"re("(item_ids|itemIds|query_vectors|queryVectors|like_item_ids|likeItemIds)")re"};
     if (!has_history && RE2::PartialMatch(json, *kSource)) has_history = true;
     const absl::MutexLock lock(mutex);
     kept.emplace(number * factor, std::move(request));

@@ -39,7 +39,7 @@ class StoredIndexTest : public testing::Test {
 
   absl::StatusOr<Excerpt> ReadSome(const std::vector<int64_t>& notable) {
     const absl::flat_hash_set<int64_t> also(notable.begin(), notable.end());
-    Excerpter excerpter(plan_, users_);
+    Excerpter excerpter(plan_, users_, users_[0].size());
     const absl::Status status = ForSomeStoredRows(
         catalog_, index_, [&](int64_t id) { return plan_.Wants(id) || also.contains(id); }, quiet_,
         [&](std::span<const int64_t> all_ids, const Items& some) {
@@ -61,7 +61,7 @@ class StoredIndexTest : public testing::Test {
 
 TEST_F(StoredIndexTest, AFewRowsGiveTheExcerptOfAll) {
   CHECK_OK(store_.Create(StoreLayout::FileKey(Sha256Of(file_)), file_));
-  Excerpter excerpter(plan_, users_);
+  Excerpter excerpter(plan_, users_, users_[0].size());
   CHECK_OK(ForEachStoredShard(catalog_, index_, quiet_, [&](const Items& shard) { excerpter.Add(shard); }));
   const Excerpt of_all = std::move(excerpter).Finish();
 

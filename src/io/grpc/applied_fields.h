@@ -19,10 +19,13 @@ inline FieldNumbers FieldsToConfirm(const v1::CandidatesRequest& request) {
   FieldNumbers fields;
   if (!request.filter().empty()) fields.push_back(Request::kFilterFieldNumber);
   if (!request.query_vectors().empty()) fields.push_back(Request::kQueryVectorsFieldNumber);
+  if (!request.like_item_ids().empty()) fields.push_back(Request::kLikeItemIdsFieldNumber);
   if (request.has_cap()) fields.push_back(Request::kCapFieldNumber);
   if (request.min_position() > 0) fields.push_back(Request::kMinPositionFieldNumber);
   if (!request.exclude_bloom().empty()) fields.push_back(Request::kExcludeBloomFieldNumber);
   if (request.min_per_vector() > 0) fields.push_back(Request::kMinPerVectorFieldNumber);
+  if (request.return_item_vectors()) fields.push_back(Request::kReturnItemVectorsFieldNumber);
+  if (request.has_explain_item_id()) fields.push_back(Request::kExplainItemIdFieldNumber);
   return fields;
 }
 

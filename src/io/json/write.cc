@@ -103,6 +103,12 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   AppendList("userVector", response.user_vector(), json);
   absl::StrAppend(&json, R"(,"trainingRun":)", boost::json::serialize(response.training_run()));
   if (!response.vector_index().empty()) AppendList("vectorIndex", response.vector_index(), json);
+  if (!response.item_vectors().empty()) AppendList("itemVectors", response.item_vectors(), json);
+  if (response.has_explanation()) {
+    std::string explanation;
+    CHECK_OK(google::protobuf::json::MessageToJsonString(response.explanation(), &explanation));
+    absl::StrAppend(&json, R"(,"explanation":)", explanation);
+  }
   if (!response.applied_fields().empty()) AppendList("appliedFields", response.applied_fields(), json);
   if (response.has_currency()) {
     absl::StrAppend(&json, R"(,"currency":{"currentMs":)", response.currency().current_ms(),

@@ -58,12 +58,19 @@ enum class SectionId : uint32_t {
   kChangedIds = 273,
   // In a scan, which queries are the vectors of one request (search/codes/siblings.h).
   kSiblings = 340 | kRequired | kByQuery,
+  // In a scan, ids as int64. The answer has those that its shards hold (search/lookup/found_item.h).
+  kLookUp = 341 | kRequired | kByQuery,
+  kFoundItems = 342 | kRequired | kByQuery,
+  // In a scan, an empty entry asks for the vectors of a query's hits. The answer has them
+  // (search/codes/hit_rows.h).
+  kHitRows = 343 | kRequired | kByQuery,
 };
 
 // Those that this build takes into Frame::sections.
 inline constexpr std::array kFeatureSections = {
     SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,  SectionId::kPosition,
-    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds, SectionId::kSiblings};
+    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds, SectionId::kSiblings,
+    SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

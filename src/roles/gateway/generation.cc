@@ -27,18 +27,22 @@ absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGen
 
 absl::Status GatewayGeneration::Health() const { return tower->session()->Health(); }
 
+Round GatewayGeneration::EmptyRound(const Pin& pin) {
+  return {.key = pin.generation->key,
+          .shards = Of(pin).searcher->shards(),
+          .takedown_version = pin.takedown_version,
+          .takedown_subsets = pin.takedown_subsets,
+          .takedown_check = pin.takedown_check,
+          .restored = pin.restored};
+}
+
 Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vector<uint32_t> skipped,
                                    size_t unreachable) {
-  Round round{.key = pin.generation->key,
-              .shards = Of(pin).searcher->shards(),
-              .takedown_version = pin.takedown_version,
-              .takedown_subsets = pin.takedown_subsets,
-              .takedown_check = pin.takedown_check,
-              .restored = pin.restored,
-              .request = search.Plan(std::max(unreachable, skipped.size())),
-              .queries = search.planned(),
-              .sections = search.sections(),
-              .skipped = std::move(skipped)};
+  Round round = EmptyRound(pin);
+  round.request = search.Plan(std::max(unreachable, skipped.size()));
+  round.queries = search.planned();
+  round.sections = search.sections();
+  round.skipped = std::move(skipped);
   if (round.sections.Find(SectionId::kSelection))
     round.sections = WithPosition(std::move(round.sections), SectionId::kLeastPosition, pin.item_position);
   return round;

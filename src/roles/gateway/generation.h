@@ -24,6 +24,8 @@ struct GatewayGeneration : Resident {
   absl::Status Health() const override;
   std::unique_ptr<Resident> Share() const override { return std::make_unique<GatewayGeneration>(*this); }
 
+  // Without queries, priority, times and callback.
+  static Round EmptyRound(const Pin& pin);
   // The next round of `search`, without its priority, times and callback.
   static Round PlanRound(const Pin& pin, SearchBatch& search, std::vector<uint32_t> skipped,
                          size_t unreachable);

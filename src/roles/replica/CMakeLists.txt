@@ -1,2 +1,2 @@
-genpin_library(replica genpin_frames genpin_node genpin_cpu genpin_fresh genpin_items genpin_call_queue genpin_http)
+genpin_library(replica genpin_frames genpin_node genpin_cpu genpin_fresh genpin_items genpin_call_queue genpin_http genpin_lookup)
 target_link_libraries(replica_test PRIVATE genpin_build genpin_plan)

@@ -13,6 +13,7 @@
 #include "io/net/timer.h"
 #include "io/sections/position.h"
 #include "roles/replica/added/added_shards.h"
+#include "roles/replica/look_ups.h"
 
 namespace genpin {
 namespace {
@@ -132,6 +133,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     if (is_scan) metrics_.unanswered.Increment();
     return Send(*channel, std::move(reply));
   }
+  reply.sections = WithFoundItems(std::move(reply.sections), request.sections, scan.targets);
   scan.done = [this, channel, reply = std::move(reply),
                from = PositionIn(request.sections, SectionId::kChangedFrom)](QueuedScan& done) mutable {
     if (from > 0) reply.sections = WithChangedIds(reply.sections, done, from);
@@ -194,6 +196,12 @@ void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedSc
     reply.header.kind = FrameKind::kAnswer;
     reply.payload = *hits;
     reply.storage = hits;
+    reply.sections = scan.job->WithRows(std::move(reply.sections));
+    // Only the hits' vectors can outgrow a frame.
+    if (reply.sections.Find(SectionId::kHitRows).value_or("").size() > kMaxBodyBytes / 2) {
+      reply = {.header = reply.header, .shards = std::move(reply.shards)};
+      reply.header.kind = FrameKind::kDropped;
+    }
   }
   reply.report.cpu_us = scan.cpu / microseconds(1);
   reply.report.queued_us = scan.queued / microseconds(1);

@@ -28,7 +28,7 @@ absl::StatusOr<std::unique_ptr<ServedShard>> ServedShard::Load(const ScanBackEnd
 }
 
 std::unique_ptr<Resident> ServedShard::Share() const {
-  auto twin = std::make_unique<ServedShard>(data_);
+  auto twin = std::make_unique<ServedShard>(data_, places_);
   const absl::MutexLock ours(mutex_);
   const absl::MutexLock its(twin->mutex_);
   twin->masks_ = masks_;

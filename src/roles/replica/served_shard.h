@@ -10,6 +10,7 @@
 #include "absl/synchronization/mutex.h"
 #include "roles/node/node.h"
 #include "rollout/record/takedowns/takedown_log.h"
+#include "search/lookup/id_places.h"
 #include "search/scan/back_end.h"
 
 namespace genpin {
@@ -29,7 +30,10 @@ class ServedShard : public Resident {
  public:
   using Mask = std::shared_ptr<const Eligibility>;
 
-  explicit ServedShard(std::shared_ptr<const LoadedShard> data) : data_(std::move(data)) {}
+  explicit ServedShard(std::shared_ptr<const LoadedShard> data,
+                       std::shared_ptr<const IdPlaces> places = nullptr)
+      : data_(std::move(data)),
+        places_(places ? std::move(places) : std::make_shared<IdPlaces>(data_->items().ids)) {}
 
   // A Loader, but for the back end and the takedowns.
   static absl::StatusOr<std::unique_ptr<ServedShard>> Load(const ScanBackEnd& back_end,
@@ -39,6 +43,7 @@ class ServedShard : public Resident {
   std::unique_ptr<Resident> Share() const override;
 
   const LoadedShard& data() const { return *data_; }
+  const IdPlaces& places() const { return *places_; }
   const std::shared_ptr<const LoadedShard>& shared_data() const { return data_; }
 
   // The newest mask of that version of the takedown list, or of one of the `subsets` before it. Null if it
@@ -65,6 +70,7 @@ class ServedShard : public Resident {
   static size_t Claim(uint64_t version, std::string_view digest) { return absl::HashOf(version, digest); }
 
   const std::shared_ptr<const LoadedShard> data_;
+  const std::shared_ptr<const IdPlaces> places_;
   mutable std::atomic<size_t> hidden_ = Claim(0, "");  // by the last walk
   mutable std::atomic<bool> claimed_ = false;
   mutable absl::Mutex mutex_;

@@ -59,8 +59,9 @@ struct Hit {
   float score;
   ChanceCode chance = kNoChance;  // at least that of losing this item, whatever the seed
   bool has_value = false;
-  uint8_t vector = 0;  // at the gateway, which of the request's gave the score
-  int64_t value = 0;   // of the attribute that the query caps, or else as SiblingHits::kAll says
+  uint8_t vector = 0;     // at the gateway, which of the request's gave the score
+  bool reserved = false;  // at the gateway, whether min_per_vector gave it its place
+  int64_t value = 0;      // of the attribute that the query caps, or else as SiblingHits::kAll says
 };
 
 // What a reply says of one query besides its hits.

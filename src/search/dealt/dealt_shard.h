@@ -52,7 +52,7 @@ class DealtShard final : public LoadedShard {
   };
   const Stretch& Run(size_t run) const { return runs_[run]; }
 
-  const Items& items() const { return items_; }
+  const Items& items() const override { return items_; }
   const LaneTiles& tiles() const { return tiles_; }
   const Rulebook& rules() const { return *rules_; }
   const Rotation& RotationOf(uint32_t group) const { return rotations_[group]; }

@@ -23,12 +23,15 @@ absl::StatusOr<LocalSearch> LocalSearch::Open(const Path& directory, const pb::S
   return search;
 }
 
-std::string LocalSearch::Scan(std::string_view request, ScanStats& stats, const Sections& sections) const {
+std::string LocalSearch::Scan(std::string_view request, ScanStats& stats, const Sections& sections,
+                              Sections* replied) const {
   thread_local const std::unique_ptr<ScanWorker> kScanner = CpuBackEnd().NewWorker();
   const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, searcher->dim(), sections, searcher->schema());
   for (const std::unique_ptr<LoadedShard>& shard : shards)
     stats += kScanner->Scan(*shard, 0, shard->runs(), std::array{ScanReader{job.get()}});
-  return job->Reply();
+  std::string reply = job->Reply();
+  if (replied != nullptr) *replied = job->WithRows({});
+  return reply;
 }
 
 void LocalSearch::RunRound(SearchBatch& batch, absl::FunctionRef<void(size_t, const Answer&)> on_answer,
@@ -38,12 +41,13 @@ void LocalSearch::RunRound(SearchBatch& batch, absl::FunctionRef<void(size_t, co
   const std::string request = batch.Plan();
 
   const double planned = ThreadCpuSeconds();
-  const std::string reply = Scan(request, cost.scanned, batch.sections());
+  Sections replied;
+  const std::string reply = Scan(request, cost.scanned, batch.sections(), &replied);
   std::vector<uint32_t> numbers(shards.size());
   std::ranges::transform(shards, numbers.begin(), &LoadedShard::number);
 
   const double scanned = ThreadCpuSeconds();
-  batch.Merge(std::array{ScanReply{numbers, reply}}, on_answer);
+  batch.Merge(std::array{ScanReply{numbers, reply, replied}}, on_answer);
   cost.replica_seconds += scanned - planned;
   cost.gateway_seconds += (planned - began) + (ThreadCpuSeconds() - scanned);
 }

@@ -26,7 +26,8 @@ struct LocalSearch {
                                           double miss_chance = kGuaranteedMissChance);
 
   // The reply of all the shards at hand, from this thread.
-  std::string Scan(std::string_view request, ScanStats& stats, const Sections& sections = {}) const;
+  std::string Scan(std::string_view request, ScanStats& stats, const Sections& sections = {},
+                   Sections* replied = nullptr) const;
 
   // One round of `batch`, on this thread and timed by its CPU clock.
   void RunRound(SearchBatch& batch, absl::FunctionRef<void(size_t, const Answer&)> on_answer,

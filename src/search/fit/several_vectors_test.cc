@@ -191,6 +191,22 @@ TEST_P(SeveralVectors, VectorsOfZerosScoreEveryItemZero) {
   }
 }
 
+TEST_P(SeveralVectors, OnlyTheQueriesThatAskGetTheirItemsVectors) {
+  const Matrix interests = Interests(3, 1);
+  const Selection rare{.filter = {{.attribute = kDraw, .max = 9}}};
+  const std::array queries{Query{.vector = Flat(interests), .min_per_vector = 60, .item_vectors = true},
+                           Query{Flat(interests)},
+                           Query{.vector = RowOf(interests, 0), .selection = &rare, .item_vectors = true},
+                           Query{.vector = RowOf(interests, 1), .count = 7, .item_vectors = true}};
+  for (size_t i = 0; const TestIndex::Result& result : index().Search(queries)) {
+    const Query& query = queries[i++];
+    ASSERT_EQ(result.item_vectors.size(), query.item_vectors ? query.count * kDim : 0);
+    const MatrixView rows = ViewOf(result.item_vectors, kDim);
+    for (Eigen::Index rank = 0; rank < rows.rows(); ++rank)
+      EXPECT_TRUE(rows.row(rank).isApprox(index().items().row(TestIndex::RowOfId(result.ids[rank])), 2e-4F));
+  }
+}
+
 TEST(SiblingQueries, RefusesAMalformedSection) {
   const auto parses = [](std::vector<std::pair<uint32_t, std::vector<float>>> families, char hits = 0) {
     SectionsBuilder sections;

@@ -33,6 +33,7 @@ class TestIndex final : public ItemSource {
     std::vector<float> scores;
     std::vector<uint32_t> missing_shards;
     std::vector<uint8_t> vector_index;
+    std::vector<float> item_vectors;
   };
 
   static int64_t IdOf(int64_t row) { return 3 * (row - 100); }
@@ -76,7 +77,8 @@ class TestIndex final : public ItemSource {
         results[query] = {{answer.item_ids.begin(), answer.item_ids.end()},
                           {answer.scores.begin(), answer.scores.end()},
                           {answer.missing_shards.begin(), answer.missing_shards.end()},
-                          {answer.vector_index.begin(), answer.vector_index.end()}};
+                          {answer.vector_index.begin(), answer.vector_index.end()},
+                          {answer.item_vectors.begin(), answer.item_vectors.end()}};
       };
       search.RunRound(batch, keep, cost);
     }

@@ -89,7 +89,8 @@ uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {
   const uint64_t bytes = index.shards(static_cast<int>(shard)).bytes();
   const uint64_t items = bytes / RowBytes(index);
-  return bytes + TileBytes(index, items, kListItems) + AttributeBytes(index, items);
+  constexpr uint64_t kIdPlaceBytes = 6;
+  return bytes + (items * kIdPlaceBytes) + TileBytes(index, items, kListItems) + AttributeBytes(index, items);
 }
 
 uint64_t SampleLoadBytes(const pb::IndexDescription& index) {

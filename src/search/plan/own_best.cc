@@ -41,7 +41,7 @@ bool OwnBest::Reserve(std::span<Hit> hits, const Terms& terms, bool cut_short) {
   size_t next = 0;
   for (; next < hits.size() && taken < terms.each; ++next) {
     if (terms.excluded(hits[next].id)) continue;
-    reserved_.push_back(hits[next]);
+    reserved_.emplace_back(hits[next]).reserved = true;
     ++taken;
   }
   if (next > tallied) passed_ += next - tallied;

@@ -51,6 +51,19 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, bool after_exclusions) {
   return directions_.CutAt(sample, goal, share, check, catalog_.in_sample.get());
 }
 
+ItemsAhead QuerySearch::EstimateAhead(float score) {
+  constexpr double kMostCounted = 100'000;
+  const Sample& sample = catalog_.searcher.sample();
+  const double most = std::min(kMostCounted, (sample.mean_weight() * static_cast<double>(sample.size())) - 1);
+  for (double items = kLeastAnswer;;) {
+    items = std::min(most, items * kGrowth);
+    const Sample::Cut cut = CutAt({items, 0}, true);
+    ItemsAhead ahead{.whole = cut.threshold < score};
+    for (const Sample::Find& find : cut.best) ahead.count += find.score > score ? find.weight : 0;
+    if (ahead.whole || items == most) return ahead;
+  }
+}
+
 bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
   if (!excludes_any()) return true;
   HeadCount all;

@@ -25,6 +25,13 @@ struct Query {
   std::span<const int64_t> excluded;
   const Selection* selection = nullptr;  // checked against the searcher's schema
   uint32_t min_per_vector = 0;           // not with a cap, nor over `count` in all
+  bool item_vectors = false;             // whether the answer is to have them
+};
+
+// About how many eligible items score higher than some score.
+struct ItemsAhead {
+  double count = 0;
+  bool whole = true;  // or else there are more, which were not counted
 };
 
 // What the queries of a batch search. It must outlive them.
@@ -59,6 +66,9 @@ class QuerySearch {
   // Takes its hits from the front of all replies, which covered so many shards. Leaves the answer in `hits`,
   // best first, unless it returns a setback. The next Plan then allows for that.
   std::optional<Setback> Settle(std::span<std::string_view> replies, uint32_t shards, std::vector<Hit>& hits);
+
+  // From the sample. Not between Plan and Settle.
+  ItemsAhead EstimateAhead(float score);
 
  private:
   uint32_t wanted() const { return std::max<uint32_t>(count_, kLeastAnswer); }

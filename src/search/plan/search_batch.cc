@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "absl/log/check.h"
 #include "base/request_limits.h"
+#include "search/codes/hit_rows.h"
 
 namespace genpin {
 namespace {
@@ -13,6 +15,17 @@ size_t VectorsIn(std::span<const Query> queries, size_t dim) {
   size_t values = 0;
   for (const Query& query : queries) values += query.vector.size();
   return values / dim;
+}
+
+// The entries of SectionId::kHitRows in all replies, by query.
+std::vector<std::vector<std::string_view>> RowsByQuery(std::span<const ScanReply> replies, size_t queries) {
+  std::vector<std::vector<std::string_view>> rows(queries);
+  for (const ScanReply& reply : replies.first(queries == 0 ? 0 : replies.size())) {
+    for (const auto [query, bytes] : reply.sections.Entries(SectionId::kHitRows)) {
+      if (query < queries) rows[query].push_back(bytes);
+    }
+  }
+  return rows;
 }
 
 }  // namespace
@@ -42,6 +55,7 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
     for (size_t i = 0; i < own.size(); ++i) {
       if (lengths[i] < longest) own[i].scale = static_cast<float>(lengths[i] / longest);
     }
+    if (query.item_vectors) wanting_rows_.push_back(searches_.size());
     searches_.emplace_back(catalog_, query, Directions(own, longest), mode == Mode::kExact);
   }
   prepared_ = searcher.sample().Prepare(ViewOf(Flat(units_), dim));
@@ -49,6 +63,11 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
 }
 
 void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
+
+ItemsAhead SearchBatch::EstimateAhead(size_t query, float score) {
+  const double length = searches_[query].directions().length();
+  return length == 0 ? ItemsAhead() : searches_[query].EstimateAhead(static_cast<float>(score / length));
+}
 
 std::string SearchBatch::Plan(size_t unreachable_shards) {
   const uint32_t shards = catalog_.searcher.shards();
@@ -64,6 +83,9 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
       sections.AddEntry(SectionId::kSiblings, {planned_, own});
     if (const std::string own = searches_[i].ForReplicas(); !own.empty())
       sections.AddEntry(SectionId::kSelection, {planned_, own});
+    for (uint32_t own = 0; own < directions.all().size() && std::ranges::binary_search(wanting_rows_, i);
+         ++own)
+      sections.AddEntry(SectionId::kHitRows, {planned_ + own, ""});
     planned_ += directions.all().size();
   }
   sections_ = std::move(sections).Build();
@@ -90,13 +112,16 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
   std::vector<float> scores;
   std::vector<uint8_t> vector_index;
   Setbacks setbacks{};
-  for (const uint32_t i : std::exchange(open_, {})) {
+  std::vector<float> rows;
+  const auto rows_by_query = RowsByQuery(replies, wanting_rows_.empty() ? 0 : planned_);
+  for (size_t next = 0; const uint32_t i : std::exchange(open_, {})) {
+    const Directions& directions = searches_[i].directions();
+    const size_t first = std::exchange(next, next + directions.all().size());
     if (const auto setback = searches_[i].Settle(usable, covered.size() - missing.size(), hits)) {
       ++setbacks[static_cast<size_t>(*setback)];
       open_.push_back(i);
       continue;
     }
-    const Directions& directions = searches_[i].directions();
     ids.resize(hits.size());
     scores.resize(hits.size());
     for (size_t rank = 0; rank < hits.size(); ++rank) {
@@ -105,7 +130,15 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
     }
     vector_index.resize(directions.all().size() > 1 ? hits.size() : 0);
     for (size_t rank = 0; rank < vector_index.size(); ++rank) vector_index[rank] = hits[rank].vector;
-    on_answer(i, {ids, scores, missing, vector_index});
+    rows.resize(std::ranges::binary_search(wanting_rows_, i) ? ids.size() * catalog_.searcher.dim() : 0);
+    if (!rows.empty()) {
+      const auto own = std::span(rows_by_query).subspan(first, directions.all().size()) | std::views::join;
+      if (!ReadHitRows(std::vector(own.begin(), own.end()), ids, rows)) {
+        open_.push_back(i);
+        continue;
+      }
+    }
+    on_answer(i, {ids, scores, missing, vector_index, rows, hits});
   }
   return setbacks;
 }

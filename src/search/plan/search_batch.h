@@ -22,6 +22,8 @@ struct Answer {
   std::span<const float> scores;
   std::span<const uint32_t> missing_shards;  // ascending; may be all of them
   std::span<const uint8_t> vector_index;     // by item, if the query has several vectors
+  std::span<const float> item_vectors;       // [items, dim], if the query asks for them
+  std::span<const Hit> hits;                 // by item
 };
 
 // What one ScanJob replied, after it had scanned these shards.
@@ -78,6 +80,9 @@ class SearchBatch {
   Setbacks Merge(std::span<const ScanReply> replies,
                  absl::FunctionRef<void(size_t query, const Answer&)> on_answer);
 
+  // Not between Plan and Merge.
+  ItemsAhead EstimateAhead(size_t query, float score);
+
   size_t open() const { return open_.size(); }  // queries neither answered nor dropped
   bool finished() const { return open_.empty(); }
 
@@ -88,6 +93,7 @@ class SearchBatch {
   std::vector<Direction> directions_;
   std::vector<QuerySearch> searches_;
   std::vector<uint32_t> open_;
+  std::vector<uint32_t> wanting_rows_;  // ascending
   Sections sections_;
   uint32_t planned_ = 0;
 };

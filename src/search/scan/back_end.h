@@ -30,6 +30,7 @@
 #include "search/codes/eligibility.h"
 #include "search/filter/tiled/attribute_index.h"
 #include "search/format/description.h"
+#include "search/format/items.h"
 #include "search/scan/scan_job.h"
 #include "search/scan/scan_stats.h"
 
@@ -49,6 +50,8 @@ class LoadedShard {
   // a tail of fresh ones would, need a run that is counted from the start.
   virtual size_t runs() const = 0;
 
+  // Its ids and vectors, in this process's memory. Its attributes are those that it was loaded with.
+  virtual const Items& items() const = 0;
   // They change under `items set`, and nothing else of the shard does.
   virtual ShardAttributes& attributes() const = 0;
 

@@ -80,6 +80,12 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
     std::copy_n(job->vector(part.query), dim, &job->vectors_[i * dim]);
     job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
   }
+  for (const QueryEntry& entry : sections.Entries(SectionId::kHitRows)) {
+    if (entry.query >= job->asked_) return nullptr;
+    const absl::MutexLock lock(job->mutex_);
+    job->rows_.Want(entry.query);
+    job->most_bytes_ += MostHits(job->headers_[entry.query].limit) * KeptRows::BytesForAHit(dim);
+  }
   return job;
 }
 
@@ -116,7 +122,11 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, st
     if (all.size() == all.capacity())
       all.reserve(std::min(std::max(kUsualHits, 4 * all.size()), MostHits(headers_[query].limit) + 1));
     all.push_back(hit);
-    if (all.size() > MostHits(headers_[query].limit)) Trim(query);
+    if (rows_.any()) rows_.Note(query, hit.id, &rows[item * dim_]);
+    if (all.size() > MostHits(headers_[query].limit)) {
+      Trim(query);
+      rows_.Trim(query, all);
+    }
   }
 }
 
@@ -147,6 +157,15 @@ std::string ScanJob::Reply() {
   for (size_t query = 0; query < asked_; ++query)
     AppendHits(reply, hits_[query], {threshold(query), passed_over_[query].load(std::memory_order_relaxed)});
   return reply;
+}
+
+Sections ScanJob::WithRows(Sections sections) {
+  const absl::MutexLock lock(mutex_);
+  if (!rows_.any()) return sections;
+  SectionsBuilder more;
+  more.Join(sections, 0);
+  rows_.Reply(hits_, dim_, more);
+  return std::move(more).Build();
 }
 
 }  // namespace genpin

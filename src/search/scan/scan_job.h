@@ -17,6 +17,7 @@
 #include "search/codes/prepared_queries.h"
 #include "search/filter/scan_selection.h"
 #include "search/scan/codebook.h"
+#include "search/scan/kept_rows.h"
 #include "search/scan/sibling_queries.h"
 
 namespace genpin {
@@ -71,6 +72,8 @@ class ScanJob {
 
   // For the runs that have been scanned.
   std::string Reply();
+  // After that, `sections` and the hits' vectors, if any query asks for them. The shards must still be there.
+  Sections WithRows(Sections sections);
 
  private:
   using Selections = std::vector<std::unique_ptr<ScanSelection>>;
@@ -103,6 +106,7 @@ class ScanJob {
   std::vector<std::atomic<uint64_t>> passed_over_;
   absl::Mutex mutex_;
   std::vector<std::vector<Hit>> hits_ ABSL_GUARDED_BY(mutex_);
+  KeptRows rows_ ABSL_GUARDED_BY(mutex_);
   std::vector<int64_t> last_kept_ ABSL_GUARDED_BY(mutex_);  // the id of the hit that set the threshold
 };
 

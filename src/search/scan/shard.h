@@ -32,7 +32,7 @@ class Shard final : public LoadedShard {
   size_t dim() const override { return items_.dim; }
   size_t size() const override { return items_.size(); }
   size_t runs() const override { return tiles_.runs().size(); }
-  const Items& items() const { return items_; }
+  const Items& items() const override { return items_; }
   const Tiles& tiles() const { return tiles_; }
   const Codebook& codebook() const { return *codebook_; }
 

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1agenpin/v1/candidates.proto\x12\tgenpin.v1\"\xc0\x04\n\x11\x43\x61ndidatesRequest\x12\x10\n\x08item_ids\x18\x01 \x03(\x10\x12\x0f\n\x07weights\x18\x02 \x03(\x02\x12\r\n\x05\x63ount\x18\x03 \x01(\r\x12\x18\n\x10\x65xclude_item_ids\x18\x04 \x03(\x10\x12\x16\n\x0emin_generation\x18\x05 \x01(\x04\x12\x18\n\x10require_complete\x18\x06 \x01(\x08\x12\x1a\n\x12return_user_vector\x18\x07 \x01(\x08\x12\x0b\n\x03tag\x18\x08 \x01(\x04\x12\x12\n\ntimeout_ms\x18\t \x01(\r\x12<\n\x08\x66\x65\x61tures\x18\n \x03(\x0b\x32*.genpin.v1.CandidatesRequest.FeaturesEntry\x12\r\n\x05model\x18\x0b \x01(\t\x12$\n\x06\x66ilter\x18\x0c \x03(\x0b\x32\x14.genpin.v1.Condition\x12(\n\rquery_vectors\x18\r \x03(\x0b\x32\x11.genpin.v1.Vector\x12\x17\n\x0freturn_currency\x18\x0f \x01(\x08\x12\x1b\n\x03\x63\x61p\x18\x10 \x01(\x0b\x32\x0e.genpin.v1.Cap\x12\x14\n\x0cmin_position\x18\x11 \x01(\x04\x12\x13\n\x0brouting_key\x18\x12 \x01(\x0c\x12\x15\n\rexclude_bloom\x18\x13 \x01(\x0c\x12\x16\n\x0emin_per_vector\x18\x14 \x01(\r\x1a\x43\n\rFeaturesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12!\n\x05value\x18\x02 \x01(\x0b\x32\x12.genpin.v1.Feature:\x02\x38\x01\".\n\x06Vector\x12\x0e\n\x06values\x18\x01 \x03(\x02\x12\x14\n\x0ctraining_run\x18\x02 \x01(\t\"\xb5\x01\n\tCondition\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\x0e\n\x06\x61ny_of\x18\x02 \x03(\t\x12\x0f\n\x07none_of\x18\x03 \x03(\t\x12\x10\n\x03min\x18\x04 \x01(\x01H\x00\x88\x01\x01\x12\x10\n\x03max\x18\x05 \x01(\x01H\x01\x88\x01\x01\x12\x13\n\x0b\x61ny_of_ints\x18\x06 \x03(\x10\x12\x14\n\x0cnone_of_ints\x18\x07 \x03(\x10\x12\x15\n\rallow_missing\x18\x08 \x01(\x08\x42\x06\n\x04_minB\x06\n\x04_max\"&\n\x03\x43\x61p\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\x0c\n\x04most\x18\x02 \x01(\r\"I\n\x07\x46\x65\x61ture\x12\x0c\n\x04ints\x18\x01 \x03(\x10\x12\x0e\n\x06\x66loats\x18\x02 \x03(\x02\x12\x0f\n\x07strings\x18\x03 \x03(\t\x12\x0f\n\x07\x64oubles\x18\x04 \x03(\x01\"\x92\x02\n\x12\x43\x61ndidatesResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12\x10\n\x08item_ids\x18\x02 \x03(\x10\x12\x0e\n\x06scores\x18\x03 \x03(\x02\x12\x0f\n\x07partial\x18\x04 \x01(\x08\x12\x16\n\x0emissing_shards\x18\x05 \x03(\r\x12\x13\n\x0buser_vector\x18\x06 \x03(\x02\x12\x0b\n\x03tag\x18\x07 \x01(\x04\x12\x14\n\x0ctraining_run\x18\x08 \x01(\t\x12%\n\x08\x63urrency\x18\t \x01(\x0b\x32\x13.genpin.v1.Currency\x12\x10\n\x08position\x18\n \x01(\x04\x12\x14\n\x0cvector_index\x18\x0c \x03(\r\x12\x16\n\x0e\x61pplied_fields\x18\x0e \x03(\r\"8\n\x08\x43urrency\x12\x12\n\ncurrent_ms\x18\x01 \x01(\r\x12\x18\n\x10takedown_version\x18\x02 \x01(\x04\"\xbe\x01\n\x07Refusal\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x0c\n\x04\x63ode\x18\x02 \x01(\x05\x12\x0f\n\x07message\x18\x03 \x01(\t\x12)\n\x06reason\x18\x04 \x01(\x0e\x32\x19.genpin.v1.Refusal.Reason\"\\\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n\x0eMIN_GENERATION\x10\x01\x12\x14\n\x10REQUIRE_COMPLETE\x10\x02\x12\x10\n\x0cMIN_POSITION\x10\x03\">\n\x0cRequestBatch\x12.\n\x08requests\x18\x01 \x03(\x0b\x32\x1c.genpin.v1.CandidatesRequest\"g\n\rResponseBatch\x12\x30\n\tresponses\x18\x01 \x03(\x0b\x32\x1d.genpin.v1.CandidatesResponse\x12$\n\x08refusals\x18\x02 \x03(\x0b\x32\x12.genpin.v1.Refusal2\xa5\x01\n\nCandidates\x12L\n\rGetCandidates\x12\x1c.genpin.v1.CandidatesRequest\x1a\x1d.genpin.v1.CandidatesResponse\x12I\n\x10StreamCandidates\x12\x17.genpin.v1.RequestBatch\x1a\x18.genpin.v1.ResponseBatch(\x01\x30\x01\x42\x32\n\tgenpin.v1B\x0f\x43\x61ndidatesProtoP\x01Z\x12genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1agenpin/v1/candidates.proto\x12\tgenpin.v1\"\xa6\x05\n\x11\x43\x61ndidatesRequest\x12\x10\n\x08item_ids\x18\x01 \x03(\x10\x12\x0f\n\x07weights\x18\x02 \x03(\x02\x12\r\n\x05\x63ount\x18\x03 \x01(\r\x12\x18\n\x10\x65xclude_item_ids\x18\x04 \x03(\x10\x12\x16\n\x0emin_generation\x18\x05 \x01(\x04\x12\x18\n\x10require_complete\x18\x06 \x01(\x08\x12\x1a\n\x12return_user_vector\x18\x07 \x01(\x08\x12\x0b\n\x03tag\x18\x08 \x01(\x04\x12\x12\n\ntimeout_ms\x18\t \x01(\r\x12<\n\x08\x66\x65\x61tures\x18\n \x03(\x0b\x32*.genpin.v1.CandidatesRequest.FeaturesEntry\x12\r\n\x05model\x18\x0b \x01(\t\x12$\n\x06\x66ilter\x18\x0c \x03(\x0b\x32\x14.genpin.v1.Condition\x12(\n\rquery_vectors\x18\r \x03(\x0b\x32\x11.genpin.v1.Vector\x12\x15\n\rlike_item_ids\x18\x0e \x03(\x10\x12\x17\n\x0freturn_currency\x18\x0f \x01(\x08\x12\x1b\n\x03\x63\x61p\x18\x10 \x01(\x0b\x32\x0e.genpin.v1.Cap\x12\x14\n\x0cmin_position\x18\x11 \x01(\x04\x12\x13\n\x0brouting_key\x18\x12 \x01(\x0c\x12\x15\n\rexclude_bloom\x18\x13 \x01(\x0c\x12\x16\n\x0emin_per_vector\x18\x14 \x01(\r\x12\x1b\n\x13return_item_vectors\x18\x15 \x01(\x08\x12\x1c\n\x0f\x65xplain_item_id\x18\x16 \x01(\x10H\x00\x88\x01\x01\x1a\x43\n\rFeaturesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12!\n\x05value\x18\x02 \x01(\x0b\x32\x12.genpin.v1.Feature:\x02\x38\x01\x42\x12\n\x10_explain_item_id\".\n\x06Vector\x12\x0e\n\x06values\x18\x01 \x03(\x02\x12\x14\n\x0ctraining_run\x18\x02 \x01(\t\"\xb5\x01\n\tCondition\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\x0e\n\x06\x61ny_of\x18\x02 \x03(\t\x12\x0f\n\x07none_of\x18\x03 \x03(\t\x12\x10\n\x03min\x18\x04 \x01(\x01H\x00\x88\x01\x01\x12\x10\n\x03max\x18\x05 \x01(\x01H\x01\x88\x01\x01\x12\x13\n\x0b\x61ny_of_ints\x18\x06 \x03(\x10\x12\x14\n\x0cnone_of_ints\x18\x07 \x03(\x10\x12\x15\n\rallow_missing\x18\x08 \x01(\x08\x42\x06\n\x04_minB\x06\n\x04_max\"&\n\x03\x43\x61p\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\x0c\n\x04most\x18\x02 \x01(\r\"I\n\x07\x46\x65\x61ture\x12\x0c\n\x04ints\x18\x01 \x03(\x10\x12\x0e\n\x06\x66loats\x18\x02 \x03(\x02\x12\x0f\n\x07strings\x18\x03 \x03(\t\x12\x0f\n\x07\x64oubles\x18\x04 \x03(\x01\"\xd5\x02\n\x12\x43\x61ndidatesResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12\x10\n\x08item_ids\x18\x02 \x03(\x10\x12\x0e\n\x06scores\x18\x03 \x03(\x02\x12\x0f\n\x07partial\x18\x04 \x01(\x08\x12\x16\n\x0emissing_shards\x18\x05 \x03(\r\x12\x13\n\x0buser_vector\x18\x06 \x03(\x02\x12\x0b\n\x03tag\x18\x07 \x01(\x04\x12\x14\n\x0ctraining_run\x18\x08 \x01(\t\x12%\n\x08\x63urrency\x18\t \x01(\x0b\x32\x13.genpin.v1.Currency\x12\x10\n\x08position\x18\n \x01(\x04\x12\x14\n\x0cvector_index\x18\x0c \x03(\r\x12\x14\n\x0citem_vectors\x18\r \x03(\x02\x12\x16\n\x0e\x61pplied_fields\x18\x0e \x03(\r\x12+\n\x0b\x65xplanation\x18\x0f \x01(\x0b\x32\x16.genpin.v1.Explanation\"\x85\x04\n\x0b\x45xplanation\x12-\n\x06reason\x18\x01 \x01(\x0e\x32\x1d.genpin.v1.Explanation.Reason\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x19\n\x11\x66\x61iled_conditions\x18\x03 \x03(\r\x12\x12\n\x05score\x18\x04 \x01(\x02H\x00\x88\x01\x01\x12\x19\n\x0cvector_index\x18\x05 \x01(\rH\x01\x88\x01\x01\x12\x12\n\x05shard\x18\x06 \x01(\rH\x02\x88\x01\x01\x12\x0c\n\x04rank\x18\x07 \x01(\x04\x12\x31\n\x07rank_is\x18\x08 \x01(\x0e\x32 .genpin.v1.Explanation.Precision\"\xa5\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x0c\n\x08RETURNED\x10\x01\x12\x0b\n\x07UNKNOWN\x10\x02\x12\x0e\n\nTAKEN_DOWN\x10\x03\x12\x0c\n\x08\x45XCLUDED\x10\x04\x12\x10\n\x0c\x46ILTERED_OUT\x10\x05\x12\x11\n\rMISSING_SHARD\x10\x06\x12\r\n\tOUTSCORED\x10\x07\x12\n\n\x06\x43\x41PPED\x10\x08\x12\n\n\x06MISSED\x10\t\"J\n\tPrecision\x12\x19\n\x15PRECISION_UNSPECIFIED\x10\x00\x12\x0b\n\x07\x43OUNTED\x10\x01\x12\t\n\x05\x41\x42OUT\x10\x02\x12\n\n\x06\x42\x45YOND\x10\x03\x42\x08\n\x06_scoreB\x0f\n\r_vector_indexB\x08\n\x06_shard\"8\n\x08\x43urrency\x12\x12\n\ncurrent_ms\x18\x01 \x01(\r\x12\x18\n\x10takedown_version\x18\x02 \x01(\x04\"\xd1\x01\n\x07Refusal\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x0c\n\x04\x63ode\x18\x02 \x01(\x05\x12\x0f\n\x07message\x18\x03 \x01(\t\x12)\n\x06reason\x18\x04 \x01(\x0e\x32\x19.genpin.v1.Refusal.Reason\"o\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n\x0eMIN_GENERATION\x10\x01\x12\x14\n\x10REQUIRE_COMPLETE\x10\x02\x12\x10\n\x0cMIN_POSITION\x10\x03\x12\x11\n\rLIKE_ITEM_IDS\x10\x04\">\n\x0cRequestBatch\x12.\n\x08requests\x18\x01 \x03(\x0b\x32\x1c.genpin.v1.CandidatesRequest\"g\n\rResponseBatch\x12\x30\n\tresponses\x18\x01 \x03(\x0b\x32\x1d.genpin.v1.CandidatesResponse\x12$\n\x08refusals\x18\x02 \x03(\x0b\x32\x12.genpin.v1.Refusal2\xa5\x01\n\nCandidates\x12L\n\rGetCandidates\x12\x1c.genpin.v1.CandidatesRequest\x1a\x1d.genpin.v1.CandidatesResponse\x12I\n\x10StreamCandidates\x12\x17.genpin.v1.RequestBatch\x1a\x18.genpin.v1.ResponseBatch(\x01\x30\x01\x42\x32\n\tgenpin.v1B\x0f\x43\x61ndidatesProtoP\x01Z\x12genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -26,29 +26,35 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CANDIDATESREQUEST_FEATURESENTRY']._loaded_options = None
   _globals['_CANDIDATESREQUEST_FEATURESENTRY']._serialized_options = b'8\001'
   _globals['_CANDIDATESREQUEST']._serialized_start=42
-  _globals['_CANDIDATESREQUEST']._serialized_end=618
-  _globals['_CANDIDATESREQUEST_FEATURESENTRY']._serialized_start=551
-  _globals['_CANDIDATESREQUEST_FEATURESENTRY']._serialized_end=618
-  _globals['_VECTOR']._serialized_start=620
-  _globals['_VECTOR']._serialized_end=666
-  _globals['_CONDITION']._serialized_start=669
-  _globals['_CONDITION']._serialized_end=850
-  _globals['_CAP']._serialized_start=852
-  _globals['_CAP']._serialized_end=890
-  _globals['_FEATURE']._serialized_start=892
-  _globals['_FEATURE']._serialized_end=965
-  _globals['_CANDIDATESRESPONSE']._serialized_start=968
-  _globals['_CANDIDATESRESPONSE']._serialized_end=1242
-  _globals['_CURRENCY']._serialized_start=1244
-  _globals['_CURRENCY']._serialized_end=1300
-  _globals['_REFUSAL']._serialized_start=1303
-  _globals['_REFUSAL']._serialized_end=1493
-  _globals['_REFUSAL_REASON']._serialized_start=1401
-  _globals['_REFUSAL_REASON']._serialized_end=1493
-  _globals['_REQUESTBATCH']._serialized_start=1495
-  _globals['_REQUESTBATCH']._serialized_end=1557
-  _globals['_RESPONSEBATCH']._serialized_start=1559
-  _globals['_RESPONSEBATCH']._serialized_end=1662
-  _globals['_CANDIDATES']._serialized_start=1665
-  _globals['_CANDIDATES']._serialized_end=1830
+  _globals['_CANDIDATESREQUEST']._serialized_end=720
+  _globals['_CANDIDATESREQUEST_FEATURESENTRY']._serialized_start=633
+  _globals['_CANDIDATESREQUEST_FEATURESENTRY']._serialized_end=700
+  _globals['_VECTOR']._serialized_start=722
+  _globals['_VECTOR']._serialized_end=768
+  _globals['_CONDITION']._serialized_start=771
+  _globals['_CONDITION']._serialized_end=952
+  _globals['_CAP']._serialized_start=954
+  _globals['_CAP']._serialized_end=992
+  _globals['_FEATURE']._serialized_start=994
+  _globals['_FEATURE']._serialized_end=1067
+  _globals['_CANDIDATESRESPONSE']._serialized_start=1070
+  _globals['_CANDIDATESRESPONSE']._serialized_end=1411
+  _globals['_EXPLANATION']._serialized_start=1414
+  _globals['_EXPLANATION']._serialized_end=1931
+  _globals['_EXPLANATION_REASON']._serialized_start=1653
+  _globals['_EXPLANATION_REASON']._serialized_end=1818
+  _globals['_EXPLANATION_PRECISION']._serialized_start=1820
+  _globals['_EXPLANATION_PRECISION']._serialized_end=1894
+  _globals['_CURRENCY']._serialized_start=1933
+  _globals['_CURRENCY']._serialized_end=1989
+  _globals['_REFUSAL']._serialized_start=1992
+  _globals['_REFUSAL']._serialized_end=2201
+  _globals['_REFUSAL_REASON']._serialized_start=2090
+  _globals['_REFUSAL_REASON']._serialized_end=2201
+  _globals['_REQUESTBATCH']._serialized_start=2203
+  _globals['_REQUESTBATCH']._serialized_end=2265
+  _globals['_RESPONSEBATCH']._serialized_start=2267
+  _globals['_RESPONSEBATCH']._serialized_end=2370
+  _globals['_CANDIDATES']._serialized_start=2373
+  _globals['_CANDIDATES']._serialized_end=2538
 # @@protoc_insertion_point(module_scope)

@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CandidatesRequest(_message.Message):
-    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector")
+    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id")
     class FeaturesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -29,12 +29,15 @@ class CandidatesRequest(_message.Message):
     MODEL_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
     QUERY_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    LIKE_ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     RETURN_CURRENCY_FIELD_NUMBER: _ClassVar[int]
     CAP_FIELD_NUMBER: _ClassVar[int]
     MIN_POSITION_FIELD_NUMBER: _ClassVar[int]
     ROUTING_KEY_FIELD_NUMBER: _ClassVar[int]
     EXCLUDE_BLOOM_FIELD_NUMBER: _ClassVar[int]
     MIN_PER_VECTOR_FIELD_NUMBER: _ClassVar[int]
+    RETURN_ITEM_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    EXPLAIN_ITEM_ID_FIELD_NUMBER: _ClassVar[int]
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     weights: _containers.RepeatedScalarFieldContainer[float]
     count: int
@@ -48,13 +51,16 @@ class CandidatesRequest(_message.Message):
     model: str
     filter: _containers.RepeatedCompositeFieldContainer[Condition]
     query_vectors: _containers.RepeatedCompositeFieldContainer[Vector]
+    like_item_ids: _containers.RepeatedScalarFieldContainer[int]
     return_currency: bool
     cap: Cap
     min_position: int
     routing_key: bytes
     exclude_bloom: bytes
     min_per_vector: int
-    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ...) -> None: ...
+    return_item_vectors: bool
+    explain_item_id: int
+    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ...) -> None: ...
 
 class Vector(_message.Message):
     __slots__ = ("values", "training_run")
@@ -105,7 +111,7 @@ class Feature(_message.Message):
     def __init__(self, ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., strings: _Optional[_Iterable[str]] = ..., doubles: _Optional[_Iterable[float]] = ...) -> None: ...
 
 class CandidatesResponse(_message.Message):
-    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "vector_index", "applied_fields")
+    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "vector_index", "item_vectors", "applied_fields", "explanation")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     SCORES_FIELD_NUMBER: _ClassVar[int]
@@ -117,7 +123,9 @@ class CandidatesResponse(_message.Message):
     CURRENCY_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     VECTOR_INDEX_FIELD_NUMBER: _ClassVar[int]
+    ITEM_VECTORS_FIELD_NUMBER: _ClassVar[int]
     APPLIED_FIELDS_FIELD_NUMBER: _ClassVar[int]
+    EXPLANATION_FIELD_NUMBER: _ClassVar[int]
     generation: int
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     scores: _containers.RepeatedScalarFieldContainer[float]
@@ -129,8 +137,62 @@ class CandidatesResponse(_message.Message):
     currency: Currency
     position: int
     vector_index: _containers.RepeatedScalarFieldContainer[int]
+    item_vectors: _containers.RepeatedScalarFieldContainer[float]
     applied_fields: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., vector_index: _Optional[_Iterable[int]] = ..., applied_fields: _Optional[_Iterable[int]] = ...) -> None: ...
+    explanation: Explanation
+    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ...) -> None: ...
+
+class Explanation(_message.Message):
+    __slots__ = ("reason", "message", "failed_conditions", "score", "vector_index", "shard", "rank", "rank_is")
+    class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        REASON_UNSPECIFIED: _ClassVar[Explanation.Reason]
+        RETURNED: _ClassVar[Explanation.Reason]
+        UNKNOWN: _ClassVar[Explanation.Reason]
+        TAKEN_DOWN: _ClassVar[Explanation.Reason]
+        EXCLUDED: _ClassVar[Explanation.Reason]
+        FILTERED_OUT: _ClassVar[Explanation.Reason]
+        MISSING_SHARD: _ClassVar[Explanation.Reason]
+        OUTSCORED: _ClassVar[Explanation.Reason]
+        CAPPED: _ClassVar[Explanation.Reason]
+        MISSED: _ClassVar[Explanation.Reason]
+    REASON_UNSPECIFIED: Explanation.Reason
+    RETURNED: Explanation.Reason
+    UNKNOWN: Explanation.Reason
+    TAKEN_DOWN: Explanation.Reason
+    EXCLUDED: Explanation.Reason
+    FILTERED_OUT: Explanation.Reason
+    MISSING_SHARD: Explanation.Reason
+    OUTSCORED: Explanation.Reason
+    CAPPED: Explanation.Reason
+    MISSED: Explanation.Reason
+    class Precision(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        PRECISION_UNSPECIFIED: _ClassVar[Explanation.Precision]
+        COUNTED: _ClassVar[Explanation.Precision]
+        ABOUT: _ClassVar[Explanation.Precision]
+        BEYOND: _ClassVar[Explanation.Precision]
+    PRECISION_UNSPECIFIED: Explanation.Precision
+    COUNTED: Explanation.Precision
+    ABOUT: Explanation.Precision
+    BEYOND: Explanation.Precision
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    FAILED_CONDITIONS_FIELD_NUMBER: _ClassVar[int]
+    SCORE_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_INDEX_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    RANK_FIELD_NUMBER: _ClassVar[int]
+    RANK_IS_FIELD_NUMBER: _ClassVar[int]
+    reason: Explanation.Reason
+    message: str
+    failed_conditions: _containers.RepeatedScalarFieldContainer[int]
+    score: float
+    vector_index: int
+    shard: int
+    rank: int
+    rank_is: Explanation.Precision
+    def __init__(self, reason: _Optional[_Union[Explanation.Reason, str]] = ..., message: _Optional[str] = ..., failed_conditions: _Optional[_Iterable[int]] = ..., score: _Optional[float] = ..., vector_index: _Optional[int] = ..., shard: _Optional[int] = ..., rank: _Optional[int] = ..., rank_is: _Optional[_Union[Explanation.Precision, str]] = ...) -> None: ...
 
 class Currency(_message.Message):
     __slots__ = ("current_ms", "takedown_version")
@@ -148,10 +210,12 @@ class Refusal(_message.Message):
         MIN_GENERATION: _ClassVar[Refusal.Reason]
         REQUIRE_COMPLETE: _ClassVar[Refusal.Reason]
         MIN_POSITION: _ClassVar[Refusal.Reason]
+        LIKE_ITEM_IDS: _ClassVar[Refusal.Reason]
     REASON_UNSPECIFIED: Refusal.Reason
     MIN_GENERATION: Refusal.Reason
     REQUIRE_COMPLETE: Refusal.Reason
     MIN_POSITION: Refusal.Reason
+    LIKE_ITEM_IDS: Refusal.Reason
     TAG_FIELD_NUMBER: _ClassVar[int]
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]

@@ -27,10 +27,12 @@ size_t SizeOf(const v1::CandidatesRequest& request) {
   // The search looks past the items that are capped or seen.
   values += (request.has_cap() ? kTypical : 0) + (request.exclude_bloom().size() / 48);
   // Each further vector is most of a search. A caller sends as many for each training run.
-  if (const auto& own = request.query_vectors(); !own.empty()) {
-    const size_t vectors = std::ranges::count(own, own[0].training_run(), &v1::Vector::training_run);
-    values += (std::min(vectors, kMaxRequestVectors) - 1) * kTypical * 3 / 4;
-  }
+  size_t vectors = std::max(1, request.like_item_ids_size());
+  if (const auto& own = request.query_vectors(); !own.empty())
+    vectors = std::ranges::count(own, own[0].training_run(), &v1::Vector::training_run);
+  values += (std::min(vectors, kMaxRequestVectors) - 1) * kTypical * 3 / 4;
+  if (request.return_item_vectors()) values += 2 * std::clamp<size_t>(request.count(), 200, 2000);
+  if (request.has_explain_item_id()) values += 8 * kTypical * std::min(vectors, kMaxRequestVectors);
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;
 }
 

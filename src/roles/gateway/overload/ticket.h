@@ -7,6 +7,8 @@
 
 namespace genpin {
 
+struct FoundItems;
+
 // A request that is owed its one outcome. Its work counts in typical requests.
 struct Ticket {
   // From so much work, a request waits behind the others at every step.
@@ -27,6 +29,7 @@ struct Ticket {
   uint8_t kind;        // a bit each for being large, a filter, a cap and a Bloom filter
   bool costly = size >= kCostlyWork;
   bool started = false;
+  std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up
 };
 
 using Tickets = std::vector<Ticket>;

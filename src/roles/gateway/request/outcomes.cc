@@ -7,6 +7,8 @@
 #include "io/grpc/applied_fields.h"
 #include "io/grpc/refusal.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/explanation.h"
+#include "roles/gateway/request/item_look_up.h"
 
 namespace genpin {
 namespace {
@@ -26,8 +28,8 @@ Outcomes::~Outcomes() {
   if (answered_) metrics_.latency.Add(latencies_);
 }
 
-void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
-                       std::span<const float> user_vector, uint64_t position) {
+void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer,
+                       uint64_t position) {
   v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
   response.set_tag(ticket.request->tag());
   response.set_generation(pin.generation->key.id);
@@ -45,7 +47,13 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
   response.set_partial(!answer.missing_shards.empty());
   response.mutable_missing_shards()->Add(answer.missing_shards.begin(), answer.missing_shards.end());
   if (ticket.request->return_user_vector())
-    response.mutable_user_vector()->Add(user_vector.begin(), user_vector.end());
+    response.mutable_user_vector()->Add(query.vector.begin(), query.vector.end());
+  response.mutable_item_vectors()->Add(answer.item_vectors.begin(), answer.item_vectors.end());
+  if (const v1::CandidatesRequest& request = *ticket.request; request.has_explain_item_id()) {
+    *response.mutable_explanation() =
+        Explain(request, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer},
+                ticket.found->Find(request.explain_item_id()), ticket.found->missing_shards);
+  }
   write_by_ = std::min(write_by_, ticket.deadline);
 
   latencies_.Add(now_ - call_->arrived);

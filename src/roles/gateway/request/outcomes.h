@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
 
 #include "absl/status/status.h"
 #include "io/net/wakeups.h"
@@ -23,8 +22,7 @@ class Outcomes {
   Outcomes& operator=(const Outcomes&) = delete;
   ~Outcomes();
 
-  void Respond(Ticket& ticket, const Pin& pin, const Answer& answer, std::span<const float> user_vector,
-               uint64_t position);
+  void Respond(Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer, uint64_t position);
   void Refuse(Ticket& ticket, const absl::Status& why);
 
  private:

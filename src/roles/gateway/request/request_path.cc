@@ -11,6 +11,7 @@
 #include "io/grpc/refusal.h"
 #include "io/net/timer.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/item_look_up.h"
 #include "roles/gateway/request/outcomes.h"
 #include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
@@ -22,10 +23,6 @@ using std::chrono::milliseconds;
 
 // How often to look for a floor that a replica has told us of, or that is being loaded again.
 constexpr Duration kFloorRecheck = milliseconds(2);
-
-// When to stop waiting for silent shards. The rest of the time is for one more round, which makes up for
-// them, and for the answer's way to the client.
-Instant GiveUpTime(Instant now, Instant deadline) { return now + (deadline - now) * 3 / 5; }
 
 // Whether to refuse a request that was admitted, and has `waited` for a worker.
 bool MakesWay(const RequestPath& path, const Ticket& ticket, Duration waited, Instant now) {
@@ -54,6 +51,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
     AwaitPosition(path, tickets, floor, now);
     if (tickets.empty()) return;
     if (pin->generation->key.id < floor) return StartSoon(path, std::move(tickets), floor);
+    LookUpItems(path, *pin, tickets, batch,
+                [&path](Tickets told, uint64_t from) { Start(path, std::move(told), from); });
+    if (tickets.empty()) return;
     PassOnSurplus(path, tickets, *GatewayGeneration::Of(*pin).tower, floor, waited, batch);
     const Duration gathering = now - tickets.front().call->arrived;
     path.metrics.Time(Step::kGather, gathering);
@@ -164,19 +164,16 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   // Makes the queries, of vectors from the pinned tower or of its training run.
   void Embed() {
-    std::vector<const v1::CandidatesRequest*> requests;
-    requests.reserve(tickets_.size());
-    for (const Ticket& ticket : tickets_) requests.push_back(ticket.request);
-    std::vector<double> seconds(requests.size());
+    std::vector<double> seconds(tickets_.size());
     std::vector<absl::StatusOr<Query>> queries =
-        vectors_.Queries(requests, seconds, path_.workers.RestFor(path_.priority));
-    for (size_t i = 0; path_.live() && i < requests.size(); ++i)
+        vectors_.Queries(tickets_, seconds, path_.workers.RestFor(path_.priority));
+    for (size_t i = 0; path_.live() && i < tickets_.size(); ++i)
       path_.intake.Charge(tickets_[i], seconds[i], generation_.tower->usual_seconds());
 
-    std::vector<absl::Status> embedded(requests.size());
-    queries_.reserve(requests.size());
-    for (size_t i = 0; i < requests.size(); ++i) {
-      const absl::StatusOr<const Selection*> selection = selections_.Add(*requests[i]);
+    std::vector<absl::Status> embedded(tickets_.size());
+    queries_.reserve(tickets_.size());
+    for (size_t i = 0; i < tickets_.size(); ++i) {
+      const absl::StatusOr<const Selection*> selection = selections_.Add(*tickets_[i].request);
       embedded[i] = queries[i].ok() ? selection.status() : queries[i].status();
       if (embedded[i].ok()) queries_.emplace_back(*queries[i]).selection = *selection;
     }
@@ -309,7 +306,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       return why.ok() ? early_.push_back(std::move(ticket)) : outcomes.Refuse(ticket, why);
     }
     if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[request], answer, position_);
-    outcomes.Respond(ticket, pin_, answer, queries_[request].vector, position_);
+    outcomes.Respond(ticket, pin_, queries_[request], answer, position_);
   }
 
   // Only a selection goes by attributes, so the requests that have shared its frame start again.

@@ -31,6 +31,10 @@ struct RequestPath {
 // Gives every ticket its outcome, by its deadline unless the workers are behind. Returns at once.
 void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups);
 
+// When to stop waiting for silent shards. The rest of the time is for one more round, which makes up for
+// them, and for the answer's way to the client.
+inline Instant GiveUpTime(Instant now, Instant deadline) { return now + (deadline - now) * 3 / 5; }
+
 // Why a request that lives until `deadline` may not go on, if it is too late.
 absl::Status WhyTooLate(Instant deadline, Instant now);
 

@@ -3,11 +3,17 @@
 #include <algorithm>
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "base/request_limits.h"
 #include "base/status.h"
+#include "io/grpc/refusal.h"
+#include "roles/gateway/request/item_look_up.h"
 
 namespace genpin {
 namespace {
+
+// So that a response stays within the 4 MiB that a gRPC client takes by default.
+constexpr size_t kMostItemValues = 960'000;
 
 uint32_t CountOf(const v1::CandidatesRequest& request) {
   constexpr uint32_t kDefaultCount = 200;
@@ -28,21 +34,25 @@ absl::Status CheckMinPerVector(const v1::CandidatesRequest& request, size_t vect
       request.min_per_vector(), vectors, CountOf(request), CountOf(request) / vectors));
 }
 
-std::vector<absl::StatusOr<Query>> RequestVectors::Queries(Tower::Requests requests,
+std::vector<absl::StatusOr<Query>> RequestVectors::Queries(std::span<const Ticket> tickets,
                                                            std::span<double> seconds, double rest) {
   std::vector<const v1::CandidatesRequest*> users;
-  users.reserve(requests.size());
-  std::ranges::copy_if(requests, std::back_inserter(users), [](const auto* one) { return UsesTower(*one); });
+  users.reserve(tickets.size());
+  for (const Ticket& ticket : tickets) {
+    if (UsesTower(*ticket.request)) users.push_back(ticket.request);
+  }
   const size_t width = generation_.tower->vectors() * generation_.tower->dim();
   embedded_.resize(users.size() * width);
   std::vector<double> took(users.size());
   const std::vector<absl::Status> outcomes = generation_.tower->Embed(users, embedded_, took, rest);
 
   std::vector<absl::StatusOr<Query>> queries;
-  queries.reserve(requests.size());
-  for (size_t user = 0; const v1::CandidatesRequest* request : requests) {
+  queries.reserve(tickets.size());
+  for (size_t user = 0; const Ticket& ticket : tickets) {
+    const v1::CandidatesRequest* const request = ticket.request;
     if (!UsesTower(*request)) {
-      queries.push_back(FromOwnVectors(*request));
+      queries.push_back(request->like_item_ids().empty() ? FromOwnVectors(*request)
+                                                         : FromLikedItems(*request, *ticket.found));
       continue;
     }
     seconds[queries.size()] += took[user];
@@ -56,12 +66,43 @@ std::vector<absl::StatusOr<Query>> RequestVectors::Queries(Tower::Requests reque
 
 absl::StatusOr<Query> RequestVectors::QueryOf(const v1::CandidatesRequest& request,
                                               std::span<const float> vectors) const {
-  if (request.min_per_vector() > 0)
-    RETURN_IF_ERROR(CheckMinPerVector(request, vectors.size() / generation_.searcher->dim()));
+  const size_t dim = generation_.searcher->dim();
+  if (request.min_per_vector() > 0) RETURN_IF_ERROR(CheckMinPerVector(request, vectors.size() / dim));
+  if (request.return_item_vectors() && CountOf(request) * dim > kMostItemValues) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "with return_item_vectors and %d dimensions, the limit on count is %d", dim, kMostItemValues / dim));
+  }
   return Query{.vector = vectors,
                .count = CountOf(request),
                .excluded = request.exclude_item_ids(),
-               .min_per_vector = request.min_per_vector()};
+               .min_per_vector = request.min_per_vector(),
+               .item_vectors = request.return_item_vectors()};
+}
+
+absl::StatusOr<Query> RequestVectors::FromLikedItems(const v1::CandidatesRequest& request,
+                                                     const FoundItems& found) {
+  std::vector<float>& vectors = gathered_.emplace_back();
+  std::vector<int64_t>& excluded =
+      exclusions_.emplace_back(request.exclude_item_ids().begin(), request.exclude_item_ids().end());
+  for (size_t place = 0; const int64_t id : request.like_item_ids()) {
+    // Refusals get logged, so they name no video that somebody has liked.
+    const FoundItem* const item = found.Find(id);
+    if (item == nullptr && found.missing_shards.empty())
+      return absl::NotFoundError(
+          absl::StrFormat("like_item_ids[%d] is not an item of generation %d", place, generation_.key.id));
+    if (item == nullptr) {
+      return WithReason(
+          absl::UnavailableError(absl::StrFormat("like_item_ids[%d] may be on one of the missing shards: %s",
+                                                 place, absl::StrJoin(found.missing_shards, ", "))),
+          v1::Refusal::LIKE_ITEM_IDS);
+    }
+    vectors.insert(vectors.end(), item->vector.begin(), item->vector.end());
+    excluded.push_back(id);
+    ++place;
+  }
+  ASSIGN_OR_RETURN(Query query, QueryOf(request, vectors));
+  query.excluded = excluded;
+  return query;
 }
 
 absl::StatusOr<Query> RequestVectors::FromOwnVectors(const v1::CandidatesRequest& request) {

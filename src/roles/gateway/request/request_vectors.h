@@ -1,4 +1,4 @@
-// The vectors that a group's requests search with: the pinned tower's, or their own.
+// The vectors that a group's requests search with: the pinned tower's, their own, or those of liked items.
 #pragma once
 
 #include <span>
@@ -6,10 +6,13 @@
 
 #include "absl/status/statusor.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/overload/ticket.h"
 
 namespace genpin {
 
-inline bool UsesTower(const v1::CandidatesRequest& request) { return request.query_vectors().empty(); }
+inline bool UsesTower(const v1::CandidatesRequest& request) {
+  return request.query_vectors().empty() && request.like_item_ids().empty();
+}
 
 // At least as many as the request searches with, if it is valid.
 size_t MostVectors(const v1::CandidatesRequest& request, const Tower& tower);
@@ -22,18 +25,20 @@ class RequestVectors {
  public:
   explicit RequestVectors(const GatewayGeneration& generation) : generation_(generation) {}
 
-  // Call it once. The queries have no selection yet, and point into this. `seconds` and `rest` are those of
-  // Tower::Embed.
-  std::vector<absl::StatusOr<Query>> Queries(Tower::Requests requests, std::span<double> seconds,
+  // Call it once, after any liked items have been looked up. The queries have no selection yet, and point
+  // into this. `seconds` and `rest` are those of Tower::Embed.
+  std::vector<absl::StatusOr<Query>> Queries(std::span<const Ticket> tickets, std::span<double> seconds,
                                              double rest);
 
  private:
   absl::StatusOr<Query> QueryOf(const v1::CandidatesRequest& request, std::span<const float> vectors) const;
+  absl::StatusOr<Query> FromLikedItems(const v1::CandidatesRequest& request, const FoundItems& found);
   absl::StatusOr<Query> FromOwnVectors(const v1::CandidatesRequest& request);
 
   const GatewayGeneration& generation_;
   std::vector<float> embedded_;
   std::vector<std::vector<float>> gathered_;
+  std::vector<std::vector<int64_t>> exclusions_;
 };
 
 }  // namespace genpin

@@ -219,6 +219,7 @@ TrialSample::Window LiveTrial::Sample(Duration window, const std::stop_token& st
     request.clear_timeout_ms();
     request.clear_min_generation();
     request.clear_min_position();
+    request.clear_explain_item_id();
   }
   return taken;
 }

@@ -1,0 +1,132 @@
+#include <iostream>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "base/json.h"
+#include "base/status.h"
+#include "client/client.h"
+#include "commands/cli/command.h"
+#include "commands/cli/options.h"
+#include "commands/input/text_file.h"
+#include "genpin/internal/load.pb.h"
+#include "io/json/read.h"
+#include "tower/tower.h"
+
+namespace genpin {
+namespace {
+
+using v1::Explanation;
+
+struct ExplainFlags {
+  Flags<ClientTarget> target;
+  Path request;
+  std::string item;
+  bool json = false;
+};
+
+// A bare request has no response.
+absl::StatusOr<pb::LoggedExchange> ReadLogged(const Path& path) {
+  ASSIGN_OR_RETURN(const std::string text, ReadText(path));
+  pb::LoggedExchange logged;
+  if (ReadJson(text, UnknownFields::kIgnore, logged).ok() && logged.has_request()) return logged;
+  logged.Clear();
+  // A misspelt field would change the explanation.
+  const absl::Status read = ReadJson(text, UnknownFields::kRefuse, *logged.mutable_request());
+  if (read.ok()) return logged;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s must hold one request as JSON, or one line of `genpin load --record`: %s",
+                      NameOfText(path), read.message()));
+}
+
+// The gateway only estimates a rank beyond its answer. This pages down to it, as far as exclusions reach.
+void FindExactRank(Client& client, v1::CandidatesRequest request, v1::CandidatesResponse& first) {
+  Explanation& it = *first.mutable_explanation();
+  if (it.rank_is() != Explanation::ABOUT || it.rank() > uint64_t{2} * (kMaxRequestIds + kMaxRequestCount))
+    return;
+  const int64_t item = request.explain_item_id();
+  request.clear_explain_item_id();
+  request.clear_cap();
+  request.clear_min_per_vector();
+  request.set_count(kMaxRequestCount);
+  for (uint64_t ahead = 0; request.exclude_item_ids_size() <= kMaxRequestIds;) {
+    const absl::StatusOr<v1::CandidatesResponse> page = client.Get(request);
+    if (!page.ok() || page->generation() != first.generation() ||
+        !std::ranges::equal(page->missing_shards(), first.missing_shards()))
+      return;
+    int place = 0;
+    while (place < page->item_ids_size() && page->item_ids(place) != item &&
+           page->scores(place) >= it.score())
+      ++place;
+    ahead += place;
+    if (std::cmp_less(place, kMaxRequestCount)) {
+      it.set_rank(ahead + 1);
+      return it.set_rank_is(Explanation::COUNTED);
+    }
+    request.mutable_exclude_item_ids()->MergeFrom(page->item_ids());
+  }
+}
+
+void Print(int64_t item, const v1::CandidatesResponse& response, const pb::LoggedExchange& logged) {
+  const Explanation& it = response.explanation();
+  std::cout << absl::StrFormat("item %d in generation %d, of training run \"%s\": %s\n%s\n", item,
+                               response.generation(), response.training_run(),
+                               Explanation::Reason_Name(it.reason()), it.message());
+  if (it.has_score()) {
+    std::cout << "score " << it.score();
+    if (it.has_vector_index()) std::cout << " with vector " << it.vector_index();
+    if (!response.scores().empty()) std::cout << "; the answer's last has " << *response.scores().rbegin();
+    std::cout << '\n';
+  }
+  if (it.rank() > 0) {
+    const char* const word = it.rank_is() == Explanation::ABOUT ? "about " : "beyond ";
+    std::cout << "rank " << (it.rank_is() == Explanation::COUNTED ? "" : word) << it.rank()
+              << " among the eligible items\n";
+  }
+  if (it.has_shard()) std::cout << "shard " << it.shard() << '\n';
+  if (!logged.has_response()) return;
+  std::cout << absl::StrFormat(
+      "The logged answer, of generation %d, %s it.\n", logged.response().generation(),
+      std::ranges::count(logged.response().item_ids(), item) > 0 ? "held" : "lacked");
+}
+
+absl::Status Explain(const ExplainFlags& flags) {
+  int64_t item = 0;
+  if (!absl::SimpleAtoi(flags.item, &item))
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--item: \"%s\" is not a signed 64-bit id", flags.item));
+  ASSIGN_OR_RETURN(const pb::LoggedExchange logged, ReadLogged(flags.request));
+  v1::CandidatesRequest request = logged.request();
+  request.set_explain_item_id(item);
+  request.clear_timeout_ms();
+  request.clear_require_complete();
+  request.clear_return_item_vectors();
+  ASSIGN_OR_RETURN(const ClientTarget target, flags.target());
+  ASSIGN_OR_RETURN(const auto client, Client::Connect({target.grpc, target.security.tls_dir}));
+  absl::StatusOr<v1::CandidatesResponse> response = client->Get(request);
+  RETURN_IF_ERROR(Annotate(response.status(), absl::StatusCodeToString(response.status().code())));
+  FindExactRank(*client, std::move(request), *response);
+  if (flags.json) {
+    std::cout << ToJson(*response) << '\n';
+  } else {
+    Print(item, *response, logged);
+  }
+  return absl::OkStatus();
+}
+
+void AddExplain(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("explain", "Tell why a request does or does not return an item");
+  const auto flags = std::make_shared<ExplainFlags>();
+  flags->target = AddClientFlags(command);
+  command
+      .add_option("--request", flags->request,
+                  "A file with one request as JSON, or one line of a load's record; - for standard input")
+      ->required();
+  command.add_option("--item", flags->item, "The item's id")->required();
+  command.add_flag("--json", flags->json, "Print the response, with its explanation, as JSON");
+  OnRun(command, [flags] { return Explain(*flags); });
+}
+
+const Command kExplain(62, AddExplain);
+
+}  // namespace
+}  // namespace genpin

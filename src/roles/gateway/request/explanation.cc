@@ -1,0 +1,148 @@
+#include "roles/gateway/request/explanation.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+
+namespace genpin {
+namespace {
+
+using v1::Explanation;
+
+class Explainer {
+ public:
+  Explainer(const v1::CandidatesRequest& request, const Searched& searched)
+      : request_(request), searched_(searched), query_(searched.query), answer_(searched.answer) {}
+
+  Explanation Of(const FoundItem* item, std::span<const uint32_t> unasked) && {
+    if (item != nullptr) Describe(*item);
+    const auto place = std::ranges::find(answer_.item_ids, request_.explain_item_id());
+    if (place != answer_.item_ids.end()) {
+      it_.set_rank(place - answer_.item_ids.begin() + 1);
+      it_.set_rank_is(Explanation::COUNTED);
+      it_.set_score(answer_.scores[it_.rank() - 1]);
+      Say(Explanation::RETURNED, "It is in the answer.");
+      return std::move(it_);
+    }
+    if (item == nullptr && unasked.empty())
+      Say(Explanation::UNKNOWN,
+          "It is not in this generation's index, and was not added to its training run.");
+    CheckId(request_.explain_item_id());
+    if (item != nullptr) {
+      CheckEligibility(*item);
+      if (it_.reason() == Explanation::REASON_UNSPECIFIED) Rank(*item);
+    } else if (!unasked.empty()) {
+      Say(Explanation::MISSING_SHARD, "No shard that answered has it, so it may be on a missing one: %s.",
+          absl::StrJoin(unasked, ", "));
+    }
+    return std::move(it_);
+  }
+
+ private:
+  // The first reason stands, and the message tells of all.
+  template <typename... Args>
+  void Say(Explanation::Reason reason, const absl::FormatSpec<Args...>& format, const Args&... args) {
+    if (it_.message().empty()) it_.set_reason(reason);
+    absl::StrAppend(it_.mutable_message(), it_.message().empty() ? "" : " ",
+                    absl::StrFormat(format, args...));
+  }
+
+  void Describe(const FoundItem& item) {
+    it_.set_shard(item.shard);
+    const size_t dim = item.vector.size();
+    for (size_t i = 0; i < query_.vector.size() / dim; ++i) {
+      const float score = Score(&query_.vector[i * dim], item.vector.data(), dim);
+      if (i > 0 && score <= it_.score()) continue;
+      it_.set_score(score);
+      if (query_.vector.size() > dim) it_.set_vector_index(i);
+    }
+  }
+
+  void CheckId(int64_t id) {
+    if (searched_.taken_down != nullptr && searched_.taken_down->contains(id))
+      Say(Explanation::TAKEN_DOWN, "It is taken down.");
+    if (std::ranges::count(request_.exclude_item_ids(), id) > 0)
+      Say(Explanation::EXCLUDED, "It is in the request's exclude_item_ids.");
+    if (std::ranges::count(request_.like_item_ids(), id) > 0)
+      Say(Explanation::EXCLUDED, "It is one of the request's like_item_ids.");
+    if (query_.selection != nullptr && query_.selection->seen.contains(id))
+      Say(Explanation::EXCLUDED, "It is in the request's exclude_bloom, perhaps as a false positive.");
+  }
+
+  void CheckEligibility(const FoundItem& item) {
+    for (size_t i = 0; query_.selection != nullptr && i < query_.selection->filter.size(); ++i) {
+      const Condition& condition = query_.selection->filter[i];
+      const std::vector<Value>& values = item.values[condition.attribute];
+      if (condition.Admits(values)) continue;
+      it_.add_failed_conditions(i);
+      Say(Explanation::FILTERED_OUT, "It fails filter[%d], on \"%s\"%s.", i, NameOf(condition.attribute),
+          values.empty() ? ", for which it has no value" : "");
+    }
+    if (std::ranges::binary_search(answer_.missing_shards, item.shard))
+      Say(Explanation::MISSING_SHARD, "Its shard, %d, is missing from the answer.", item.shard);
+  }
+
+  // Of an item that is eligible, and not in the answer.
+  void Rank(const FoundItem& item) {
+    constexpr float kTie = 1e-5F;
+    const float tie = it_.score() - (kTie * std::abs(it_.score()));
+    const size_t ahead = std::ranges::count_if(answer_.scores, [&](float score) { return score >= tie; });
+    const std::span behind = answer_.hits.subspan(ahead);
+    const size_t capped = FellowsAmong(answer_.hits.first(ahead), item);
+    if (answer_.hits.size() == query_.count && std::ranges::all_of(behind, &Hit::reserved)) {
+      Say(Explanation::OUTSCORED, "The answer has %d items that score as high or higher%s.", ahead,
+          behind.empty() ? "" : ", and min_per_vector took its other places");
+    } else if (capped > 0 && capped >= request_.cap().most()) {
+      Say(Explanation::CAPPED, "The answer already has %d better ones with its value of \"%s\".", capped,
+          request_.cap().attribute());
+    } else {
+      Say(Explanation::MISSED,
+          "It belongs in the answer. The search missed it, as the promised recall allows, or it has only "
+          "just "
+          "been added or changed.");
+    }
+    it_.set_rank(ahead + 1);
+    it_.set_rank_is(Explanation::COUNTED);
+    if (it_.reason() != Explanation::MISSED || request_.has_cap()) EstimateRank();
+  }
+
+  // Those that have the item's value of the capped attribute.
+  size_t FellowsAmong(std::span<const Hit> hits, const FoundItem& item) const {
+    const std::optional<Cap> cap = query_.selection == nullptr ? std::nullopt : query_.selection->cap;
+    if (!cap) return 0;
+    return std::ranges::count_if(hits, [&own = item.values[cap->attribute]](const Hit& hit) {
+      return hit.has_value && !own.empty() && hit.value == own[0];
+    });
+  }
+
+  void EstimateRank() {
+    Selection uncapped = query_.selection == nullptr ? Selection() : *query_.selection;
+    uncapped.cap.reset();
+    const Query plain{.vector = query_.vector, .excluded = query_.excluded, .selection = &uncapped};
+    const auto [ahead, whole] =
+        SearchBatch(searched_.searcher, {&plain, 1}, searched_.taken_down).EstimateAhead(0, it_.score());
+    it_.set_rank(std::max<uint64_t>(it_.rank(), std::llround(ahead)));
+    it_.set_rank_is(whole ? Explanation::ABOUT : Explanation::BEYOND);
+  }
+
+  const std::string& NameOf(uint32_t attribute) const {
+    return searched_.searcher.schema()[static_cast<int>(attribute)].name();
+  }
+
+  const v1::CandidatesRequest& request_;
+  const Searched& searched_;
+  const Query& query_;
+  const Answer& answer_;
+  Explanation it_;
+};
+
+}  // namespace
+
+Explanation Explain(const v1::CandidatesRequest& request, const Searched& searched, const FoundItem* item,
+                    std::span<const uint32_t> unasked) {
+  return Explainer(request, searched).Of(item, unasked);
+}
+
+}  // namespace genpin

@@ -1,0 +1,22 @@
+// Why an answer holds an item or lacks it.
+#pragma once
+
+#include "genpin/v1/candidates.pb.h"
+#include "search/lookup/found_item.h"
+#include "search/plan/search_batch.h"
+
+namespace genpin {
+
+struct Searched {
+  const Searcher& searcher;
+  std::shared_ptr<const IdSet> taken_down;  // may be null
+  const Query& query;
+  const Answer& answer;
+};
+
+// Of the request's `explain_item_id`. `item` is null unless a shard had it, and `unasked` are those that
+// could not tell. For an item far down the ranking, this searches the sample for a millisecond or so.
+v1::Explanation Explain(const v1::CandidatesRequest& request, const Searched& searched, const FoundItem* item,
+                        std::span<const uint32_t> unasked);
+
+}  // namespace genpin

@@ -1,0 +1,108 @@
+#include "roles/gateway/request/item_look_up.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "absl/container/flat_hash_set.h"
+#include "io/sections/position.h"
+#include "roles/gateway/generation.h"
+
+namespace genpin {
+namespace {
+
+bool NeedsLookUp(const Ticket& ticket, const Pin& pin) {
+  const v1::CandidatesRequest& request = *ticket.request;
+  if (request.like_item_ids().empty() && !request.has_explain_item_id()) return false;
+  return ticket.found == nullptr || ticket.found->generation != pin.generation->key.id ||
+         ticket.found->position < request.min_position();
+}
+
+// It has one query that no item reaches. So it is routed, hedged and checked as any scan is, and shares a
+// frame with the rest of its batch.
+Round RoundFor(const Pin& pin, const Tickets& tickets) {
+  absl::flat_hash_set<int64_t> ids;
+  bool needs_attributes = false;
+  for (const Ticket& ticket : tickets) {
+    const v1::CandidatesRequest& request = *ticket.request;
+    ids.insert(request.like_item_ids().begin(), request.like_item_ids().end());
+    if (request.has_explain_item_id()) ids.insert(request.explain_item_id());
+    needs_attributes |= request.has_explain_item_id();
+  }
+  std::string bytes;
+  for (const int64_t id : ids) Append(bytes, &id);
+  SectionsBuilder sections;
+  sections.AddEntry(SectionId::kLookUp, {0, bytes});
+
+  Round round = GatewayGeneration::EmptyRound(pin);
+  const QueryHeader header{.threshold = std::numeric_limits<float>::max(),
+                           .limit = 1,
+                           .caution = GatewayGeneration::Of(pin).searcher->first_caution()};
+  const std::span any_direction = GatewayGeneration::Of(pin).searcher->sample().tie_breaker();
+  Append(round.request, &header);
+  Append(round.request, any_direction.data(), any_direction.size());
+  round.queries = 1;
+  round.sections = WithPosition(std::move(sections).Build(), SectionId::kLeastPosition,
+                                needs_attributes ? pin.item_position : 0);
+  const auto [earliest, latest] = std::ranges::minmax_element(tickets, {}, &Ticket::deadline);
+  round.give_up = GiveUpTime(round.planned, earliest->deadline);
+  round.deadline = latest->deadline;
+  return round;
+}
+
+FoundItems Read(const Pin& pin, const RoundResult& result) {
+  const Searcher& searcher = *GatewayGeneration::Of(pin).searcher;
+  const CatalogShape shape{searcher.dim(), static_cast<size_t>(searcher.schema().size()), searcher.shards()};
+  FoundItems found{pin.generation->key.id, result.answers.empty() ? UINT64_MAX : PositionOf(result),
+                   result.missing};
+  std::vector<FoundItem> items;
+  for (const RoundResult::Answered& answer : result.answers) {
+    for (const QueryEntry& entry : answer.sections.Entries(SectionId::kFoundItems)) {
+      if (!ReadFoundItems(entry.bytes, shape, items))
+        std::ranges::copy(answer.shards, std::back_inserter(found.missing_shards));
+    }
+  }
+  for (FoundItem& item : items) {
+    const int64_t id = item.id;
+    found.items.emplace(id, std::move(item));
+  }
+  return found;
+}
+
+}  // namespace
+
+const FoundItem* FoundItems::Find(int64_t id) const {
+  const auto item = items.find(id);
+  return item == items.end() ? nullptr : &item->second;
+}
+
+void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
+                 std::shared_ptr<const BatchToken> batch, Resume resume) {
+  Tickets asking;
+  for (Ticket& ticket : tickets) {
+    if (NeedsLookUp(ticket, pin)) asking.push_back(std::move(ticket));
+  }
+  if (asking.empty()) return;
+  std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
+
+  Round round = RoundFor(pin, asking);
+  round.priority = path.priority;
+  round.batch = std::move(batch);
+  round.done = [&path, pin, asking = std::move(asking),
+                resume = std::move(resume)](RoundResult result) mutable {
+    path.workers.PostShort(path.priority, [&path, pin, asking = std::move(asking), resume = std::move(resume),
+                                           result = std::move(result)]() mutable {
+      if (result.end == RoundResult::End::kOverdue) return Shed(path, std::move(asking));
+      if (result.end == RoundResult::End::kRetired) {
+        path.node.HintFloor(result.floor);
+      } else {
+        const auto found = std::make_shared<const FoundItems>(Read(pin, result));
+        if (!result.answers.empty()) path.seen->Note(found->position, BootClock::now());
+        for (Ticket& ticket : asking) ticket.found = found;
+      }
+      resume(std::move(asking), result.floor);
+    });
+  };
+  path.scatter.Submit(std::move(round));
+}
+
+}  // namespace genpin

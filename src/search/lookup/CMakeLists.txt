@@ -1,0 +1,1 @@
+genpin_library(lookup genpin_format)

@@ -1,0 +1,32 @@
+// What a replica tells of an item that it was asked for by id, and its bytes in SectionId::kFoundItems.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "search/format/items.h"
+
+namespace genpin {
+
+struct FoundItem {
+  int64_t id = 0;
+  uint32_t shard = 0;
+  std::vector<float> vector;
+  std::vector<std::vector<Value>> values;  // by attribute
+};
+
+// `attributes` are the current ones of `items`.
+void AppendFoundItem(const Items& items, const Attributes& attributes, uint32_t item, std::string& bytes);
+
+struct CatalogShape {
+  size_t dim;
+  size_t attributes;
+  uint32_t shards;
+};
+// Adds all of them to `found`. False if the bytes are malformed.
+bool ReadFoundItems(std::string_view bytes, const CatalogShape& shape, std::vector<FoundItem>& found);
+
+}  // namespace genpin
