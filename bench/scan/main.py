@@ -2,6 +2,7 @@
 
 With --against, another checkout takes turns with this one, on the same queries and an index of its own.
 A catalog of over 10M items is scanned in 16 of its 64 shards, with the whole catalog's thresholds.
+The hits of such a scan are then compared with brute force.
 Other flags go to scan_lab, such as --avx2, --mean-recall 0.95, --count 1000 and --threads 8.
 """
 
@@ -85,6 +86,8 @@ def measure(catalog: Catalog, args: argparse.Namespace) -> None:
             if args.against:
                 gains = [theirs["replicas"] / ours["replicas"] for ours, theirs in turns]
                 print(f"{title}: gain {median(gains):.2f} (worst {min(gains):.2f})", flush=True)
+        if catalog.large:
+            print(f"{catalog.name}: {json.dumps(ask(labs[0], 'audit', 128, args.queries))}", flush=True)
         if args.check:
             print(f"{catalog.name}: {json.dumps(ask(labs[0], 'check', 128, args.check))}", flush=True)
 

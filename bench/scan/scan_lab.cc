@@ -2,6 +2,7 @@
 // two builds can take turns, and answers each with a line of JSON. Costs are in CPU us a query.
 //   time PASS QUERIES    so many further queries, in passes of that size
 //   check PASS QUERIES   their recall against brute force, and their further rounds
+//   audit PASS QUERIES   the hits of the very scan that `time` takes, against brute force; for a slice
 //   use DIRECTORY        take further queries from there (requests.h); this has no answer
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -102,6 +103,45 @@ class Lab {
             {"under_floor", std::ranges::count_if(recalls, [](double recall) { return recall < 0.95; })}};
   }
 
+  // A slice's answers cannot be judged, but its hits can: they should be all items that reach the threshold.
+  Figures Audit(size_t pass, size_t count) {
+    constexpr double kTie = 1e-5;
+    const std::vector<Query> queries = source_->requests->Take(count);
+    const std::vector<std::vector<Hit>> best = BruteForce(index_, flags_.index, shards_, queries);
+    std::vector<size_t> lost(count);
+    size_t reaching = 0;
+    size_t wrong = 0;
+    const auto judge = [&](const Frame& frame) {
+      std::vector<ScanReply> replies = replicas_.RepliesTo(frame);
+      for (size_t i = frame.first_query; i < std::min(count, frame.first_query + flags_.frame); ++i) {
+        std::vector<Hit> hits;
+        float threshold = kNoThreshold;
+        for (ScanReply& reply : replies) {
+          HitsHeader header;
+          std::string_view copy = reply.bytes;
+          Consume(copy, &header);
+          threshold = std::max(threshold, header.threshold);
+          ConsumeHits(reply.bytes, hits);
+        }
+        const double length = ViewOf(queries[i].vector, 1).norm();
+        for (const Hit& item : best[i]) {
+          if (item.score / length < threshold + (kTie * std::abs(threshold))) break;
+          const auto hit = std::ranges::find_if(hits, [&](const Hit& other) { return other.id == item.id; });
+          ++reaching;
+          lost[i] += hit == hits.end() ? 1 : 0;
+          wrong += hit != hits.end() && std::abs((hit->score * length / item.score) - 1) > kTie ? 1 : 0;
+        }
+      }
+    };
+    std::vector<Frame> further;
+    Run(queries, pass, further, 0, [](size_t, const Answer&) {}, judge);
+    return {{"audited", count},
+            {"items_that_reach", reaching},
+            {"lost", std::reduce(lost.begin(), lost.end())},
+            {"most_lost_by_a_query", std::ranges::max(lost)},
+            {"wrong_scores", wrong}};
+  }
+
  private:
   struct Turn {
     Replicas::Cost replicas;
@@ -117,8 +157,10 @@ class Lab {
   };
 
   // One round of `queries` and of `further`, which is left with the frames that need another.
-  Turn Run(std::span<const Query> queries, size_t pass, std::vector<Frame>& further, size_t unreachable,
-           absl::FunctionRef<void(size_t, const Answer&)> on_answer) {
+  Turn Run(
+      std::span<const Query> queries, size_t pass, std::vector<Frame>& further, size_t unreachable,
+      absl::FunctionRef<void(size_t, const Answer&)> on_answer,
+      absl::FunctionRef<void(const Frame&)> on_scanned = [](const Frame&) {}) {
     Turn turn;
     std::vector<Frame> frames = std::exchange(further, {});
     const size_t old = frames.size();
@@ -143,6 +185,7 @@ class Lab {
       const auto pass_on = [&](size_t query, const Answer& answer) {
         on_answer(frame.first_query + query, answer);
       };
+      on_scanned(frame);
       Merge(*frame.batch, frame.request, index_.dim(), replicas_.RepliesTo(frame), pass_on, turn.tallies);
     }
     turn.merging_seconds = ThreadCpuSeconds() - scanned;
@@ -179,9 +222,11 @@ void Obey(const Flags& flags) {
       continue;
     }
     std::cin >> pass >> count;
-    QCHECK((verb == "time" || verb == "check") && pass > 0 && pass <= kMostQueries && count > 0)
-        << "expected time or check, the size of a pass, and a number of queries";
-    const Figures figures = verb == "time" ? lab.Time(pass, count) : lab.Check(pass, count);
+    static const std::map<std::string, Figures (Lab::*)(size_t, size_t)> kVerbs{
+        {"time", &Lab::Time}, {"check", &Lab::Check}, {"audit", &Lab::Audit}};
+    QCHECK(kVerbs.contains(verb) && pass > 0 && pass <= kMostQueries && count > 0)
+        << "expected time, check or audit, the size of a pass, and a number of queries";
+    const Figures figures = (lab.*kVerbs.at(verb))(pass, count);
     std::cout << '{'
               << absl::StrJoin(figures, ", ",
                                [](std::string* out, const auto& figure) {
