@@ -1,4 +1,4 @@
-// Which way of dealing makes a catalog cheaper to scan. journal/choice-of-dealing.md has the measurements.
+// Which way of dealing makes a catalog cheaper to scan. journal/dealt-scan.md has the measurements.
 #pragma once
 
 #include <cstdint>
