@@ -16,7 +16,6 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "base/threads.h"
-#include "tower/element_types.h"
 #include "tower/process/arena.h"
 #include "tower/process/failure_text.h"
 #include "tower/signature.h"
@@ -140,17 +139,9 @@ class Runner {
   }
 
   void Run(const pb::TowerRun& run, pb::TowerResult& result) const try {
-    const Ort::Value output =
-        runtime_.Run(signature_.NamesFor(run.requests(0)),
-                     signature_.Fill(std::span(run.requests().data(), run.requests().size()), run.slots()),
-                     ports_.output().c_str());
-    const auto info = output.GetTensorTypeAndShapeInfo();
-    for (const int64_t size : info.GetShape()) result.add_shape(size);
-    WithElementType(info.GetElementType(), [&]<typename T>(T) {
-      result.mutable_values()->Resize(static_cast<int>(info.GetElementCount()), 0);
-      ConvertAll(std::span(output.GetTensorData<T>(), info.GetElementCount()),
-                 std::span(result.mutable_values()->mutable_data(), info.GetElementCount()));
-    });
+    runtime_.Run(signature_.NamesFor(run.requests(0)),
+                 signature_.Fill(std::span(run.requests().data(), run.requests().size()), run.slots()),
+                 ports_.output().c_str(), result);
   } catch (const std::exception& error) {
     const absl::Status why = WhyFailed(error.what());
     result.set_code(why.raw_code());

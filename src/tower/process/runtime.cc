@@ -3,10 +3,12 @@
 #include <onnxruntime_session_options_config_keys.h>
 
 #include <cstdlib>
+#include <optional>
 
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "base/text.h"
+#include "tower/element_types.h"
 #include "tower/graph/mend_operators.h"
 #include "tower/graph/mends.h"
 #include "tower/process/arena.h"
@@ -101,8 +103,13 @@ Runtime::Runtime(Graph graph) : graph_(std::move(graph)) {
 absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(const Path& path, const FileRefs* expected) try {
   Environment();  // sets how much is logged
   ASSIGN_OR_RETURN(Graph graph, Graph::Read(path, expected));
+  std::optional<onnx::ModelProto> small;
+  if (graph.weights.names.empty() && graph.model.ByteSizeLong() <= DirectGraph::kMostModelBytes)
+    small = graph.model;
   AddMends(graph.model);
-  return std::unique_ptr<Runtime>(new Runtime(std::move(graph)));
+  std::unique_ptr<Runtime> runtime(new Runtime(std::move(graph)));
+  if (small) runtime->direct_ = DirectGraph::Compile(*small, runtime->graph_.tables);
+  return runtime;
 } catch (const std::bad_alloc&) {
   return absl::ResourceExhaustedError("there is too little memory to load it");
 } catch (const std::exception& error) {
@@ -111,15 +118,36 @@ absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(const Path& path, const F
       Ort::GetVersionString(), error.what()));
 }
 
-Ort::Value Runtime::Run(std::vector<const char*> names, const std::vector<Ort::Value>& inputs,
-                        const char* output) const {
+void Runtime::Run(std::vector<const char*> names, const std::vector<Ort::Value>& inputs, const char* output,
+                  pb::TowerResult& result) const {
+  if (!RunDirectly(names, inputs, output, result)) RunInSession(std::move(names), inputs, output, result);
+}
+
+bool Runtime::RunDirectly(std::span<const char* const> names, const std::vector<Ort::Value>& inputs,
+                          const char* output, pb::TowerResult& result) const {
+  const direct::Tensor* const vectors = direct_ == nullptr ? nullptr : direct_->Run(names, inputs, output);
+  if (vectors == nullptr) return false;
+  result.mutable_shape()->Add(vectors->shape.begin(), vectors->shape.end());
+  result.mutable_values()->Add(vectors->values<float>().begin(), vectors->values<float>().end());
+  return true;
+}
+
+void Runtime::RunInSession(std::vector<const char*> names, const std::vector<Ort::Value>& inputs,
+                           const char* output, pb::TowerResult& result) const {
   std::vector<const OrtValue*> values(inputs.begin(), inputs.end());
   values.insert(values.end(), graph_.tables.values.begin(), graph_.tables.values.end());
   for (const std::string& name : graph_.tables.names) names.push_back(name.c_str());
-  OrtValue* result = nullptr;
+  OrtValue* given = nullptr;
   Ort::ThrowOnError(
-      Ort::GetApi().Run(session_, nullptr, names.data(), values.data(), values.size(), &output, 1, &result));
-  return Ort::Value(result);
+      Ort::GetApi().Run(session_, nullptr, names.data(), values.data(), values.size(), &output, 1, &given));
+  const Ort::Value vectors(given);
+  const auto info = vectors.GetTensorTypeAndShapeInfo();
+  for (const int64_t size : info.GetShape()) result.add_shape(size);
+  WithElementType(info.GetElementType(), [&]<typename T>(T) {
+    result.mutable_values()->Resize(static_cast<int>(info.GetElementCount()), 0);
+    ConvertAll(std::span(vectors.GetTensorData<T>(), info.GetElementCount()),
+               std::span(result.mutable_values()->mutable_data(), info.GetElementCount()));
+  });
 }
 
 }  // namespace genpin

@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "genpin/internal/tower.pb.h"
+#include "tower/direct/direct_graph.h"
 #include "tower/graph/graph.h"
 
 namespace genpin {
@@ -22,16 +23,24 @@ class Runtime {
   // Without the figures on memory.
   const pb::TowerOpened& description() const { return description_; }
 
-  // Throws if the run fails.
-  Ort::Value Run(std::vector<const char*> names, const std::vector<Ort::Value>& inputs,
-                 const char* output) const;
+  // Sets the shape and the values of `result`. Throws if the run fails. One run at a time.
+  void Run(std::vector<const char*> names, const std::vector<Ort::Value>& inputs, const char* output,
+           pb::TowerResult& result) const;
+
+  // The two ways of which that takes the first that works.
+  bool RunDirectly(std::span<const char* const> names, const std::vector<Ort::Value>& inputs,
+                   const char* output, pb::TowerResult& result) const;
+  void RunInSession(std::vector<const char*> names, const std::vector<Ort::Value>& inputs, const char* output,
+                    pb::TowerResult& result) const;
 
  private:
+  // `graph` has its mends.
   explicit Runtime(Graph graph);
 
   Graph graph_;
   pb::TowerOpened description_;
   Ort::Session session_{nullptr};
+  std::unique_ptr<DirectGraph> direct_;  // may be null
 };
 
 }  // namespace genpin
