@@ -1,7 +1,9 @@
 #include "search/plan/loss_bound.h"
 
 #include <algorithm>
+#include <numeric>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -121,6 +123,38 @@ double BoundOf(const ChanceCounts& counts, Count fatal, uint32_t groups) {
   return losses.Bound();
 }
 
+// Tries each of `joins` in turn: a code joins one that is at most so much worse.
+bool WithinWhenJoined(const ChanceCounts& counts, uint32_t fatal, uint32_t groups, double limit,
+                      std::initializer_list<int> joins) {
+  return std::ranges::any_of(joins, [&](int most) {
+    ChanceCounts raised{};
+    for (int code = 0, joined = -kNoChance; code < kNoChance; ++code) {
+      if (counts[code] == 0) continue;
+      if (code > joined + most) joined = code;
+      raised[joined] += counts[code];
+    }
+    return LossBound(raised, fatal, groups) <= limit;
+  });
+}
+
+// A set that is known to pass, and so does any that has no more items at or under each code. It grows to
+// cover the sets that pass. Once it has often failed to, they have changed, and it begins again.
+struct Envelope {
+  static constexpr int kMostFailures = 256;
+
+  std::tuple<uint32_t, uint32_t, double> terms;
+  ChanceCounts running_sums{};
+  int failures = 0;
+};
+
+// The calling thread's.
+Envelope& EnvelopeFor(const decltype(Envelope::terms)& terms) {
+  thread_local std::array<Envelope, 4> envelopes;
+  thread_local size_t made = 0;
+  auto* const known = std::ranges::find(envelopes, terms, &Envelope::terms);
+  return known != envelopes.end() ? *known : envelopes[made++ % envelopes.size()] = {terms};
+}
+
 }  // namespace
 
 double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
@@ -130,16 +164,20 @@ double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
 }
 
 bool LossBoundWithin(const ChanceCounts& counts, uint32_t fatal, uint32_t groups, double limit) {
-  // Each code joins one that is at most so much worse.
-  return std::ranges::any_of(std::array{20, 5, 0}, [&](int most) {
-    ChanceCounts raised{};
-    for (int code = 0, joined = -kNoChance; code < kNoChance; ++code) {
-      if (counts[code] == 0) continue;
-      if (code > joined + most) joined = code;
-      raised[joined] += counts[code];
-    }
-    return LossBound(raised, fatal, groups) <= limit;
-  });
+  Envelope& envelope = EnvelopeFor({fatal, groups, limit});
+  ChanceCounts sums;
+  std::partial_sum(counts.begin(), counts.end(), sums.begin());
+  std::ranges::transform(sums, envelope.running_sums, sums.begin(), std::ranges::max);
+  if (sums == envelope.running_sums) return true;
+
+  ChanceCounts grown;
+  std::adjacent_difference(sums.begin(), sums.end(), grown.begin());
+  if (WithinWhenJoined(grown, fatal, groups, limit, {5})) {
+    envelope.running_sums = sums;
+    return true;
+  }
+  if (++envelope.failures == Envelope::kMostFailures) envelope = {envelope.terms};
+  return WithinWhenJoined(counts, fatal, groups, limit, {20, 5, 0});
 }
 
 }  // namespace genpin

@@ -17,7 +17,8 @@ using ChanceCounts = std::array<uint32_t, 256>;
 // least the chance of `fatal` losses, and never falls if an item is added or a chance grows.
 double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups);
 
-// Whether that is at most `limit`. Where it is far below, this is several times faster.
+// Whether that is at most `limit`. Where it is far below, or no worse than sets that this thread has passed,
+// this is many times faster.
 bool LossBoundWithin(const ChanceCounts& counts, uint32_t fatal, uint32_t groups, double limit);
 
 }  // namespace genpin

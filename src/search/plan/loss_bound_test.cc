@@ -130,5 +130,24 @@ TEST(LossBound, TheQuickTestAgreesAndNeitherFallsAsItemsJoin) {
   }
 }
 
+TEST(LossBound, TheQuickTestDoesNotDependOnEarlierOnes) {
+  std::mt19937_64 random(1);
+  int passed = 0;
+  constexpr int kTrials = 3000;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    ChanceCounts counts{};
+    counts[39] = 11;
+    for (int lump = 0; lump < 3; ++lump) counts[50 + (random() % 90)] += random() % 60;
+    const uint32_t fatal = trial % 7 == 0 ? 12 : 11;
+    const uint32_t groups = trial % 3 == 0 ? 128 : 64;
+    const double limit = trial % 5 == 0 ? 8e-6 : 8e-7;
+    const bool within = LossBound(counts, fatal, groups) <= limit;
+    ASSERT_EQ(LossBoundWithin(counts, fatal, groups, limit), within);
+    passed += within ? 1 : 0;
+  }
+  EXPECT_GT(passed, kTrials / 10);
+  EXPECT_LT(passed, kTrials * 9 / 10);
+}
+
 }  // namespace
 }  // namespace genpin
