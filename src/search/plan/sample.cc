@@ -28,6 +28,7 @@ constexpr float kWorthOfAFind = 1.F / 1400;
 constexpr size_t kLeastPatience = 10;
 constexpr size_t kCheaperScan = 4;  // so many times, if it leaves tiles out
 constexpr size_t kGuesses = 4;
+constexpr size_t kFetchedAhead = 2;  // tiles
 
 int LevelAt(float cosine) {
   return kLevels + static_cast<int>(std::floor(kLevelsPerE * std::log(std::clamp(cosine, 1e-3F, 1.F))));
@@ -35,8 +36,8 @@ int LevelAt(float cosine) {
 
 }  // namespace
 
-// Visits the tiles one at a time, the most promising first. It works on three at once, since each step waits
-// for memory: one's codes are on the way, one is looked at, and one has its rows scored.
+// Visits the tiles one at a time, the most promising first. It works on several at once, since each step
+// waits for memory: the next ones' codes are on the way, one is looked at, and one has its rows scored.
 class Sample::Search {
  public:
   Cut Run(const Sample& sample, Goal goal, float share, std::span<const float> unit,
@@ -94,9 +95,10 @@ class Sample::Search {
   size_t VisitTiles(size_t guesses, IdCheck check) {
     passed_.count = 0;
     size_t next = 0;
+    size_t fetched = 0;
     const auto patience = static_cast<float>(patience_);
     for (float left = patience; next < order_.size() && left > 0; ++next) {
-      if (next + 1 < order_.size()) FetchCodes(TileAt(next + 1));
+      while (fetched < std::min(order_.size(), next + 1 + kFetchedAhead)) FetchCodes(TileAt(fetched++));
       LookAt(TileAt(next), Threshold() == kNoThreshold && next >= guesses);
       const float earned = patience * ScoreRows(check) / sample_->mean_weight_;
       left = Threshold() == kNoThreshold ? patience : std::min(patience, left - 1 + earned);
@@ -153,8 +155,8 @@ class Sample::Search {
     if (look == LookPlan::kNoLook) return;
     for (int i = 0; i < 2 * kLooks[look].ranks[0]; ++i) {
       const Codes& codes = tile.codes[query_->coded->picks[i] / kAxisWords];
-      __builtin_prefetch(&codes.high, 0, 2);
-      if (i < 2 * kLooks[look].ranks[1]) __builtin_prefetch(&codes.low, 0, 2);
+      FetchSoon(&codes.high, sizeof codes.high);
+      if (i < 2 * kLooks[look].ranks[1]) FetchSoon(&codes.low, sizeof codes.low);
     }
   }
 
@@ -166,8 +168,7 @@ class Sample::Search {
         LookAtTile(tile, sample_->plan_, {&visitor, 1}, &query_->coded, ahead_, passing_.all.data()).pairs;
     const size_t width = ByteWidth(tiles().dim());
     for (const Pair& pair : std::span(passing_.all).first(passing_.count)) {
-      for (size_t at = 0; at < width; at += 64)
-        __builtin_prefetch(tiles().Rows(number) + (pair.item * width) + at, 0, 2);
+      FetchSoon(tiles().Rows(number) + (pair.item * width), static_cast<ptrdiff_t>(width));
     }
   }
 
