@@ -1,6 +1,9 @@
 #include "io/frames/channel.h"
 
+#include <sys/socket.h>
+
 #include <boost/asio/connect.hpp>
+#include <boost/asio/dispatch.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <deque>
@@ -8,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "io/frames/bulk_tls.h"
 #include "io/net/look_up.h"
 #include "io/tls/address.h"
@@ -59,6 +63,7 @@ struct QueuedFrame {
   BudgetShare share;
   std::string_view payload;
   std::shared_ptr<const void> storage;
+  size_t written = 0;  // in plain text, before the loop took it over
   std::string sealed;  // under TLS, the head and the payload once their turn has come
 };
 
@@ -96,15 +101,22 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     begin();
   }
 
+  // Waking the loop's thread would cost more than the write.
   void Send(Frame frame) override {
+    absl::ReleasableMutexLock lock(mutex_);
     if (closed_) return;
-    if (!queue_.emplace_back(options_.budget, std::move(frame)).share.fits()) {
+    QueuedFrame& queued = queue_.emplace_back(options_.budget, std::move(frame));
+    if (!queued.share.fits())
       return FailSoon(absl::ResourceExhaustedError("too many frames wait to be sent"));
-    }
-    if (idle_) WriteQueued();
+    if (!idle_) return;
+    if (!tls_ && WriteAtOnce(queued)) return queue_.pop_back();
+    idle_ = false;
+    lock.Release();
+    asio::dispatch(socket_.get_executor(), [self = shared_from_this()] { self->WriteQueued(); });
   }
 
   void Close() override {
+    const absl::MutexLock lock(mutex_);  // so that no thread writes to whatever gets its descriptor next
     closed_ = true;
     error_code ignored;
     std::ignore = socket_.close(ignored);
@@ -198,11 +210,30 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     if (!closed_) ReadHeader(read_ahead);
   }
 
-  void WriteQueued() {
+  // Whether the socket took all of it. After an error the loop meets that, or the connection's end.
+  bool WriteAtOnce(QueuedFrame& frame) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    std::array parts = {iovec{frame.head.data(), frame.head.size()},
+                        iovec{const_cast<char*>(frame.payload.data()), frame.payload.size()}};
+    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    frame.written =
+        std::max<ssize_t>(0, sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
+    return frame.written == frame.head.size() + frame.payload.size();
+  }
+
+  void WriteQueued(bool first_is_written = false) {
+    std::shared_ptr<const void> storage;  // Its end may close this channel, so it outlasts the lock.
+    absl::ReleasableMutexLock lock(mutex_);
+    if (first_is_written) {
+      storage = std::move(queue_.front().storage);
+      queue_.pop_front();
+    }
     idle_ = queue_.empty();
     if (idle_) return;
     QueuedFrame& next = queue_.front();
-    buffers_.assign({asio::buffer(next.head), asio::buffer(next.payload)});
+    lock.Release();
+    const size_t of_head = std::min(next.written, next.head.size());
+    buffers_.assign(
+        {asio::buffer(next.head) + of_head, asio::buffer(next.payload) + (next.written - of_head)});
     if (tls_) {
       error_code error;
       next.sealed = tls_->Seal(buffers_, error);
@@ -218,10 +249,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
       for (; !buffers.empty() && written >= buffers.front().size(); buffers = buffers.subspan(1)) {
         written -= buffers.front().size();
       }
-      if (buffers.empty()) {
-        queue_.pop_front();
-        return WriteQueued();
-      }
+      if (buffers.empty()) return WriteQueued(/*first_is_written=*/true);
       buffers.front() += written;
       Write(buffers);
     });
@@ -231,15 +259,16 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   tcp::socket socket_;
   std::optional<BulkTls> tls_;
   ChannelOptions options_;
-  bool closed_ = false;
+  std::atomic<bool> closed_ = false;
 
   HeaderBytes next_header_{};
   bool greeted_ = false;
   std::optional<Instant> owed_since_ = BootClock::now();
 
-  std::deque<QueuedFrame> queue_;
-  std::vector<asio::const_buffer> buffers_;  // of the queue's front
-  bool idle_ = false;                        // connected, and not writing
+  absl::Mutex mutex_;
+  std::deque<QueuedFrame> queue_ ABSL_GUARDED_BY(mutex_);
+  bool idle_ ABSL_GUARDED_BY(mutex_) = false;  // connected, and the loop is not writing
+  std::vector<asio::const_buffer> buffers_;    // of the queue's front, while it is
 };
 
 }  // namespace

@@ -29,8 +29,8 @@ struct ChannelOptions {
   std::function<void(const absl::Status&)> on_close;
 };
 
-// Use only on the one thread that runs its io_context. It lives until it closes. The first frame in
-// each direction must be tiny, so that a stranger is turned away before it can claim any memory.
+// But for Send, use it only on the one thread that runs its io_context. It lives until it closes. The first
+// frame in each direction must be tiny, so that a stranger is turned away before it can claim any memory.
 class Channel {
  public:
   static std::shared_ptr<Channel> Connect(boost::asio::io_context& io, const std::string& address,
@@ -38,7 +38,7 @@ class Channel {
   static std::shared_ptr<Channel> Accept(boost::asio::ip::tcp::socket socket, ChannelOptions options);
   virtual ~Channel() = default;
 
-  // May be called at once: frames wait for the connection. Does nothing on a closed channel.
+  // Any thread may call this, and at once: frames wait for the connection. Does nothing on a closed channel.
   virtual void Send(Frame frame) = 0;
   virtual void Close() = 0;
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/asio/write.hpp>
+#include <thread>
 
 #include "absl/strings/str_cat.h"
 #include "io/frames/wire.h"
@@ -86,6 +87,32 @@ TEST_P(EitherChannelTest, CarriesFramesLargerThanTheSocketBuffersInOrder) {
   frames_.clear();
   io_.poll();
   EXPECT_EQ(*budget_, kBudget);
+}
+
+TEST_P(EitherChannelTest, CarriesWholeFramesFromManyThreadsInTheOrderOfEach) {
+  constexpr uint32_t kEach = 200;
+  const std::vector<std::string> texts = {std::string(5 << 20, 'a'), std::string(5 << 20, 'b'),
+                                          std::string(5 << 20, 'c')};
+  const auto payload = [&](uint32_t id) {
+    return std::string_view(texts[id / kEach]).substr(0, id % 100 == 50 ? SIZE_MAX : id);
+  };
+  const auto client = Connect();
+  client->Send({});
+  RunUntil([&] { return !std::exchange(frames_, {}).empty(); });
+  std::vector<std::jthread> senders;
+  for (uint32_t first = 0; first < texts.size() * kEach; first += kEach) {
+    senders.emplace_back([&, first] {
+      for (uint32_t id = first; id < first + kEach; ++id)
+        client->Send({.header = {.id = id}, .payload = payload(id)});
+    });
+  }
+  RunUntil([&] { return frames_.size() == texts.size() * kEach || !closed_.ok(); });
+  ASSERT_EQ(closed_, absl::OkStatus());
+  std::vector<uint32_t> seen(texts.size());
+  for (const Frame& frame : frames_) {
+    EXPECT_EQ(frame.header.id % kEach, seen[frame.header.id / kEach]++);
+    EXPECT_TRUE(frame.payload == payload(frame.header.id));
+  }
 }
 
 TEST_P(EitherChannelTest, TakesFewerTurnsOfTheLoopThanAFrameHasRecords) {

@@ -137,7 +137,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   scan.done = [this, channel, reply = std::move(reply),
                from = PositionIn(request.sections, SectionId::kChangedFrom)](QueuedScan& done) mutable {
     if (from > 0) reply.sections = WithChangedIds(reply.sections, done, from);
-    Answer(channel, std::move(reply), done);
+    Answer(*channel, std::move(reply), done);
   };
   queue_.Add(std::move(scan));
 }
@@ -188,7 +188,7 @@ ServedShard::Mask ScanService::MaskFor(const ServedShard& shard, const ScanTerms
 }
 
 // On a scanning thread.
-void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedScan& scan) {
+void ScanService::Answer(Channel& channel, Frame reply, QueuedScan& scan) {
   if (scan.dropped) {
     metrics_.unanswered.Increment();
   } else {
@@ -205,16 +205,12 @@ void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedSc
   }
   reply.report.cpu_us = scan.cpu / microseconds(1);
   reply.report.queued_us = scan.queued / microseconds(1);
-  const bool timed = scan.priority != Priority::kAudit;
-  loop_.Post([this, channel = std::move(channel), reply = std::move(reply), arrived = scan.arrived,
-              timed]() mutable {
-    const Duration took = BootClock::now() - arrived;
-    reply.report.held_us = took / microseconds(1);
-    Send(*channel, std::move(reply));
-    LatencyTally latency;
-    latency.Add(took);
-    if (timed) metrics_.latency.Add(latency);
-  });
+  const Duration took = BootClock::now() - scan.arrived;
+  reply.report.held_us = took / microseconds(1);
+  LatencyTally latency;
+  latency.Add(took);
+  if (scan.priority != Priority::kAudit) metrics_.latency.Add(latency);
+  Send(channel, std::move(reply));
 }
 
 void ScanService::Send(Channel& channel, Frame reply) {

@@ -79,7 +79,7 @@ Rotation::Rotated Rotation::Rotate(MatrixView queries) const {
   // All axes together keep a length. Where some are left out, there is no map.
   rotated.lengths = dim() > axes() ? Eigen::VectorXd(exact.rowwise().norm())
                                    : rotated.coordinates.rowwise().norm() / std::sqrt(axes());
-  rotated.coordinates.array().colwise() *= rotated.lengths.array().inverse();
+  rotated.coordinates.array().colwise() *= rotated.lengths.array().inverse().eval();
   return rotated;
 }
 
