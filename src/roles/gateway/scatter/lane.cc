@@ -5,6 +5,7 @@
 
 #include "base/threads.h"
 #include "io/net/timer.h"
+#include "roles/gateway/scatter/batch_gap.h"
 
 namespace genpin {
 namespace {
@@ -17,6 +18,7 @@ constexpr double kBusyRemembered = 0.99;
 
 Lane::Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& metrics)
     : options_(std::move(options)),
+      cores_(CoreCount()),
       metrics_(metrics),
       context_{io, options_.tls, std::make_shared<ByteBudget>(kLaneBytes)},
       standpoint_(options_.standpoint()) {
@@ -66,19 +68,12 @@ const Routes& Lane::RoutesFor(const Round& round) {
   return known->second;
 }
 
-// Frames must take over neither the gateway's lanes, nor the cores that replicas share. And once passes are
-// long, a small part of one is worth the larger batches.
 Duration Lane::BatchGap(size_t lanes) const {
-  using std::chrono::microseconds;
-  constexpr microseconds kForEachFrame(60), kShortest(250), kLongestForPasses(1500), kLongest(6000);
-  // A frame takes about 100 microseconds at its two ends, and this keeps that to a twentieth of a core.
-  constexpr microseconds kForEachFrameOnACore(2000);
-  const double cores = pooled_cores_;
-  const Duration for_pool =
-      cores > 0 ? std::chrono::duration_cast<Duration>(kForEachFrameOnACore / cores) : Duration();
-  const Duration for_frames = width_.load() * std::max<Duration>(kForEachFrame / lanes, for_pool);
-  const Duration for_passes = std::min<Duration>(recent_patience_.load() / 8, kLongestForPasses);
-  return std::clamp<Duration>(std::max(for_frames, for_passes), kShortest, kLongest);
+  return GapBetweenBatches({.frames = width_,
+                            .lanes = lanes,
+                            .cores = cores_,
+                            .pooled_cores = pooled_cores_,
+                            .patience = recent_patience_});
 }
 
 bool Lane::HasTimeFor(size_t queries) const {

@@ -75,6 +75,7 @@ class Lane {
   void Upkeep();
 
   const LaneOptions options_;
+  const size_t cores_;  // of the gateway
   GatewayMetrics& metrics_;
   LinkContext context_;
   Standpoint standpoint_;  // as of the last upkeep
