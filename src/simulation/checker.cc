@@ -10,7 +10,8 @@ void Checker::Require(bool holds, std::string_view violation) {
   outcome.violation = violation;
 }
 
-void Checker::Offer(const Process& gateway, const Fence& fence, Instant pins_until, Duration request_life) {
+void Checker::Offer(const Process& gateway, const Fence& fence, Instant pins_until, Duration request_life,
+                    bool open) {
   const Instant now = scheduler_.now();
   for (Window& window : windows_) {
     if (window.gateway == &gateway) window.pins_until = std::min(window.pins_until, now);
@@ -19,10 +20,19 @@ void Checker::Offer(const Process& gateway, const Fence& fence, Instant pins_unt
   windows_.push_back({&gateway, fence, pins_until, request_life});
   Named(fence.floor);
   Require(committed_.contains(fence.floor.id), "a generation served before its commit");
+  Require(fence.canary.id == 0 || canaries_.contains(fence.canary.id),
+          "a generation served that is no canary");
   if (failed()) return;
-  const uint64_t token = committed_.at(fence.floor.id);
-  served_.insert(token);
-  Require(!dead_.contains(token), "a generation served after it was reported dead");
+  std::vector tokens = {committed_.at(fence.floor.id)};
+  if (fence.canary.id != 0) tokens.push_back(canaries_.at(fence.canary.id));
+  for (const uint64_t token : tokens) {
+    served_.insert(token);
+    Require(!dead_.contains(token), "a generation served after it was reported dead");
+  }
+  if (open && fence.canary.id > opened_) {
+    opened_ = fence.canary.id;
+    ++outcome.canaries;
+  }
   CheckWindows();
 }
 
@@ -38,6 +48,10 @@ void Checker::CheckWindows() {
   for (const Window& window : windows_) {
     Require(window.fence.floor.id >= acknowledged_.floor.id,
             "an older generation served after an acknowledgement");
+    Require(window.fence.canary.id == 0 || window.fence.canary.id >= acknowledged_.floor.id,
+            "a canary served after its retreat");
+    Require(window.pins_until <= scheduler_.now() || window.fence.newest() >= opened_,
+            "a gateway refused the min_generation that another had given");
     Require(window.fence.takedowns >= acknowledged_.takedowns,
             "an older takedown list served after an acknowledgement");
   }
@@ -50,6 +64,11 @@ bool Checker::Committed(const pb::Claim& claim) {
   if (!committed_.emplace(generation.id, claim.token()).second) return false;
   ++outcome.commits;
   return true;
+}
+
+bool Checker::BecameCanary(const pb::Claim& claim) {
+  Named(KeyOf(claim.generation()));
+  return canaries_.emplace(claim.generation().id(), claim.token()).second;
 }
 
 void Checker::Named(const GenerationKey& generation) {
@@ -67,6 +86,11 @@ void Checker::ToldAcknowledged(const pb::Claim& claim) {
   Require(committed_.contains(id) && acknowledged_.floor.id >= id,
           "publish returned before the acknowledgement");
   Require(failed() || keys_.at(id) == KeyOf(claim.generation()), "publish took another's acknowledgement");
+}
+
+void Checker::ToldRetreated(const pb::Claim& claim) {
+  Require(acknowledged_.floor.id > claim.generation().id(),
+          "a retreat was reported before its acknowledgement");
 }
 
 void Checker::ToldDead(const pb::Claim& claim) {

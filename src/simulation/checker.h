@@ -19,15 +19,20 @@ class Checker {
 
   // `gateway` may now pin requests to `fence` until `pins_until`, and answer each up to `request_life`
   // later. This replaces its last offer. Judging what it may answer is stricter than sampling requests.
-  void Offer(const Process& gateway, const Fence& fence, Instant pins_until, Duration request_life);
+  // If `open`, it gives the fence's canary to callers who have not asked for it.
+  void Offer(const Process& gateway, const Fence& fence, Instant pins_until, Duration request_life,
+             bool open);
   // From now on, an operator may be told that `fence` is acknowledged.
   void Acknowledged(const Fence& fence);
   // Returns whether the generation is new as a floor.
   bool Committed(const pb::Claim& claim);
+  // Returns whether the generation is new as a canary.
+  bool BecameCanary(const pb::Claim& claim);
   void Named(const GenerationKey& generation);
 
   // What operators were told.
   void ToldAcknowledged(const pb::Claim& claim);
+  void ToldRetreated(const pb::Claim& claim);
   void ToldDead(const pb::Claim& claim);
   void ToldTakenDown(int64_t item, uint64_t version);
   // A gateway has read this list.
@@ -36,6 +41,8 @@ class Checker {
   void Require(bool holds, std::string_view violation);
   bool failed() const { return !outcome.violation.empty(); }
   GenerationKey highest_committed() const;
+  // What callers may be sending as `min_generation`, since a canary's share gave it to them.
+  uint64_t highest_opened() const { return opened_; }
 
   Outcome outcome;
 
@@ -54,7 +61,9 @@ class Checker {
   Fence acknowledged_;
   std::map<uint64_t, GenerationKey> keys_;
   std::map<uint64_t, uint64_t> committed_;  // id to token
-  std::set<uint64_t> served_;               // tokens, as are the dead
+  std::map<uint64_t, uint64_t> canaries_;   // likewise
+  uint64_t opened_ = 0;
+  std::set<uint64_t> served_;  // tokens, as are the dead
   std::set<uint64_t> dead_;
   std::map<int64_t, uint64_t> taken_down_;  // item to version
 };

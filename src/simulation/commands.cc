@@ -42,42 +42,33 @@ absl::Status Follow(World& world, Operator& cluster, const pb::Claim& claim) {
   const absl::Status status = cluster.AwaitAcknowledgement(claim);
   if (status.ok()) world.checker.ToldAcknowledged(claim);
   if (absl::IsAborted(status)) world.checker.ToldDead(claim);
+  if (HasRetreated(status)) world.checker.ToldRetreated(claim);
   return status;
 }
 
 absl::StatusOr<pb::Claim> Stage(World& world, Operator& cluster, Process& process, pb::Manifest manifest,
-                                Flaw flaw = Flaw::kNone) {
+                                Flaw flaw = Flaw::kNone, const std::optional<pb::CanaryTerms>& canary = {}) {
   manifest.set_training_run(absl::StrCat("flaw ", static_cast<int>(flaw), " of ", process.name()));
   manifest.set_tower_cpu_us(1e3 * (flaw == Flaw::kDear ? kDearTowerMs : kUsualTowerMs));
   if (world.bug != Bug::kNoItemCount) manifest.mutable_index()->set_items(flaw == Flaw::kSmall ? 100 : 1000);
   ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(cluster.catalog(), manifest, process));
   ASSIGN_OR_RETURN(const std::string digest, PutSample(cluster.catalog(), manifest));
   world.flaws[digest] = flaw;
-  return cluster.Stage(digest, {.allow_older = true});  // the last publish may have to try again
+  return cluster.Stage(digest, {.allow_older = true, .canary = canary});  // the last publish may try again
 }
 
-}  // namespace
-
-void StartPublish(World& world, uint32_t shards, MemoryStore* copy) {
-  const uint64_t tower = world.scheduler.Below(kModels);
-  const pb::Manifest manifest = SampleManifest(tower, world.scheduler.Below(kModels), shards);
-  const Flaw flaw =
-      world.scheduler.Chance(world.flaw_chance) ? Flaw(1 + world.scheduler.Below(kFlaws)) : Flaw::kNone;
-  Start(
-      world, "publish",
-      [&world, manifest, flaw](Operator& cluster, Process& process) -> absl::Status {
-        // As a scheduler would. Otherwise over a quarter of them end at their first lost call.
-        absl::StatusOr<pb::Claim> claim = Stage(world, cluster, process, manifest, flaw);
-        for (int retry = 0; retry < world.retries && absl::IsUnavailable(claim.status()) && !world.calm;
-             ++retry)
-          claim = Stage(world, cluster, process, manifest, flaw);
-        return claim.ok() ? Follow(world, cluster, *claim) : claim.status();
-      },
-      copy);
+std::optional<pb::CanaryTerms> DrawTerms(World& world) {
+  if (world.canary_chance == 0 || world.checker.highest_committed().id == 0 ||
+      !world.scheduler.Chance(world.canary_chance))
+    return std::nullopt;
+  pb::CanaryTerms terms;
+  terms.set_percent(5);
+  terms.set_bake_seconds(static_cast<double>(3 * world.scheduler.Below(4)));
+  if (world.scheduler.Chance(0.5)) terms.set_judge(kJudges.at(world.scheduler.Below(kJudges.size())));
+  return terms;
 }
 
-void StartRollback(World& world, MemoryStore* copy) {
-  const uint64_t to = 1 + world.scheduler.Below(world.checker.highest_committed().id + 1);
+void StartRollbackTo(World& world, uint64_t to, MemoryStore* copy) {
   Start(
       world, "rollback",
       [&world, to](Operator& cluster, Process&) -> absl::Status {
@@ -85,6 +76,50 @@ void StartRollback(World& world, MemoryStore* copy) {
         return Follow(world, cluster, claim);
       },
       copy);
+}
+
+pb::Record RecordOf(const World& world) {
+  return world.record() ? *ParseRecord(*world.record()) : pb::Record();
+}
+
+}  // namespace
+
+void StartPublish(World& world, uint32_t shards, MemoryStore* copy) {
+  const uint64_t tower = world.scheduler.Below(kModels);
+  const pb::Manifest manifest = SampleManifest(tower, world.scheduler.Below(kModels), shards);
+  Flaw flaw =
+      world.scheduler.Chance(world.flaw_chance) ? Flaw(1 + world.scheduler.Below(kFlaws)) : Flaw::kNone;
+  const std::optional<pb::CanaryTerms> canary = DrawTerms(world);
+  if (canary && world.scheduler.Chance(0.2)) flaw = Flaw::kRare;
+  Start(
+      world, "publish",
+      [&world, manifest, flaw, canary](Operator& cluster, Process& process) -> absl::Status {
+        // As a scheduler would. Otherwise over a quarter of them end at their first lost call.
+        absl::StatusOr<pb::Claim> claim = Stage(world, cluster, process, manifest, flaw, canary);
+        for (int retry = 0; retry < world.retries && absl::IsUnavailable(claim.status()) && !world.calm;
+             ++retry)
+          claim = Stage(world, cluster, process, manifest, flaw, canary);
+        return claim.ok() ? Follow(world, cluster, *claim) : claim.status();
+      },
+      copy);
+}
+
+void StartRollback(World& world, MemoryStore* copy) {
+  StartRollbackTo(world, 1 + world.scheduler.Below(world.checker.highest_committed().id + 1), copy);
+}
+
+void StartRetreat(World& world) {
+  if (const pb::Record record = RecordOf(world); record.has_canary())
+    StartRollbackTo(world, record.floor().id(), nullptr);
+}
+
+void StartPromote(World& world) {
+  const uint64_t id = RecordOf(world).canary().generation().id();
+  if (id == 0) return;
+  Start(world, "promote", [&world, id](Operator& cluster, Process&) -> absl::Status {
+    ASSIGN_OR_RETURN(const pb::Claim claim, cluster.Promote(id));
+    return Follow(world, cluster, claim);
+  });
 }
 
 void StartAbort(World& world) {
@@ -131,6 +166,13 @@ void StartLastPublish(World& world, uint32_t shards, const std::function<void(ui
       // No publish supersedes a rollback, and one that is held would stay.
       if (absl::StrContains(status.message(), "a rollback, is under way")) {
         cluster.Abort().IgnoreError();
+        continue;
+      }
+      if (absl::StrContains(status.message(), "is a canary")) {
+        if (const uint64_t id = RecordOf(world).canary().generation().id(); id != 0)
+          cluster.Retreat(id, "the storm is over").IgnoreError();
+        cluster.Abort().IgnoreError();  // a rollback that has taken the retreat's place, and is held
+        process.Sleep(std::chrono::seconds(3));
         continue;
       }
       if (absl::IsAborted(status) || absl::IsUnknown(status)) continue;

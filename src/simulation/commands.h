@@ -12,6 +12,9 @@ namespace genpin::simulation {
 // These two use `copy` in place of the cluster's store, if it is given.
 void StartPublish(World& world, uint32_t shards, MemoryStore* copy = nullptr);
 void StartRollback(World& world, MemoryStore* copy = nullptr);
+// These two do nothing unless there is a canary.
+void StartPromote(World& world);
+void StartRetreat(World& world);
 void StartAbort(World& world);
 void StartAccept(World& world);
 void StartTakedown(World& world, MemoryStore* copy = nullptr,

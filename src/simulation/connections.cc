@@ -36,9 +36,17 @@ class EtcdConnection final : public Etcd {
   static absl::Status NoLeases() { return absl::UnimplementedError("the simulated etcd's leases never end"); }
 
   static std::string Written(const World& world, const std::string& value) {
-    if (world.bug != Bug::kHoldWithoutPeak) return value;
-    pb::Record record = *ParseRecord(value);
-    if (record.has_held_at()) record.mutable_held_at()->Clear();
+    if (world.bug == Bug::kNone) return value;
+    pb::Record record;
+    CHECK(record.ParseFromString(value));
+    if (world.bug == Bug::kHoldWithoutPeak && record.has_held_at()) record.mutable_held_at()->Clear();
+    if (world.bug == Bug::kCanaryNotAnnounced && record.has_canary())
+      record.set_announced_canary(record.canary().generation().id());
+    if (world.bug == Bug::kRetreatByForgetting && record.canary().course() == pb::Canary::RETREAT) {
+      *record.mutable_staged() = record.canary().generation();
+      record.clear_canary();
+      WithdrawStaged(record, pb::HistoryEntry::ABORTED);
+    }
     return record.SerializeAsString();
   }
 
@@ -112,6 +120,7 @@ class StoreConnection final : public Store {
 
   absl::Status Create(std::string_view key, std::string_view content) override {
     if (world_.bug == Bug::kNoReservation && key.starts_with(kReservations)) return absl::OkStatus();
+    if (world_.bug == Bug::kNoCanaryMarker && absl::StrContains(key, "/canary-")) return absl::OkStatus();
     if (world_.bug == Bug::kNoClearance && content == "cleared") {
       const absl::Status mark = Get(key).status();
       return absl::IsNotFound(mark) ? absl::OkStatus() : mark.ok() ? absl::AlreadyExistsError(key) : mark;

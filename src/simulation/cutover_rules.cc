@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "rollout/record/canary.h"
 #include "rollout/record/objections.h"
 
 namespace genpin::simulation {
@@ -19,10 +20,11 @@ bool WasAccepted(const pb::Record& record, Flaw flaw) {
 }  // namespace
 
 void CheckFitToServe(World& world, const pb::Record& before) {
-  if (before.cost_accepted() || before.floor().id() == 0) return;
+  if (before.cost_accepted() || before.floor().id() == 0 || StagedIsCanary(before)) return;
   const Flaw flaw = world.FlawOf(before.staged().manifest());
   const Flaw old_flaw = world.FlawOf(before.floor().manifest());
-  if (flaw == Flaw::kNone || old_flaw != Flaw::kNone || WasAccepted(before, flaw)) return;
+  if (flaw == Flaw::kNone || flaw == Flaw::kRare || old_flaw != Flaw::kNone || WasAccepted(before, flaw))
+    return;
   Checker& checker = world.checker;
   // No run adds capacity enough for a dear model.
   checker.Require(!before.has_held_at() || flaw == Flaw::kCrashes, "a hold released itself");

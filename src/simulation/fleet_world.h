@@ -75,6 +75,7 @@ class FleetWorld : protected SampleCluster {
   bool Do(const step::WriteMarker& step);
   bool Do(const step::Probe& step);
   bool Do(const step::Clear& step);
+  static bool Do(const step::Retreat&) { return false; }  // no story has a canary
   bool Do(const step::ReadProfiles& step);
 
   const FleetBug bug_;

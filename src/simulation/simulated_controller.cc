@@ -16,12 +16,15 @@ SimulatedController::SimulatedController(World& world, const pb::ClusterConfig& 
       etcd_(ConnectEtcd(world, *process_)),
       store_(ConnectStore(world, *process_)),
       first_epoch_(world.scheduler.Random()),
-      driver_(*etcd_, StoreLayout(*store_), *this,
-              [this, prober = std::move(prober)](const auto&... arguments) {
-                LiveNodes replies = prober(arguments...);
-                process_->Block(world_.Latency());
-                return replies;
-              }) {
+      driver_(
+          *etcd_, StoreLayout(*store_), *this,
+          [this, prober = std::move(prober)](const auto&... arguments) {
+            LiveNodes replies = prober(arguments...);
+            process_->Block(world_.Latency());
+            return replies;
+          },
+          [](const pb::Record&) { return ""; },
+          [this](const std::string& url, const pb::JudgeQuestion&) { return Judge(url); }) {
   world.scheduler.Trace("%s starts", name);
   world.scheduler.Spawn(process_, [this] { Roll(); });
   world.scheduler.Spawn(process_, [this] { Sweep(); });
@@ -41,9 +44,18 @@ uint64_t SimulatedController::Random() {
   return world_.bug == Bug::kEpochOnlyAtTakeover ? first_epoch_ : process_->Random();
 }
 
+std::future<JudgeReply> SimulatedController::Judge(const std::string& url) const {
+  using enum JudgeReply::Word;
+  JudgeReply reply{url == "objects" ? kObjection : kConsent};
+  if (url == "is silent" || world_.scheduler.Chance(world_.weather.loss))
+    reply.word = world_.bug == Bug::kSilenceIsConsent ? kConsent : kNone;
+  return std::async(std::launch::deferred, [reply] { return reply; });
+}
+
 LiveNodes SimulatedController::Misread(LiveNodes nodes) const {
   for (auto& [name, node] : nodes) {
     if (world_.bug == Bug::kNoTrial) node.clear_requests_per_second();
+    if (world_.bug == Bug::kCanaryFiguresUnseen) node.mutable_canary_report()->clear_failed_alone();
     for (pb::GenerationStatus& held : *node.mutable_generations()) {
       if (world_.bug == Bug::kSparesUnseen && !IsGateway(node) && held.generation().id() == node.floor().id())
         held.set_state(pb::GenerationStatus::LOADING);

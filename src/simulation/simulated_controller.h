@@ -26,6 +26,7 @@ class SimulatedController final : private Environment {
   void Sleep(Duration duration) override { process_->Sleep(duration); }
   uint64_t Random() override;
 
+  std::future<JudgeReply> Judge(const std::string& url) const;
   LiveNodes Misread(LiveNodes nodes) const;
   void Roll();
   void Sweep();

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <vector>
 
+#include "rollout/record/canary.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/short_status.h"
 #include "rollout/record/objections.h"
@@ -52,6 +53,10 @@ pb::NodeStatus SimulatedNode::Status() const {
   *status.mutable_takedowns_read() = TakedownRefOf(takedowns_read_);
   status.set_epoch(epoch_);
   if (!assignment_) status.set_requests_per_second(world_.rate);
+  if (const GenerationKey& canary = permit_.highest().canary; !assignment_ && canary.id != 0) {
+    *status.mutable_canary() = RefOf(canary);
+    *status.mutable_canary_report() = canary_report_;
+  }
   if (trial_.generation() != 0) *status.mutable_trial() = trial_;
   const auto add = [&](const GenerationKey& key, pb::GenerationStatus::State state,
                        const char* problem = "") {
@@ -80,6 +85,28 @@ std::vector<std::optional<uint32_t>> SimulatedNode::PartsOf(const GenerationKey&
   return {shards.begin(), shards.end()};
 }
 
+GenerationKey SimulatedNode::Wanted(uint64_t id) const {
+  const Fence& fence = permit_.highest();
+  return id == fence.floor.id ? fence.floor : id == fence.canary.id ? fence.canary : staged_;
+}
+
+bool SimulatedNode::GivesCanaryKeys() const {
+  const uint64_t id = permit_.highest().canary.id;
+  return !assignment_ && canary_report_.generation() == id && canary_report_.percent() > 0 &&
+         resident_.contains(id);
+}
+
+void SimulatedNode::CountCanary(const pb::Record& record) {
+  const pb::GenerationRef& canary = record.canary().generation();
+  if (canary_report_.generation() != canary.id()) canary_report_.Clear();
+  if (GivesCanaryKeys() && world_.rate > 0) {
+    canary_report_.mutable_canary()->set_answered(canary_report_.canary().answered() + world_.rate);
+    if (world_.FlawOf(canary.manifest()) == Flaw::kRare) canary_report_.set_failed_alone(1);
+  }
+  canary_report_.set_generation(canary.id());
+  canary_report_.set_percent(OpenPercent(record));
+}
+
 bool SimulatedNode::ServesOnly(uint64_t id) const {
   const bool may_answer = permit_.Held(process_->Now()) && permit_.highest().floor.id == id;
   return resident_.size() == 1 && resident_.contains(id) && (assignment_ || may_answer);
@@ -103,6 +130,7 @@ void SimulatedNode::Heartbeat() {
         });
     if (!value.ok() || !*value) continue;
     const pb::Record record = *ParseRecord(**value);
+    CountCanary(record);
     Finish({.began = began, .etcd = FenceOf(record)});
     ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
                     record.predecessor().id());
@@ -169,6 +197,7 @@ void SimulatedNode::Finish(Renewal renewal) {
   if (world_.bug == Bug::kNoStoreCheck && renewal.etcd) renewal.store = renewal.etcd;
   permit_.Finish(renewal, process_->Now());
   ids_.HearFloor(permit_.highest().floor.id);
+  ids_.HearCanary(permit_.highest().canary.id);
   Offer();
 }
 
@@ -176,8 +205,7 @@ void SimulatedNode::Keep() {
   for (;; process_->Sleep(kPoll)) {
     // As the Keeper does. A copy of the store and a wiped etcd together can stage one id twice.
     for (const uint64_t id : {ids_.floor, ids_.staged}) {
-      const GenerationKey& wanted = id == ids_.floor ? permit_.highest().floor : staged_;
-      if (resident_.contains(id) && resident_.at(id) != wanted) Unload(id);
+      if (resident_.contains(id) && resident_.at(id) != Wanted(id)) Unload(id);
     }
     if (resident_.contains(ids_.floor)) served_ = ids_.floor;
     const auto ids = std::views::keys(resident_);
@@ -205,7 +233,7 @@ void SimulatedNode::Unload(uint64_t id) {
 }
 
 void SimulatedNode::Load(uint64_t id) {
-  const GenerationKey key = id == ids_.floor ? permit_.highest().floor : staged_;
+  const GenerationKey key = Wanted(id);
   if (!store_->Get(StoreLayout::ManifestKey(key.manifest)).ok()) return;
   copying_ = key;
   for (const std::optional<uint32_t> shard : PartsOf(key)) {
@@ -216,7 +244,10 @@ void SimulatedNode::Load(uint64_t id) {
   }
   copying_.reset();
   resident_[key.id] = key;
-  world_.checker.Require(resident_.size() <= 2, "a node held three generations");
+  // A retreat shares the floor's memory, and its canary stays beside the two.
+  world_.checker.Require(
+      resident_.size() - (resident_.rbegin()->first > ids_.canary ? resident_.count(ids_.canary) : 0) <= 2,
+      "a node held three generations");
 }
 
 void SimulatedNode::Offer() {
@@ -224,9 +255,12 @@ void SimulatedNode::Offer() {
   const GenerationKey& floor = permit_.highest().floor;
   const Instant now = process_->Now();
   const bool answers = permit_.Held(now) && resident_.contains(floor.id);
-  world_.checker.Offer(*process_, {floor, permit_.applied()},
+  const bool lingers = world_.bug == Bug::kCanaryOutlivesFloor && ids_.canary != 0;
+  const GenerationKey canary = lingers ? GenerationKey{ids_.canary} : permit_.highest().canary;
+  world_.checker.Offer(*process_, {floor, permit_.applied(), canary},
                        answers ? process_->TrueTime(permit_.expiry()) : Instant(),
-                       process_->TrueTime(now + RequestLife(config_)) - process_->TrueTime(now));
+                       process_->TrueTime(now + RequestLife(config_)) - process_->TrueTime(now),
+                       GivesCanaryKeys());
 }
 
 }  // namespace genpin::simulation

@@ -31,6 +31,10 @@ class SimulatedNode {
 
  private:
   std::vector<std::optional<uint32_t>> PartsOf(const GenerationKey& key) const;
+  // Of the floor or the staged generation.
+  GenerationKey Wanted(uint64_t id) const;
+  bool GivesCanaryKeys() const;
+  void CountCanary(const pb::Record& record);
   void Heartbeat();
   void ReadStore();
   void Keep();
@@ -56,6 +60,7 @@ class SimulatedNode {
   uint64_t served_ = 0;  // the last floor that was resident
   uint64_t epoch_ = 0;
   pb::TrialReport trial_;
+  pb::CanaryReport canary_report_;
   TakedownKey takedowns_offered_;
   TakedownKey takedowns_read_;
 };

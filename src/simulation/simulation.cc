@@ -42,6 +42,7 @@ struct Storm {
   int retries = 2;
   bool copies = false;
   bool takedowns = false;
+  bool canaries = false;
 };
 
 class Run {
@@ -55,8 +56,14 @@ class Run {
   Outcome Play(const Storm& storm) {
     world_.retries = storm.retries;
     Found();
+    if (storm.canaries) BeginCanary();
     const Instant calm = scheduler_.now() + storm.length;
-    if (scheduler_.Chance(0.4)) BeginTraffic(storm.length);
+    if (!storm.canaries && scheduler_.Chance(0.4)) BeginTraffic(storm.length);
+    if (storm.canaries) {
+      world_.flaw_chance = world_.rate > 0 ? 0.2 : 0;
+      Every(50s, calm, [this] { StartPromote(world_); });
+      Every(50s, calm, [this] { StartRetreat(world_); });
+    }
     scheduler_.Chance(0.1) ? BeginStraggler() : BeginStorm(calm);
     if (storm.copies) {
       Every(24s, calm, [this] { world_.copies.push_back(world_.store); });
@@ -78,6 +85,8 @@ class Run {
       StartLastPublish(world_, kShards, [&](uint64_t id) { last_ = id; });
     });
     scheduler_.Run(calm + kLongestFault + kTimeToHeal, [&] { return world_.checker.failed() || Settled(); });
+    world_.checker.Require(world_.checker.highest_committed().id >= world_.checker.highest_opened(),
+                           "the floor stayed below a canary for good");
     world_.checker.Require(Settled(), "the cluster did not heal");
     return world_.checker.outcome;
   }
@@ -207,6 +216,18 @@ class Run {
     scheduler_.After(dusk + scheduler_.UpTo(storm_length), [this] { world_.peaks.Clear(); });
   }
 
+  // Few would get as far in a storm. So that begins at any time from the staging of one to the end of its
+  // bake.
+  void BeginCanary() {
+    Publish();
+    scheduler_.Run(scheduler_.now() + 15s, [] { return false; });
+    world_.rate = scheduler_.Chance(0.9) ? kDayRate : 0;
+    world_.canary_chance = 1;
+    Publish();
+    world_.canary_chance = 0.7;
+    scheduler_.Run(scheduler_.now() + 5s + scheduler_.UpTo(25s), [] { return false; });
+  }
+
   // One node falls behind for longer than a commit's patience. In a storm, no rollout would last that long.
   void BeginStraggler() {
     Publish();
@@ -286,6 +307,10 @@ Outcome SimulateWithoutRetries(uint64_t seed, Bug bug, std::string* trace) {
 
 Outcome SimulateWithCopies(uint64_t seed, Bug bug, std::string* trace) {
   return Run(seed, bug, trace).Play({.copies = true});
+}
+
+Outcome SimulateCanaries(uint64_t seed, Bug bug, std::string* trace) {
+  return Run(seed, bug, trace).Play({.copies = seed % 4 == 0, .canaries = true});
 }
 
 Outcome SimulateTakedowns(uint64_t seed, Bug bug, std::string* trace) {

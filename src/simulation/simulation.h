@@ -32,6 +32,12 @@ enum class Bug : uint8_t {
   kSparesUnseen,          // the controller does not see which replicas hold the serving generation
   kCopyingLooksFailed,    // a gateway that is still copying seems to have failed
   kDropsOld,              // a node that lacks the new generation always seems to need the room
+  kCanaryNotAnnounced,    // a canary's share opens without the wait
+  kNoCanaryMarker,        // only etcd knows of a canary
+  kRetreatByForgetting,   // a retreat clears the record's canary, and leaves the floor
+  kCanaryOutlivesFloor,   // a gateway goes on pinning a canary that is below its floor
+  kCanaryFiguresUnseen,   // the controller does not see what gateways count
+  kSilenceIsConsent,      // of a judge
 };
 
 struct Outcome {
@@ -43,6 +49,9 @@ struct Outcome {
   int takedowns = 0;
   int through_copies = 0;  // generations staged through a copy of the store
   int restores = 0;        // wipes included
+  int canaries = 0;        // whose share opened
+  int promotions = 0;
+  int retreats = 0;
 };
 
 // The same arguments give the same run. If `trace` is given, it receives a line for each event.
@@ -54,5 +63,7 @@ Outcome SimulateWithCopies(uint64_t seed, Bug bug = Bug::kNone, std::string* tra
 // The same as SimulateWithCopies, in a stream of takedowns whose commands may be killed, and often with two
 // leaders.
 Outcome SimulateTakedowns(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
+// A storm that meets a canary, and in which most publishes are canaries. One in four has copies of the store.
+Outcome SimulateCanaries(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
 
 }  // namespace genpin::simulation

@@ -18,6 +18,7 @@ using testing::HasSubstr;
 constexpr uint64_t kSeeds = 12'000;
 constexpr uint64_t kCopySeeds = 3000;
 constexpr uint64_t kTakedownSeeds = 600;
+constexpr uint64_t kCanarySeeds = 1500;
 constexpr uint64_t kFleetSeeds = 1000;
 constexpr uint64_t kMishapSeeds = 40;
 constexpr uint64_t kMostSeedsForABug = 50'000;
@@ -79,6 +80,24 @@ TEST(Simulation, AStreamOfTakedownsKeepsItsOrder) {
   std::cout << outcomes.size() << " runs: " << takedowns << " takedowns\n";
   if (outcomes.size() < kTakedownSeeds) return;
   EXPECT_GT(takedowns, 8 * outcomes.size());
+}
+
+TEST(Simulation, CanariesBreakNoPromise) {
+  const std::vector<Outcome> outcomes =
+      Play(SimulateCanaries, 0, Setting("GENPIN_SEEDS").value_or(kCanarySeeds), Bug::kNone);
+  Outcome total;
+  for (size_t seed = 0; seed < outcomes.size(); ++seed) {
+    EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
+    total.canaries += outcomes[seed].canaries;
+    total.promotions += outcomes[seed].promotions;
+    total.retreats += outcomes[seed].retreats;
+    total.restores += outcomes[seed].restores;
+  }
+  std::cout << outcomes.size() << " runs: " << total.canaries << " canaries opened, " << total.promotions
+            << " promotions, " << total.retreats << " retreats, " << total.restores << " restores of etcd\n";
+  if (outcomes.size() < kCanarySeeds) return;
+  EXPECT_GT(total.canaries, outcomes.size() / 2);
+  EXPECT_GT(std::min(total.promotions, total.retreats), outcomes.size() / 5);
 }
 
 TEST(Simulation, ASeedReplaysARun) {
@@ -212,6 +231,15 @@ INSTANTIATE_TEST_SUITE_P(
         Planted{"NoItemCount", Bug::kNoItemCount, "lacks most of the catalog"},
         Planted{"SparesUnseen", Bug::kSparesUnseen, "last spare copy"},
         Planted{"CopyingLooksFailed", Bug::kCopyingLooksFailed, "still copying"},
+        Planted{"CanaryWithoutClearance", Bug::kNoClearance, "reported dead", SimulateCanaries},
+        Planted{"CanaryNotAnnounced", Bug::kCanaryNotAnnounced, "refused the min_generation",
+                SimulateCanaries},
+        Planted{"NoCanaryMarker", Bug::kNoCanaryMarker, "refused the min_generation", SimulateCanaries},
+        Planted{"CanaryForgotten", Bug::kRetreatByForgetting, "stayed below a canary", SimulateCanaries},
+        Planted{"CanaryOutlivesFloor", Bug::kCanaryOutlivesFloor, "served after its retreat",
+                SimulateCanaries},
+        Planted{"CanaryFiguresUnseen", Bug::kCanaryFiguresUnseen, "a canary that fails", SimulateCanaries},
+        Planted{"CanaryJudgeSilent", Bug::kSilenceIsConsent, "without consent", SimulateCanaries},
         Planted{"DropsOld", Bug::kDropsOld, "dropped the old one"}),
     [](const testing::TestParamInfo<Planted>& info) { return info.param.name; });
 

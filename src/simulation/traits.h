@@ -1,6 +1,7 @@
 // What may be wrong with a simulated model, and the traffic that shows it.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 namespace genpin::simulation {
@@ -12,8 +13,12 @@ enum class Flaw : uint8_t {
   kSlowLive,  // the same, but only live requests show it
   kRefuses,   // some live requests
   kCrashes,   // a gateway that tries it
+  kRare,      // it fails on a value that no trial meets; only canaries are given this one
 };
 inline constexpr uint64_t kFlaws = 5;
+
+// A canary's judge does as its URL says.
+inline constexpr std::array kJudges = {"", "consents", "objects", "is silent"};
 
 // For each gateway, which has one core.
 inline constexpr double kDayRate = 1000;

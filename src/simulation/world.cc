@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rollout/manifest/manifest.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/store_layout.h"
@@ -72,7 +73,23 @@ void World::WriteRecord(const std::string& value, const Process& writer) {
                   writer.name(), record.floor().id(), record.staged().id(), record.acknowledged(),
                   record.takedowns(), record.acknowledged_takedowns());
   if (StoreHasStaged(record)) checker.Named(KeyOf(record.staged()));
-  if (checker.Committed(ClaimInHistory(record, record.floor()))) {
+  if (record.has_canary()) {
+    scheduler.Trace("  and canary %d, with %g%%: %s %s", record.canary().generation().id(),
+                    OpenPercent(record), pb::Canary::Course_Name(record.canary().course()),
+                    record.canary().retreat_reason());
+  }
+  if (before.canary().course() != pb::Canary::PROMOTION &&
+      record.canary().course() == pb::Canary::PROMOTION && writer.name().starts_with("controller")) {
+    const std::string& judge = record.canary().terms().judge();
+    checker.Require(FlawOf(record.staged().manifest()) != Flaw::kRare, "a bake passed a canary that fails");
+    checker.Require(judge.empty() || judge == "consents", "a bake passed a canary without consent");
+    checker.Require(rate > 0, "a bake passed a canary that had not answered");
+  }
+  const bool committed = checker.Committed(ClaimInHistory(record, record.floor()));
+  checker.outcome.promotions += committed && StagedIsCanary(before) ? 1 : 0;
+  checker.outcome.retreats += committed && StagedIsRetreat(before) ? 1 : 0;
+  if (committed ||
+      (record.has_canary() && checker.BecameCanary(ClaimInHistory(record, record.canary().generation())))) {
     checker.Require(StoreHasStaged(before), "a generation staged through a copy of the store was committed");
     on_commit(before, writer);
   }
@@ -130,6 +147,7 @@ void World::CheckStore() {
   const pb::Record now = record() ? *ParseRecord(*record()) : pb::Record();
   const GenerationKey staged = StoreHasStaged(now) ? KeyOf(now.staged()) : GenerationKey();
   if (staged.id > needed[0].id && *catalog.ReadVerdict(staged.id) != Verdict::kDead) needed.push_back(staged);
+  if (FenceOf(now).canary.id > needed[0].id) needed.push_back(FenceOf(now).canary);
   for (const GenerationKey& generation : needed) {
     if (generation.id == 0) continue;
     const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(generation.manifest);

@@ -86,6 +86,7 @@ class World {
   int retries = 0;                    // of a publish whose call was lost
   double flaw_chance = 0;             // of a publish
   std::map<std::string, Flaw> flaws;  // by manifest
+  double canary_chance = 0;           // of a publish
   double rate = 0;                    // at each gateway
   pb::TrafficPeaks peaks;
   // By name, so that a restart cures neither.
@@ -95,7 +96,7 @@ class World {
   std::map<std::string, uint64_t> crashed_by;
   Instant etcd_away_until;
   Instant store_away_until;
-  // Called when a generation first becomes the floor, with the record in which it was staged.
+  // Called when a generation first becomes the floor or a canary, with the record in which it was staged.
   std::function<void(const pb::Record& before, const Process& writer)> on_commit;
   // Called when the record's fence rises.
   std::function<void()> on_fence = [] {};

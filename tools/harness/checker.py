@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from harness import answers
+from harness import answers, canaries
 from harness.cluster import Cluster, Load
 from harness.eligibility import TakenDown
 from harness.export import Export
@@ -61,6 +61,7 @@ def check(exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, sha
     verdict = Verdict(len(events), len(exchanges), np.unique(answered["generation"]).tolist())
     _check_cutovers(answered, timeline, verdict)
     _check_flags(answered, shards, verdict)
+    canaries.judge(exchanges, timeline, verdict)
 
     @lru_cache(maxsize=4)  # Rollbacks name the same few exports again and again.
     def references(export: str, index: str) -> Reference:

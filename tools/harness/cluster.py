@@ -1,6 +1,7 @@
 """Drives a local cluster through the genpin commands, and keeps the timeline for the checker."""
 
 import json
+import re
 import shutil
 import signal
 import socket
@@ -50,6 +51,10 @@ class Rollout:
         if result.returncode == 0:
             self.publication.generation = int(result.stdout.split()[-1])
             self.publication.outcome = "acknowledged" if self._waits else "staged"
+            if self._waits and self.publication.canary_percent and not self.publication.bake_seconds:
+                self.publication.outcome = "canary"
+        elif retreated := re.search(r"generation (\d+) was a canary, and has retreated", result.stderr):
+            self.publication.generation, self.publication.outcome = int(retreated[1]), "retreated"
         elif result.returncode > 0:
             self.publication.outcome = "refused"
         return result
@@ -241,6 +246,9 @@ class Cluster:
 
     def _start_rollout(self, export: str, index: str, command: str, *args: object) -> Rollout:
         publication = Publication(export, index, time.time_ns(), 0, "unknown")
+        publication.canary_percent, publication.bake_seconds = (
+            float(str(args[args.index(flag) + 1])) if flag in args else 0 for flag in ("--canary", "--bake")
+        )
         self.timeline.publications.append(publication)
         limit = [] if "--timeout" in args else ["--timeout", ROLLOUT_TIMEOUT_S]
         process = self.start(command, *args, *limit)
@@ -251,6 +259,25 @@ class Cluster:
 
     def rollback(self, generation: int, *flags: object) -> int:
         return self.start_rollback(generation, *flags).generation()
+
+    def promote(self, generation: int) -> None:
+        started_ns = time.time_ns()
+        self.run("promote", generation)
+        self._acknowledged(generation, generation, started_ns)
+
+    def wait_for_retreat(self, canary: int) -> str:
+        """Returns the controller's reason, once the generation that ends the canary is acknowledged."""
+        status = self.wait_for_status("the retreat", lambda now: now["acknowledged"] > canary)
+        history = {entry["id"]: entry for entry in status["history"]}
+        began = min(one.started_ns for one in self.timeline.publications if one.generation == canary)
+        self._acknowledged(status["serving"], history[status["serving"]]["rollback_of"], began)
+        return str(history[canary]["retreat_reason"])
+
+    def _acknowledged(self, generation: int, files_of: int, started_ns: int) -> None:
+        source = next(one for one in self.timeline.publications if one.generation == files_of)
+        self.timeline.publications.append(
+            Publication(source.export, source.index, started_ns, time.time_ns(), "acknowledged", generation)
+        )
 
     def takedown(self, action: Literal["add", "remove"], ids: Iterable[int]) -> None:
         listed = [int(item) for item in ids]

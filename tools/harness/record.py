@@ -112,6 +112,7 @@ class Request:
     filter: list[Condition]
     cap: Cap | None
     exclude_bloom: bytes
+    routing_key: bytes
     query_vectors: list[Vector]
     min_per_vector: int
     liked: np.ndarray
@@ -140,6 +141,7 @@ class Request:
             min_per_vector=int(get("min_per_vector", 0)),
             liked=_ids(get("like_item_ids", [])),
             return_item_vectors=get("return_item_vectors", False),
+            routing_key=base64.urlsafe_b64decode(get("routing_key", "") + "=="),
             to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET},
         )
 

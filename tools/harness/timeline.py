@@ -7,14 +7,16 @@ from typing import Literal
 
 # acknowledged: the command returned on the acknowledgement.
 # staged: it returned earlier (--no-wait), and the generation may be served.
+# canary: it returned when the generation had its share of routing keys.
+# retreated: it failed, since the generation was a canary and has been withdrawn.
 # refused: it failed, or its generation was aborted or superseded, so that may never be served.
 # unknown: it was killed or lost touch with the cluster, and may have staged a generation.
-Outcome = Literal["acknowledged", "staged", "refused", "unknown"]
+Outcome = Literal["acknowledged", "staged", "canary", "retreated", "refused", "unknown"]
 
 
 @dataclass
 class Publication:
-    """One run of `publish` or `rollback`. Times are Unix nanoseconds."""
+    """One run of `publish`, `promote` or `rollback`, or a retreat. Times are Unix nanoseconds."""
 
     export: str
     index: str
@@ -22,6 +24,8 @@ class Publication:
     ended_ns: int
     outcome: Outcome
     generation: int | None = None
+    canary_percent: float = 0
+    bake_seconds: float = 0
 
 
 @dataclass

@@ -6,7 +6,9 @@ from typing import Any, Literal
 
 import numpy as np
 
-Promise = Literal["one generation", "cutover", "coverage", "eligibility", "length", "form", "recall"]
+Promise = Literal[
+    "one generation", "cutover", "canary", "coverage", "eligibility", "length", "form", "recall"
+]
 
 _MOST_EXAMPLES = 3
 

@@ -18,7 +18,7 @@ const Command kAccept(33, [](CLI::App& app) {
   const CLI::Option* no_wait = command.add_flag("--no-wait", "Return without waiting for the cutover");
   OnCluster(command, [acceptance, no_wait](Operator& cluster) -> absl::Status {
     ASSIGN_OR_RETURN(const pb::Claim claim, cluster.Accept(*acceptance));
-    return FollowRollout(cluster, claim, no_wait->empty());
+    return FollowRollout(cluster, claim, {.no_wait = !no_wait->empty()});
   });
 });
 

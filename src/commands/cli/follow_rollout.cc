@@ -13,6 +13,7 @@
 #include "commands/cli/operate.h"
 #include "commands/cli/progress_bar.h"
 #include "io/store/deadline.h"
+#include "roles/controller/cutover/judge.h"
 
 namespace genpin {
 namespace {
@@ -38,6 +39,8 @@ void ShowRollout(const pb::ClusterStatus& status, uint64_t id, ProgressBar& bar)
       status.waiting_for().empty() ? "" : absl::StrCat("waiting for ", status.waiting_for());
   if (status.serving().number_value() >= static_cast<double>(id)) {
     bar.Show("Cutting over", 1, waiting);
+  } else if (const pb::ClusterStatus::Canary& canary = status.canary(); canary.generation() == id) {
+    bar.Show(absl::StrCat("Canary ", canary.state()), 1, waiting);
   } else if (rollout.generation() != id) {
     // A running controller has yet to see the staging, so what it waits for is out of date.
     bar.Show("Rolling out", 0, status.controller().empty() ? waiting : "");
@@ -54,10 +57,35 @@ std::string Failure(pb::RolloutReport report, std::string_view outcome, std::str
   return ToJson(report) + '\n';
 }
 
+void AddCanaryFlags(CLI::App& command, std::optional<pb::CanaryTerms>& canary) {
+  const auto terms = [&canary]() -> pb::CanaryTerms& { return canary ? *canary : canary.emplace(); };
+  // A canary exposes only some users to a bad model, and finds rare failures that the trial misses. It is off
+  // because it needs requests with a routing key, and replicas scan two generations meanwhile. Turn it on for
+  // a changed model. See journal/canary-commit-rule.md.
+  CLI::Option* percent =
+      command
+          .add_option_function<double>(
+              "--canary", [terms](double value) { terms().set_percent(value); },
+              "Serve this percentage of routing keys first, until `genpin promote` or `genpin rollback`")
+          ->check(CLI::Range(0.001, 100.0));
+  command
+      .add_option_function<double>(
+          "--bake", [terms](double value) { terms().set_bake_seconds(value); },
+          "Have the controller promote the canary after so many seconds, and wait for that")
+      ->check(CLI::Range(0.001, 1e9))
+      ->needs(percent);
+  command
+      .add_option_function<std::string>(
+          "--judge", [terms](const std::string& url) { terms().set_judge(url); },
+          "A URL to which the controller posts the canary's figures; it retreats unless the answer is 2xx")
+      ->check([](const std::string& url) { return std::string(CheckJudgeUrl(url).message()); })
+      ->needs(percent);
+}
+
 }  // namespace
 
-absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, bool wait) {
-  RolloutCommand rollout({.no_wait = !wait});
+absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, const RolloutFlags& flags) {
+  RolloutCommand rollout(flags);
   const absl::Status status = rollout.StageAndFollow(cluster, [&] { return claim; }, nullptr);
   rollout.Finish(status);
   return status;
@@ -70,6 +98,7 @@ void RolloutCommand::Define(CLI::App& command,
   if (command.get_name() == "publish") {
     command.add_flag("--allow-older", flags->stage.allow_older,
                      "Go on even if the serving or the staged model came after this one");
+    AddCanaryFlags(command, flags->stage.canary);
   }
   command.add_flag("--no-wait", flags->no_wait, "Return once the generation is staged");
   command.add_flag("--leave-held", flags->leave_held,
@@ -154,7 +183,17 @@ absl::Status RolloutCommand::StageAndFollow(Operator& cluster,
     if (!earlier) std::cerr << kGoesOn;
     return absl::OkStatus();
   }
-  RETURN_IF_ERROR(Await(cluster, claim));
+  const absl::Status status = Await(cluster, claim);
+  retreated_ = HasRetreated(status);
+  if (open_percent_) {
+    report_.set_outcome("canary");
+    std::cerr << absl::StrFormat(
+        "Generation %d is a canary, and answers %g%% of routing keys. `genpin promote %d` gives it all "
+        "requests, and `genpin rollback` ends it.\n",
+        id, *open_percent_, id);
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(status);
   std::cerr << "Generation " << id << " is acknowledged: no response comes from an older one.\n";
   return absl::OkStatus();
 }
@@ -168,6 +207,7 @@ absl::Status RolloutCommand::Await(Operator& cluster, const pb::Claim& claim) {
     return cluster.AwaitAcknowledgement(claim, [&](const pb::ClusterStatus& status) {
       ShowRollout(status, id, bar);
       if (!status.waiting_for().empty()) waiting_for = absl::StrCat(", waiting for ", status.waiting_for());
+      if (status.canary().generation() == id) RETURN_IF_ERROR(FollowCanary(cluster, status.canary()));
       held_ = flags_.leave_held && status.held() && status.rollout().generation() == id;
       if (held_)
         return absl::FailedPreconditionError(absl::StrCat("generation ", id, " is held", waiting_for));
@@ -188,6 +228,23 @@ absl::Status RolloutCommand::Await(Operator& cluster, const pb::Claim& claim) {
                                          " could not be withdrawn, and may serve; see `genpin status`"));
 }
 
+// Orders are repeated for as long as they do not show, since a restored etcd forgets them.
+absl::Status RolloutCommand::FollowCanary(Operator& cluster, const pb::ClusterStatus::Canary& canary) {
+  IfStopped(
+      "canary",
+      "The canary goes on without this command: `genpin status` shows it, and `genpin rollback` ends it.\n");
+  if (canary.state() == "retreating") return absl::OkStatus();
+  if (BootClock::now() >= deadline_) {
+    cluster.Retreat(canary.generation(), "its publisher's --timeout ran out").IgnoreError();
+  } else if (flags_.promotes) {
+    if (canary.state() != "promoting") cluster.Promote(canary.generation()).IgnoreError();
+  } else if (canary.state() == "open" && canary.bake_seconds() == 0) {
+    open_percent_ = canary.percent();
+    return absl::AlreadyExistsError("the canary is open");
+  }
+  return absl::OkStatus();
+}
+
 void RolloutCommand::Finish(const absl::Status& status) {
   watchdog_ = {};
   for (const int number : {SIGINT, SIGTERM}) std::signal(number, SIG_IGN);  // The last word is said once.
@@ -196,7 +253,8 @@ void RolloutCommand::Finish(const absl::Status& status) {
   if (flags_.json && status.ok()) {
     std::cout << ToJson(report_) << '\n';
   } else if (flags_.json) {
-    std::cout << Failure(report_, held_ ? "held" : may_serve ? "unknown" : "refused", status.message());
+    const char* const fate = may_serve ? "unknown" : "refused";
+    std::cout << Failure(report_, held_ ? "held" : retreated_ ? "retreated" : fate, status.message());
   } else if (status.ok() && staged) {
     std::cout << report_.generation() << '\n';
   }

@@ -19,12 +19,14 @@ struct RolloutFlags {
   bool no_wait = false;
   bool leave_held = false;
   bool json = false;
+  bool promotes = false;  // the command has ordered a canary's promotion
   std::optional<double> timeout_seconds;
 };
 
 // Ends a command that has staged `claim`. If `wait`, shows the rollout's progress until the
-// acknowledgement. On success, prints the id to standard output.
-absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, bool wait);
+// acknowledgement, or until a canary that does not bake is open. On success, prints the id to standard
+// output.
+absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, const RolloutFlags& flags);
 
 // One run of `publish` or `rollback`.
 class RolloutCommand {
@@ -52,18 +54,22 @@ class RolloutCommand {
                               const IsOurs& is_ours);
 
  private:
-  friend absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, bool wait);
+  friend absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, const RolloutFlags& flags);
 
   explicit RolloutCommand(const RolloutFlags& flags);
 
   void IfStopped(std::string_view outcome, std::string_view words) const;
   absl::Status Await(Operator& cluster, const pb::Claim& claim);
+  // An error ends the wait.
+  absl::Status FollowCanary(Operator& cluster, const pb::ClusterStatus::Canary& canary);
   void Finish(const absl::Status& status);
 
   const RolloutFlags flags_;
   Instant deadline_ = Instant::max();
   pb::RolloutReport report_;
   bool held_ = false;
+  bool retreated_ = false;
+  std::optional<double> open_percent_;
   std::jthread watchdog_;
 };
 

@@ -77,6 +77,9 @@ void AddLoad(CLI::App& app) {
       ->check(CLI::Range(1, 1000));
   command.add_option("--min-position", flags->min_position,
                      "The least position of the item log that answers cover");
+  command
+      .add_option("--routing-keys", options.users, "Give each request without a routing key one of so many")
+      ->check(CLI::PositiveNumber);
   CLI::Option* unary =
       command.add_flag("--unary", flags->unary, "Make unary gRPC calls instead of streaming");
   command.add_flag("--http", flags->http, "Post JSON instead of streaming")->excludes(unary);

@@ -81,6 +81,13 @@ absl::Status CheckMayStage(Operator& cluster, const pb::Manifest& manifest, cons
   return Precedence(cluster.catalog(), claim).Check(record);
 }
 
+// Before the checks, which take minutes. One that is about to end is left to the staging.
+absl::Status CheckNoCanary(Operator& cluster) {
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  if (!record.has_canary() || record.canary().course() != pb::Canary::UNDECIDED) return absl::OkStatus();
+  return Precedence(cluster.catalog(), {}).Check(record);
+}
+
 // What its publisher chose. Timings and an index's files differ from run to run.
 auto Choices(const pb::Manifest& manifest) {
   const pb::SearchSettings& settings = manifest.calibration().settings();
@@ -126,6 +133,7 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
   YieldToOthers();
   ProgressBar bar;
   RETURN_IF_ERROR(cluster.ReadConfig().status());
+  RETURN_IF_ERROR(CheckNoCanary(cluster));
   if (absl::Status expected = cluster.CheckServing(rollout.stage_options()); !expected.ok()) {
     ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(arguments.publish.index));
     const auto same_run = [&](const auto&, const pb::Manifest& serving) {

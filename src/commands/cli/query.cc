@@ -31,6 +31,7 @@ struct QueryFlags {
   uint32_t count = 0;
   uint64_t min_generation = 0;
   uint64_t min_position = 0;
+  std::string routing_key;
   bool require_complete = false;
   bool return_item_vectors = false;
   bool json = false;
@@ -84,6 +85,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   request.set_min_per_vector(flags.min_per_vector);
   request.set_min_generation(flags.min_generation);
   request.set_min_position(flags.min_position);
+  request.set_routing_key(flags.routing_key);
   request.set_require_complete(flags.require_complete);
   request.set_return_item_vectors(flags.return_item_vectors);
   return request;
@@ -143,6 +145,8 @@ void AddQuery(CLI::App& app) {
   command.add_option("--min-generation", flags->min_generation, "Fail rather than answer from an older one");
   command.add_option("--min-position", flags->min_position,
                      "Wait for this position of the item log, or fail");
+  command.add_option("--routing-key", flags->routing_key,
+                     "Stands for the user, and decides whether a canary answers");
   command.add_flag("--require-complete", flags->require_complete, "Fail rather than answer in part");
   CLI::Option* const json = command.add_flag("--json", flags->json, "Print the response as JSON");
   command.add_flag("--return-item-vectors", flags->return_item_vectors, "Include the items' vectors")

@@ -62,6 +62,7 @@ class Run {
       ASSIGN_OR_RETURN(client, Connect(options_));
     }
     schedule_.rate = options_.rate / static_cast<double>(clients.size());
+    schedule_.users = options_.users;
     schedule_.start =
         std::max(absl::Now() + kConnectTime,
                  absl::UnixEpoch() + absl::Seconds(options_.start_at - options_.warmup_seconds));

@@ -26,6 +26,7 @@ struct LoadOptions {
   double warmup_seconds = 0;
   double start_at = 0;  // the earliest Unix time for the end of the warm-up
   Path record;          // empty means none
+  uint64_t users = 0;   // a request without a routing key gets one of so many
   size_t sample = 10'000;
 };
 

@@ -75,6 +75,8 @@ ClientQuery Sender::QueryFor(v1::CandidatesRequest request, absl::Time due) {
   // Real traffic does not repeat, so nothing may gain from having seen a history before.
   if (request.weights().empty()) request.mutable_weights()->Resize(request.item_ids_size(), 1);
   for (float& weight : *request.mutable_weights()) weight *= absl::Uniform(random_, 0.9F, 1.1F);
+  if (schedule_.users > 0 && request.routing_key().empty())
+    request.set_routing_key(std::to_string(absl::Uniform<uint64_t>(random_, 0, schedule_.users)));
   if (due < schedule_.measure_from) return {std::move(request), [](const Outcome&) {}};
 
   ++unfinished_;

@@ -20,6 +20,7 @@ struct Schedule {
   absl::Time start;
   absl::Time measure_from;  // earlier requests are the warm-up, and leave no trace
   absl::Time end;
+  uint64_t users = 0;  // as in LoadOptions
 };
 
 // One thread that sends Poisson arrivals through a client of its own, however the answers lag.

@@ -14,6 +14,7 @@
 #include "absl/strings/str_cat.h"
 #include "io/net/look_up.h"
 #include "io/store/deadline.h"
+#include "io/tls/authorities.h"
 
 namespace genpin {
 namespace {
@@ -43,13 +44,6 @@ CurlList AddressesOf(const http::URI& uri) {
     entry += address.is_v6() ? "[" + address.to_string() + "]" : address.to_string();
   }
   return {entry.empty() ? nullptr : curl_slist_append(nullptr, entry.c_str()), curl_slist_free_all};
-}
-
-// libcurl's own default is a path on the machine that built it.
-std::string TrustedAuthorities() {
-  if (const char* const bundle = std::getenv("AWS_CA_BUNDLE")) return bundle;
-  const char* const red_hat = "/etc/pki/tls/certs/ca-bundle.crt";
-  return std::filesystem::exists(red_hat) ? red_hat : "/etc/ssl/certs/ca-certificates.crt";
 }
 
 // The request that this thread is making.
@@ -131,7 +125,7 @@ class Factory final : public http::HttpClientFactory {
   std::shared_ptr<http::HttpClient> CreateHttpClient(
       const Aws::Client::ClientConfiguration& given) const override {
     Aws::Client::ClientConfiguration config = given;
-    config.caFile = TrustedAuthorities();
+    config.caFile = TrustedAuthorities("AWS_CA_BUNDLE");
     // The SDK's own clients, which fetch credentials, keep the short limits that it gives them.
     // A proxy would answer them with its own machine's role.
     if (config.lowSpeedLimit == 0) return std::make_shared<Client>(config);

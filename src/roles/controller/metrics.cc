@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "prometheus/gauge.h"
 #include "prometheus/registry.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/record.h"
 #include "rollout/record/status/status_view.h"
 
@@ -15,6 +16,13 @@ namespace {
 double AgeOf(const pb::Record& record, uint64_t id) {
   const pb::HistoryEntry* entry = FindInHistory(record, id);
   return entry == nullptr ? 0 : absl::ToUnixSeconds(absl::Now()) - entry->claim().time().seconds();
+}
+
+bool ServesARetreat(const pb::Record& record) {
+  return std::ranges::any_of(record.history(), [&](const pb::HistoryEntry& entry) {
+    return entry.outcome() == pb::HistoryEntry::RETREATED &&
+           entry.claim().generation().id() > record.predecessor().id();
+  });
 }
 
 }  // namespace
@@ -33,11 +41,19 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   generation.Add({{"state", "serving"}}).Set(record.floor().id());
   generation.Add({{"state", "staged"}}).Set(record.staged().id());
   generation.Add({{"state", "acknowledged"}}).Set(record.acknowledged());
+  generation.Add({{"state", "canary"}}).Set(record.canary().generation().id());
+  Gauge(registry, "genpin_canary_percent", "The canary's share of routing keys; 0 unless one is open.")
+      .Set(OpenPercent(record));
+  Gauge(registry, "genpin_canary_retreated", "1 while the serving generation is the retreat from a canary.")
+      .Set(ServesARetreat(record) ? 1 : 0);
   Gauge(registry, "genpin_generation_age_seconds", "Time since the serving generation was published.")
       .Set(AgeOf(record, record.floor().id()));
   const uint64_t unacknowledged = record.acknowledged() < record.floor().id() ? record.floor().id() : 0;
+  // A canary may be meant to stay open for days.
+  const bool settled = record.has_canary() && record.canary().course() == pb::Canary::UNDECIDED;
+  const uint64_t rolling = settled ? 0 : record.staged().id();
   Gauge(registry, "genpin_rollout_age_seconds", "Time since the rollout under way began; 0 if there is none.")
-      .Set(std::max(AgeOf(record, unacknowledged), AgeOf(record, record.staged().id())));
+      .Set(std::max(AgeOf(record, unacknowledged), AgeOf(record, rolling)));
 
   Gauge(registry, "genpin_rollout_held", "1 while the staged generation waits for an operator.")
       .Set(status.held() ? 1 : 0);

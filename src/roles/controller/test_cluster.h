@@ -75,8 +75,12 @@ class TestCluster : public testing::Test, protected Environment {
   }
 
   void RestartController(Store& its_store) {
-    driver.emplace(*etcd, StoreLayout(its_store), static_cast<Environment&>(*this),
-                   [this](const auto&, const auto&) { return Nodes(); });
+    driver.emplace(
+        *etcd, StoreLayout(its_store), static_cast<Environment&>(*this),
+        [this](const auto&, const auto&) { return Nodes(); }, [](const pb::Record&) { return ""; },
+        [this](const auto&, const auto&) {
+          return std::async(std::launch::deferred, [this] { return judge_reply; });
+        });
     takedown_writer.emplace(*etcd, StoreLayout(its_store), static_cast<Environment&>(*this),
                             takedown_keeper.emplace(StoreLayout(its_store)));
   }
@@ -124,6 +128,8 @@ class TestCluster : public testing::Test, protected Environment {
   absl::StatusOr<step::Wait> waiting;
   Fence heard_by_a_gateway;
   bool nodes_load = true;
+  pb::CanaryReport canary_report;
+  JudgeReply judge_reply;
 
   LiveNodes Nodes() const { return Nodes(Record()); }
   LiveNodes Nodes(const pb::Record& record) const {
@@ -139,6 +145,7 @@ class TestCluster : public testing::Test, protected Environment {
     }
     *sample.nodes.at("gb").mutable_floor() = RefOf(heard_by_a_gateway.floor);
     sample.nodes.at("gb").set_takedowns(heard_by_a_gateway.takedowns);
+    *sample.nodes.at("gb").mutable_canary_report() = canary_report;
     return sample.nodes;
   }
 };

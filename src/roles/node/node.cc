@@ -145,6 +145,7 @@ std::optional<Pin> Node::PinTrial() const {
   absl::StatusOr<Pin> pin = PinFloor();
   if (!pin.ok()) return std::nullopt;
   pin->generation = Find(heard.ids.staged, 0);
+  pin->canary = nullptr;
   return pin->generation && pin->generation->Health().ok() ? std::optional(*std::move(pin)) : std::nullopt;
 }
 

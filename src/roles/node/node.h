@@ -70,6 +70,10 @@ struct Pin {
   uint32_t takedown_check = 0;               // the list's Check()
   std::shared_ptr<const Restored> restored;  // as in Takedowns
   uint64_t item_position = 0;                // likewise
+  // Null unless there is one, and it is loaded. It may take the place of `generation` before a request
+  // begins.
+  std::shared_ptr<const Resident> canary;
+  double canary_percent = 0;  // of routing keys
 };
 
 struct ReplicaEntry {
@@ -114,6 +118,7 @@ struct LoadReport {
   bool refusing = false;             // these two are set by the node, as in its status
   bool just_ready = false;
   std::vector<std::string> attributes_in_use;
+  pb::CanaryReport canary;
 };
 
 struct MemoryRoom {

@@ -21,6 +21,7 @@ absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(const StoreLayou
   };
   RETURN_IF_ERROR(add(KeyOf(record.staged()), kStaged));
   RETURN_IF_ERROR(add(KeyOf(record.floor()), kServing));
+  RETURN_IF_ERROR(add(KeyOf(record.canary().generation()), kRollbackTarget));  // while it retreats
   ASSIGN_OR_RETURN(std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, std::move(markers)));
   for (const RollbackTarget& target : targets) RETURN_IF_ERROR(add(target, kRollbackTarget));

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "absl/strings/cord.h"
 #include "base/status.h"
 #include "io/store/deadline.h"
 #include "rollout/manifest/manifest.h"
 #include "rollout/operator/precedence.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/status/status_view.h"
@@ -29,6 +31,7 @@ constexpr Duration kStatusInterval = 400ms;
 constexpr Duration kFirstSwapPause = 2ms;
 constexpr Duration kLongestSwapPause = 250ms;
 constexpr Duration kSwapPatience = 60s;
+constexpr std::string_view kRetreated = "genpin/retreated";
 constexpr int kMostRollbackClaims = 5;
 // Long enough for another controller to take over.
 constexpr Duration kPatienceWithLeader = 15s;
@@ -48,6 +51,13 @@ std::string_view FateOf(const pb::HistoryEntry& entry) {
   return entry.outcome() == pb::HistoryEntry::ABORTED ? "was aborted" : "was superseded by a later one";
 }
 
+absl::Status CheckStoreOf(const StoreLayout& catalog, const absl::StatusOr<pb::Record>& record) {
+  // A store that holds no cluster says more than an etcd that holds none.
+  if (absl::IsNotFound(record.status())) RETURN_IF_ERROR(catalog.ReadConfig().status());
+  RETURN_IF_ERROR(record.status());
+  return CheckCurrentStore(catalog, *record);
+}
+
 absl::Status CheckIfServing(const StageOptions& options, uint64_t serving) {
   if (options.if_serving.value_or(serving) == serving) return absl::OkStatus();
   return absl::FailedPreconditionError(
@@ -55,9 +65,30 @@ absl::Status CheckIfServing(const StageOptions& options, uint64_t serving) {
                    serving == 0 ? "no generation" : absl::StrCat("generation ", serving), " is serving"));
 }
 
+absl::Status CheckMayBeCanary(const StageOptions& options, const pb::Record& record) {
+  if (!options.canary) return absl::OkStatus();
+  if (record.floor().id() == 0) {
+    return absl::FailedPreconditionError(
+        "a canary needs a serving generation for the other requests; publish the first without --canary");
+  }
+  if (record.format() >= kRecordFormat) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "a canary needs every node and controller to run 0.6.0 or later; finish the upgrade, which `genpin "
+      "status` shows, and try again a minute later");
+}
+
 absl::Status NothingStagedError() { return absl::FailedPreconditionError("no generation is staged"); }
 
+absl::Status CanaryError(const pb::Record& record) {
+  const uint64_t id = record.canary().generation().id();
+  return absl::FailedPreconditionError(
+      absl::StrCat("generation ", id, " is a canary, and may have served. Only `genpin rollback --to ",
+                   record.floor().id(), "` or `genpin promote ", id, "` ends it"));
+}
+
 }  // namespace
+
+bool HasRetreated(const absl::Status& status) { return status.GetPayload(kRetreated).has_value(); }
 
 absl::StatusOr<Operator> Operator::Open(const std::vector<std::string>& etcd, const std::string& store,
                                         const Security& security) {
@@ -78,10 +109,7 @@ absl::StatusOr<pb::Record> Operator::ReadRecord() {
 
 absl::StatusOr<pb::ClusterConfig> Operator::ReadConfig() {
   const absl::StatusOr<pb::Record> record = ReadRecord();
-  // A store that holds no cluster says more than an etcd that holds none.
-  if (absl::IsNotFound(record.status())) RETURN_IF_ERROR(catalog().ReadConfig().status());
-  RETURN_IF_ERROR(record.status());
-  RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
+  RETURN_IF_ERROR(CheckStoreOf(catalog(), record));
   return record->config();
 }
 
@@ -152,10 +180,11 @@ absl::StatusOr<pb::Record> Operator::Update(absl::FunctionRef<absl::Status(pb::R
 }
 
 absl::Status Operator::CheckServing(const StageOptions& options) {
-  if (!options.if_serving) return absl::OkStatus();
+  if (!options.if_serving && !options.canary) return absl::OkStatus();
   // The store is ahead of an etcd that was restored.
   ASSIGN_OR_RETURN(const Fence marked, catalog().ReadFence());
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
+  RETURN_IF_ERROR(CheckMayBeCanary(options, record));
   return CheckIfServing(options, std::max(record.floor().id(), marked.floor.id));
 }
 
@@ -207,10 +236,12 @@ absl::Status Operator::StageClaim(const pb::Claim& claim, const StageOptions& op
     const pb::HistoryEntry* entry = FindInHistory(record, claim.generation().id());
     if (entry != nullptr && IsSameClaim(entry->claim(), claim)) return absl::OkStatus();
     RETURN_IF_ERROR(CheckIfServing(options, record.floor().id()));
+    RETURN_IF_ERROR(CheckMayBeCanary(options, record));
     RETURN_IF_ERROR(precedence.Check(record));
     superseded = record.has_staged() ? std::optional(ClaimInHistory(record, record.staged())) : std::nullopt;
     absl::Status status = StageIn(record, claim, options.accept_cost);
     overtaken = !status.ok();
+    if (options.canary) *record.mutable_staged_terms() = *options.canary;
     return status;
   };
   RETURN_IF_ERROR(Update(stage).status());
@@ -226,14 +257,24 @@ absl::StatusOr<pb::Claim> Operator::StageRollback(uint64_t to, StageOptions opti
     ASSIGN_OR_RETURN(const std::optional<GenerationKey> served, FindCommitted(catalog(), record, to));
     if (!served) {
       RETURN_IF_ERROR(catalog().ReadClaim(to).status());
-      return absl::FailedPreconditionError(
-          absl::StrCat("generation ", to, " has never served; `genpin status` lists those that have"));
+      const pb::HistoryEntry* entry = FindInHistory(record, to);
+      const bool was_canary = entry != nullptr && entry->outcome() == pb::HistoryEntry::RETREATED;
+      return absl::FailedPreconditionError(absl::StrCat("generation ", to, " has never served",
+                                                        was_canary ? " all requests" : "",
+                                                        "; `genpin status` lists those that have"));
     }
     ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(served->manifest));
     ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(catalog(), manifest, *environment_));
     return Stage(served->manifest, options);
   };
-  RETURN_IF_ERROR(ReadConfig().status());
+  const absl::StatusOr<pb::Record> before = ReadRecord();
+  if (before.ok() && before->has_canary()) {
+    RETURN_IF_ERROR(CheckIfServing(options, before->floor().id()));
+    options.if_serving.reset();
+    ASSIGN_OR_RETURN(const std::optional<pb::Claim> retreat, RetreatFor(to, *before));
+    if (retreat) return *retreat;
+  }
+  RETURN_IF_ERROR(CheckStoreOf(catalog(), before));
   absl::StatusOr<pb::Claim> claim = attempt();
   if (!absl::IsNotFound(claim.status())) return claim;
   return absl::NotFoundError(absl::StrCat("generation ", to, " does not exist or has been cleaned up (",
@@ -297,11 +338,20 @@ absl::Status Operator::Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Re
 
 absl::StatusOr<bool> Operator::HasSucceeded(const pb::Record& record, const pb::Claim& claim) {
   const GenerationKey ours = KeyOf(claim.generation());
-  if (KeyOf(record.staged()) == ours) return false;
+  if (KeyOf(record.staged()) == ours || FenceOf(record).canary == ours) return false;
   const pb::HistoryEntry* entry = FindOwn(record, claim);
   if (entry != nullptr && entry->outcome() == pb::HistoryEntry::ACKNOWLEDGED) return true;
   ASSIGN_OR_RETURN(const std::optional<GenerationKey> committed, FindCommitted(catalog(), record, ours.id));
   if (committed == ours) return record.acknowledged() >= ours.id;
+  if (entry != nullptr && entry->outcome() == pb::HistoryEntry::RETREATED) {
+    if (record.acknowledged() < ours.id) return false;
+    absl::Status retreated = absl::FailedPreconditionError(
+        absl::StrCat("generation ", ours.id, " was a canary, and has retreated",
+                     entry->retreat_reason().empty() ? "" : ", since ", entry->retreat_reason(),
+                     ". Generation ", record.floor().id(), " serves"));
+    retreated.SetPayload(kRetreated, absl::Cord());
+    return retreated;
+  }
   if (entry != nullptr) return Bury(claim, FateOf(*entry));
   // A plain read can be stale, so only a write shows that etcd has really forgotten it.
   ASSIGN_OR_RETURN(const pb::Record current, Update([](pb::Record&) { return absl::OkStatus(); }));
@@ -333,6 +383,8 @@ absl::StatusOr<pb::Claim> Operator::Abort() {
   std::optional<pb::Claim> claim;
   RETURN_IF_ERROR(Update([&](pb::Record& record) {
                     if (!claim && !record.has_staged()) return NothingStagedError();
+                    if (!claim && (StagedIsCanary(record) || StagedIsRetreat(record)))
+                      return CanaryError(record);
                     if (!claim) claim = ClaimInHistory(record, record.staged());
                     const GenerationKey key = KeyOf(claim->generation());
                     if (KeyOf(record.staged()) == key) WithdrawStaged(record, pb::HistoryEntry::ABORTED);

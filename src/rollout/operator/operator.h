@@ -32,6 +32,7 @@ struct StageOptions {
   bool allow_older = false;            // go on even if the serving or the staged model came after this one
   uint64_t above = 0;                  // take a higher id than this
   uint64_t rollback_of = 0;
+  std::optional<pb::CanaryTerms> canary;
 };
 
 struct Recovery {
@@ -53,6 +54,10 @@ using StatusCallback = std::function<absl::Status(const pb::ClusterStatus&)>;
 // Called now and then during a long wait, with words that complete "waiting for ...".
 using WaitCallback = std::function<void(const std::string&)>;
 
+// Whether an error of AwaitAcknowledgement means that the generation was a canary, whose retreat is
+// acknowledged.
+bool HasRetreated(const absl::Status& status);
+
 // Not thread-safe, though its catalog is.
 class Operator {
  public:
@@ -73,15 +78,23 @@ class Operator {
   // Claims an id for a stored manifest and stages it. From then on it goes on without the caller.
   // After any error but UNKNOWN, the generation never serves. precedence.h says what it may supersede.
   absl::StatusOr<pb::Claim> Stage(const std::string& manifest_digest, const StageOptions& options = {});
-  // Stages the manifest of an earlier generation under a new id.
+  // Stages the manifest of an earlier generation under a new id. A canary retreats first, and if `to` has the
+  // floor's manifest, that retreat is the rollback.
   absl::StatusOr<pb::Claim> StageRollback(uint64_t to, StageOptions options = {});
   // Waits through outages for as long as `on_status` allows. ABORTED means that the generation was
-  // aborted or superseded, and that it has never been served and never will be.
+  // aborted or superseded, and that it has never been served and never will be. For a canary, see
+  // HasRetreated.
   absl::Status AwaitAcknowledgement(const pb::Claim& claim, const StatusCallback& on_status = nullptr);
 
   // Gives up on a generation. ABORTED, saying its `fate`, if it never serves. OK if that is too late, as it
   // is cleared to commit. After any other error it may serve.
   absl::Status Withdraw(const pb::Claim& claim, std::string_view fate);
+
+  // Has the leader commit the canary `id`, and returns its claim. Repeating it is harmless.
+  absl::StatusOr<pb::Claim> Promote(uint64_t id);
+  // Closes the share of the canary `id`, and has the leader end it. Does nothing if it is no canary now.
+  // Needs etcd alone.
+  absl::StatusOr<pb::Record> Retreat(uint64_t id, std::string_view reason);
 
   // Both act on the staged generation, and return it. An abort takes effect at once, but is UNKNOWN unless a
   // leader confirms that no restore of etcd can undo it.
@@ -150,6 +163,8 @@ class Operator {
   // `overtaken` is set if it failed only because a higher id was staged first.
   absl::Status StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
                           bool& overtaken);
+  // Ends the canary of `before`. Returns the retreat's claim, if that is a rollback to `to`.
+  absl::StatusOr<std::optional<pb::Claim>> RetreatFor(uint64_t to, const pb::Record& before);
   absl::StatusOr<bool> HasSucceeded(const pb::Record& record, const pb::Claim& claim);
   // Marks a withdrawn generation dead. Returns the error that its publisher is owed.
   absl::Status Bury(const pb::Claim& claim, std::string_view fate);

@@ -21,6 +21,18 @@ uint64_t FirstStaged(std::string_view run, const std::vector<PastGeneration>& pa
 }  // namespace
 
 absl::Status Precedence::Check(const pb::Record& record) {
+  if (const pb::Canary& canary = record.canary(); record.has_canary()) {
+    const uint64_t id = canary.generation().id();
+    if (canary.course() == pb::Canary::UNDECIDED) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "generation %d is a canary; end that first, with `genpin promote %d` or `genpin rollback --to %d`",
+          id, id, record.floor().id()));
+    }
+    if (canary.course() == pb::Canary::PROMOTION || claim_.rollback_of() == 0) {
+      return absl::FailedPreconditionError(absl::StrCat(
+          "generation ", id, " is a canary, and about to end; try again once `genpin status` shows none"));
+    }
+  }
   if (!record.has_staged() || claim_.rollback_of() != 0) return absl::OkStatus();
   if (StagedIsRollback(record)) {
     return absl::FailedPreconditionError(absl::StrCat("generation ", record.staged().id(),

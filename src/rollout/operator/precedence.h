@@ -3,6 +3,7 @@
 // A rollback supersedes anything. A publish supersedes no rollback, and no training run that is newer than
 // its own, since jobs on a schedule would otherwise undo each other: a refresh of the serving run's catalog,
 // or the retry of an old job, would cost the cluster its new model. Runs are as old as their first staging.
+// Nothing supersedes a canary, but for a rollback once it is retreating.
 #pragma once
 
 #include <optional>

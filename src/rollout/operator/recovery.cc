@@ -120,8 +120,9 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NoRecordError();
     if (IsLost(record.status())) {
       record = NewRecord(config);
-      record->set_format(kControlFormat);  // until the leader has seen which releases the nodes run
-      CatchUp(*record, {fence.floor, std::max(fence.takedowns, whole_list)});
+      // Until the leader has seen which releases the nodes run. A canary shows that it has.
+      if (fence.canary.id == 0) record->set_format(kControlFormat);
+      CatchUp(*record, {fence.floor, std::max(fence.takedowns, whole_list), fence.canary});
     }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));

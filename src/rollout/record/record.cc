@@ -5,6 +5,7 @@
 #include "absl/log/check.h"
 #include "base/json.h"
 #include "base/status.h"
+#include "rollout/record/canary.h"
 
 namespace genpin {
 namespace {
@@ -23,9 +24,36 @@ void ClearStaged(pb::Record& record) {
   record.clear_trial();
   record.clear_objections();
   record.clear_accepted();
+  record.clear_staged_terms();
+  if (record.has_canary()) *record.mutable_staged() = record.canary().generation();
+}
+
+// For a floor or a canary that is at least as high.
+void EndCanary(pb::Record& record, uint64_t successor) {
+  const uint64_t id = record.canary().generation().id();
+  if (id == 0 || id > successor) return;
+  for (pb::HistoryEntry& entry : *record.mutable_history()) {
+    if (entry.claim().generation().id() != id || id == successor) continue;
+    entry.set_outcome(pb::HistoryEntry::RETREATED);
+    entry.set_retreat_reason(record.canary().retreat_reason());
+  }
+  record.clear_canary();
+  if (record.staged().id() == id) ClearStaged(record);
+}
+
+// etcd has lost its terms, and callers may have its id. So it can be neither resumed nor dropped.
+void RestoreCanary(pb::Record& record, const GenerationKey& canary) {
+  EndCanary(record, canary.id);
+  if (record.has_staged() && (record.staged().id() <= canary.id || !StagedIsRollback(record)))
+    WithdrawStaged(record, pb::HistoryEntry::SUPERSEDED);
+  *record.mutable_canary()->mutable_generation() = RefOf(canary);
+  if (!record.has_staged()) *record.mutable_staged() = RefOf(canary);
+  SetOutcome(record, canary.id, pb::HistoryEntry::CANARY);
+  OrderRetreat(record, "etcd had forgotten it");
 }
 
 void RaiseFloor(pb::Record& record, const GenerationKey& floor) {
+  EndCanary(record, floor.id);
   *record.mutable_predecessor() = record.floor();
   *record.mutable_floor() = RefOf(floor);
   // An entry with its id and other content came through a copy of the store.
@@ -42,6 +70,8 @@ void RaiseFloor(pb::Record& record, const GenerationKey& floor) {
 void Fence::Raise(const Fence& other) {
   if (other.floor.id > floor.id) floor = other.floor;
   takedowns = std::max(takedowns, other.takedowns);
+  if (other.canary.id > canary.id) canary = other.canary;
+  if (canary.id <= floor.id) canary = {};
 }
 
 GenerationKey KeyOf(const pb::GenerationRef& generation) {
@@ -77,7 +107,13 @@ void SetTakedownsInForce(pb::Record& record, const TakedownKey& takedowns) {
   record.clear_takedown_sources();
 }
 
-Fence FenceOf(const pb::Record& record) { return {KeyOf(record.floor()), record.takedowns()}; }
+Fence FenceOf(const pb::Record& record) {
+  return {KeyOf(record.floor()), record.takedowns(), KeyOf(record.canary().generation())};
+}
+
+Fence FenceOf(const pb::NodeStatus& node) {
+  return {KeyOf(node.floor()), node.takedowns(), KeyOf(node.canary())};
+}
 
 Duration PermitLife(const pb::ClusterConfig& config) { return std::chrono::milliseconds(config.permit_ms()); }
 
@@ -117,7 +153,8 @@ absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig&
 }
 
 bool IsAcknowledged(const pb::Record& record, const Fence& fence) {
-  return record.acknowledged() >= fence.floor.id && record.acknowledged_takedowns() >= fence.takedowns;
+  return record.acknowledged() >= fence.floor.id && record.acknowledged_takedowns() >= fence.takedowns &&
+         std::max(record.acknowledged(), record.announced_canary()) >= fence.canary.id;
 }
 
 const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id) {
@@ -136,7 +173,8 @@ void TrimHistory(pb::Record& record) {
   while (history.size() > kHistoryLength) {
     history.erase(std::ranges::find_if(history, [&](const pb::HistoryEntry& entry) {
       const uint64_t id = entry.claim().generation().id();
-      return id == 0 || (id != record.floor().id() && id != record.staged().id());
+      return id == 0 || (id != record.floor().id() && id != record.staged().id() &&
+                         id != record.canary().generation().id());
     }));
   }
 }
@@ -178,7 +216,7 @@ absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accep
 
 void WithdrawStaged(pb::Record& record, pb::HistoryEntry::Outcome outcome) {
   CHECK(record.has_staged());
-  SetOutcome(record, record.staged().id(), outcome);
+  if (!StagedIsCanary(record)) SetOutcome(record, record.staged().id(), outcome);
   ClearStaged(record);
 }
 
@@ -188,21 +226,36 @@ void CommitStaged(pb::Record& record) {
   ClearStaged(record);
 }
 
+void MakeStagedTheCanary(pb::Record& record) {
+  CHECK(record.has_staged() && !record.has_canary());
+  *record.mutable_canary()->mutable_generation() = record.staged();
+  *record.mutable_canary()->mutable_terms() = record.staged_terms();
+  SetOutcome(record, record.staged().id(), pb::HistoryEntry::CANARY);
+  const bool fewer_copies = record.fewer_copies_accepted();
+  ClearStaged(record);
+  record.set_fewer_copies_accepted(fewer_copies);
+}
+
 void Acknowledge(pb::Record& record, const Fence& fence) {
   CHECK(FenceOf(record).Covers(fence));
   record.set_acknowledged(std::max(record.acknowledged(), fence.floor.id));
   record.set_acknowledged_takedowns(std::max(record.acknowledged_takedowns(), fence.takedowns));
+  record.set_announced_canary(std::max(record.announced_canary(), fence.canary.id));
   SetOutcome(record, fence.floor.id, pb::HistoryEntry::ACKNOWLEDGED);
 }
 
 void CatchUp(pb::Record& record, const Fence& committed) {
   record.set_takedowns(std::max(record.takedowns(), committed.takedowns));
-  if (committed.floor.id <= record.floor().id()) return;
-  if (record.has_staged() && record.staged().id() <= committed.floor.id) {
-    WithdrawStaged(record, pb::HistoryEntry::UNKNOWN);
+  // It would return to the model of a floor that is long gone, which nobody has asked for.
+  if (StagedIsRetreat(record) && !FenceOf(record).Covers(committed))
+    WithdrawStaged(record, pb::HistoryEntry::SUPERSEDED);
+  if (committed.floor.id > record.floor().id()) {
+    if (record.has_staged() && record.staged().id() <= committed.floor.id)
+      WithdrawStaged(record, pb::HistoryEntry::UNKNOWN);
+    RaiseFloor(record, committed.floor);
+    record.set_history_stale(true);
   }
-  RaiseFloor(record, committed.floor);
-  record.set_history_stale(true);
+  if (committed.canary.id > FenceOf(record).newest()) RestoreCanary(record, committed.canary);
 }
 
 }  // namespace genpin

@@ -1,6 +1,7 @@
 // The record, and every change that may be made to it. No I/O.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -19,14 +20,18 @@ inline constexpr uint32_t kControlFormat = 1;
 inline constexpr uint32_t kRecordFormat = 2;
 inline constexpr int kHistoryLength = 16;
 
-// What a gateway must have reached to hold a permit. Both parts only grow.
+// What a gateway must have reached to hold a permit. No part ever falls.
 struct Fence {
   GenerationKey floor;
   uint64_t takedowns = 0;
+  GenerationKey canary;  // above the floor, or else none
 
+  uint64_t newest() const { return std::max(floor.id, canary.id); }
   // Raises each part to `other`'s, if that is higher.
   void Raise(const Fence& other);
-  bool Covers(const Fence& other) const { return floor.id >= other.floor.id && takedowns >= other.takedowns; }
+  bool Covers(const Fence& other) const {
+    return floor.id >= other.floor.id && takedowns >= other.takedowns && newest() >= other.canary.id;
+  }
   bool operator==(const Fence&) const = default;
 };
 
@@ -55,6 +60,8 @@ void SetTakedownsInForce(pb::Record& record, const TakedownKey& takedowns);
 GenerationKey KeyOf(const pb::GenerationRef& generation);
 pb::GenerationRef RefOf(const GenerationKey& generation);
 Fence FenceOf(const pb::Record& record);
+// What the node has heard of.
+Fence FenceOf(const pb::NodeStatus& node);
 
 Duration PermitLife(const pb::ClusterConfig& config);
 Duration RequestLife(const pb::ClusterConfig& config);
@@ -72,7 +79,7 @@ bool IsAcknowledged(const pb::Record& record, const Fence& fence);
 // Null once the generation has dropped out of the history.
 const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id);
 bool HasServed(const pb::HistoryEntry& entry);
-// Drops the oldest entries beyond kHistoryLength, but never the floor's or the staged generation's.
+// Drops the oldest entries beyond kHistoryLength, but never that of a generation in use.
 void TrimHistory(pb::Record& record);
 // The claim that the generation was staged with. If the history has lost it, one that names only
 // `generation`.
@@ -85,9 +92,12 @@ uint64_t HighestId(const pb::Record& record);
 
 // Supersedes a staged generation. ABORTED unless the id is above the floor and all that were staged.
 absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accepted);
-// These two need a staged generation.
+// These three need a staged generation. A canary is not withdrawn, and is staged again when the generation
+// that took its place is.
 void WithdrawStaged(pb::Record& record, pb::HistoryEntry::Outcome outcome);
 void CommitStaged(pb::Record& record);
+// In place of the commit. Its share opens with the acknowledgement of the new fence.
+void MakeStagedTheCanary(pb::Record& record);
 void Acknowledge(pb::Record& record, const Fence& fence);
 // Brings a record that etcd has set back up to a fence that is known to have been committed.
 void CatchUp(pb::Record& record, const Fence& committed);

@@ -110,6 +110,7 @@ class Fleet : public SampleCluster {
 
   // Each says whether there is more to do.
   static bool Do(const step::Wait& /*step*/) { return false; }
+  static bool Do(const step::Retreat& /*step*/) { return false; }
   static bool Do(const step::WriteMarker& /*step*/) { return false; }
   bool Do(const step::Rewrite& step) {
     const pb::Record before = std::exchange(record, step.record);

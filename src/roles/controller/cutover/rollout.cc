@@ -1,13 +1,16 @@
 #include "roles/controller/cutover/rollout.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "roles/controller/cutover/attribute_hold.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/fleet/readiness.h"
 #include "rollout/record/fleet/upgrade.h"
 #include "rollout/record/keys.h"
@@ -27,7 +30,7 @@ Fence HighestCommitted(const pb::Record& record, const LiveNodes& nodes, const R
   Fence highest = memory.in_store;
   highest.Raise(memory.stamped);
   for (const auto& [name, node] : nodes) {
-    if (BelongsTo(node, record.config())) highest.Raise({KeyOf(node.floor()), node.takedowns()});
+    if (BelongsTo(node, record.config())) highest.Raise(FenceOf(node));
   }
   return highest;
 }
@@ -50,8 +53,11 @@ std::optional<Step> AdvanceFence(pb::Record record, const RolloutMemory& memory,
   for (const RolloutMemory::Mark& mark : memory.marks | std::views::reverse) {
     if (now - mark.at < AcknowledgementWait(record.config())) continue;
     Acknowledge(record, mark.fence);
-    return step::Rewrite{record, absl::StrCat("acknowledged generation ", mark.fence.floor.id,
-                                              " and takedown list ", mark.fence.takedowns)};
+    return step::Rewrite{
+        record,
+        absl::StrCat("acknowledged generation ", mark.fence.floor.id, " and takedown list ",
+                     mark.fence.takedowns,
+                     mark.fence.canary.id == 0 ? "" : absl::StrCat(", with canary ", mark.fence.canary.id))};
   }
   const Fence fence = FenceOf(record);
   const bool marked = !memory.marks.empty() && memory.marks.back().fence == fence;
@@ -272,20 +278,58 @@ std::optional<Step> ConfirmByProbe(const Candidate& it) {
   return next;
 }
 
+using Rule = std::optional<Step> (*)(const Candidate&);
+
+constexpr std::array<Rule, 10> kCommitRule = {
+    AwaitUpgrades, AwaitCoverage,     AwaitItemLog,     HoldIfUnfit,         TryRollback,
+    AwaitCopies,   AwaitEveryRelease, TryOnLiveTraffic, AwaitUnlistedSpares, ConfirmByProbe};
+// For a promotion or a retreat, whose model is answering already.
+constexpr std::array<Rule, 4> kCopiesRule = {AwaitCoverage, AwaitCopies, AwaitUnlistedSpares, ConfirmByProbe};
+
+std::optional<Step> Apply(std::span<const Rule> rules, const Candidate& it) {
+  for (const Rule rule : rules) {
+    if (std::optional<Step> step = rule(it)) return step;
+  }
+  return std::nullopt;
+}
+
+// Nothing once it is to be promoted.
+std::optional<Step> SteerCanary(pb::Record record, const Bake& bake) {
+  const uint64_t id = record.staged().id();
+  const pb::Canary::Course course = record.canary().course();
+  if (course == pb::Canary::RETREAT) return step::Retreat{};
+  if (course == pb::Canary::UNDECIDED && record.announced_canary() < id)
+    return step::Wait{pb::WAIT_PERMITS, absl::StrCat("permits from before canary ", id, " to run out")};
+  const Bake::Decision decision = bake.Decide(record);
+  if (decision.course == pb::Canary::UNDECIDED) return step::Wait{pb::WAIT_CANARY, decision.text};
+  if (decision.course == pb::Canary::RETREAT) {
+    OrderRetreat(record, decision.text);
+    return step::Rewrite{record, absl::StrCat("canary ", id, " retreats, since ", decision.text)};
+  }
+  if (course == pb::Canary::PROMOTION) return std::nullopt;
+  record.mutable_canary()->set_course(pb::Canary::PROMOTION);
+  return step::Rewrite{record, absl::StrCat("canary ", id, " has passed its bake")};
+}
+
+Step Commit(pb::Record record) {
+  CommitStaged(record);
+  return step::Rewrite{record, absl::StrCat("committed generation ", record.floor().id())};
+}
+
 Step AdvanceStaged(const Candidate& it) {
+  if (StagedIsCanary(it.record)) return Apply(kCopiesRule, it).value_or(Commit(it.record));
   pb::Record record = it.record;
   if (it.memory.verdict == Verdict::kDead) {
     WithdrawStaged(record, pb::HistoryEntry::ABORTED);
     return step::Rewrite{record,
                          absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
-  for (const auto rule : {AwaitUpgrades, AwaitCoverage, AwaitItemLog, HoldIfUnfit, TryRollback, AwaitCopies,
-                          AwaitEveryRelease, TryOnLiveTraffic, AwaitUnlistedSpares, ConfirmByProbe}) {
-    if (std::optional<Step> step = rule(it)) return *std::move(step);
-  }
+  if (std::optional<Step> step = StagedIsRetreat(record) ? Apply(kCopiesRule, it) : Apply(kCommitRule, it))
+    return *std::move(step);
   if (!it.memory.verdict) return step::Clear{};
-  CommitStaged(record);
-  return step::Rewrite{record, absl::StrCat("committed generation ", it.memory.id)};
+  if (!record.has_staged_terms()) return Commit(record);
+  MakeStagedTheCanary(record);
+  return step::Rewrite{record, absl::StrCat("generation ", it.memory.id, " is a canary")};
 }
 
 }  // namespace
@@ -301,6 +345,7 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
     staged = {.id = record.staged().id(), .floor = record.floor().id()};
   if (staged.id == 0) return;
   staged.trial.Observe(record, nodes, now);
+  if (OpenPercent(record) > 0) staged.bake.Observe(record, nodes, now);
   const LiveNodes usable = Dependable(nodes, record);
   staged.loading.Observe(record, usable, now);
   if (auto& probe = staged.probe; probe && !std::exchange(probe->observed, true)) {
@@ -317,6 +362,7 @@ void RolloutMemory::Wrote(const pb::Record& before, const pb::Record& after) {
     staged.probed_in_vain = {};
     staged.loading = {};
     staged.trial = {};
+    staged.bake = {};
   }
   epoch = after.epoch();
   stamped = FenceOf(after);
@@ -331,6 +377,9 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
   if (record.acknowledged() < record.floor().id()) {
     return step::Wait{pb::WAIT_PERMITS,
                       absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
+  }
+  if (StagedIsCanary(record)) {
+    if (std::optional<Step> step = SteerCanary(record, memory.staged.bake)) return *std::move(step);
   }
   if (record.has_staged()) {
     if (in_doubt) return step::Wait{pb::WAIT_SPARE, "the nodes to report to etcd again"};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "roles/controller/cutover/bake.h"
 #include "roles/controller/cutover/copies.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/controller/cutover/trial.h"
@@ -39,6 +40,7 @@ struct RolloutMemory {
     uint64_t floor = 0;  // that it is compared with
     LoadWatch loading;
     TrialWatch trial;
+    Bake bake;
     std::optional<Profiles> profiles;
     std::optional<std::string> gap = "";  // as GapWatch::Objection
     std::optional<Probe> probe;
@@ -82,11 +84,13 @@ struct Probe {
 };
 // Give the staged generation the verdict "cleared", unless it has been marked dead.
 struct Clear {};
+// Claim an id for the floor's manifest, and stage it in the canary's place.
+struct Retreat {};
 
 }  // namespace step
 
-using Step =
-    std::variant<step::Wait, step::Rewrite, step::WriteMarker, step::ReadProfiles, step::Probe, step::Clear>;
+using Step = std::variant<step::Wait, step::Rewrite, step::WriteMarker, step::ReadProfiles, step::Probe,
+                          step::Clear, step::Retreat>;
 
 // `peak` is the busiest that the cluster has been of late. If `in_doubt`, `nodes` may lack some that run, or
 // have old statuses, and the staged generation waits.

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "absl/log/log.h"
+#include "absl/time/clock.h"
 #include "base/status.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/takedowns/takedown_log.h"
@@ -29,12 +31,13 @@ bool NodesMayBeReturning(const ClusterState& state, Duration led_for) {
 }
 
 RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober,
-                             GapFinder find_gap)
+                             GapFinder find_gap, JudgeCaller ask_judge)
     : etcd_(etcd),
       catalog_(catalog),
       environment_(environment),
       prober_(std::move(prober)),
-      find_gap_(std::move(find_gap)) {}
+      find_gap_(std::move(find_gap)),
+      ask_judge_(std::move(ask_judge)) {}
 
 absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const pb::Traffic& peak,
                                                   const ViewDate& date) {
@@ -50,6 +53,7 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
     if (!MayActOn(date, now)) return step::Wait{pb::WAIT_FAULT, "a newer view of etcd", /*for_view=*/true};
     memory_.Observe(record_, nodes, now);
     memory_.staged.gap = find_gap_(record_);
+    ConsultJudge();
     const Step step = NextStep(record_, nodes, peak, memory_, now, date.in_doubt);
     // This holds up neither a marker nor an acknowledgement.
     absl::Status claimed;
@@ -74,6 +78,16 @@ bool RolloutDriver::MayActOn(const ViewDate& date, Instant now) const {
          (memory_.epoch == epoch || date.epoch.value_or(epoch) == epoch);
 }
 
+void RolloutDriver::ConsultJudge() {
+  Bake& bake = memory_.staged.bake;
+  if (judge_reply_.valid()) {
+    if (judge_reply_.wait_for(Duration()) == std::future_status::timeout) return;
+    bake.Hear(judge_reply_.get());
+  }
+  if (const std::optional<pb::JudgeQuestion> question = bake.NextQuestion(record_))
+    judge_reply_ = ask_judge_(record_.canary().terms().judge(), *question);
+}
+
 absl::Status RolloutDriver::LookAtStore() {
   if (environment_.Now() < next_look_) return wrong_store_;
   // Markers do not say whose they are, so the store is checked afterwards.
@@ -86,18 +100,22 @@ absl::Status RolloutDriver::LookAtStore() {
   return wrong_store_;
 }
 
+absl::StatusOr<bool> RolloutDriver::WasCleared(const GenerationKey& generation) const {
+  const absl::StatusOr<pb::Claim> claim = catalog_.ReadClaim(generation.id);
+  const absl::StatusOr<std::optional<Verdict>> verdict = catalog_.ReadVerdict(generation.id);
+  for (const absl::Status& status : {claim.status(), verdict.status()}) {
+    if (!IsLost(status)) RETURN_IF_ERROR(status);
+  }
+  return claim.ok() && catalog_.Owns(*claim) && KeyOf(claim->generation()) == generation &&
+         verdict.value_or(std::nullopt) == Verdict::kCleared;
+}
+
 absl::Status RolloutDriver::LookUp(const Fence& heard) {
   Fence found;
-  if (heard.floor.id > record_.floor().id()) {
-    const absl::StatusOr<pb::Claim> claim = catalog_.ReadClaim(heard.floor.id);
-    const absl::StatusOr<std::optional<Verdict>> verdict = catalog_.ReadVerdict(heard.floor.id);
-    for (const absl::Status& status : {claim.status(), verdict.status()}) {
-      if (!IsLost(status)) RETURN_IF_ERROR(status);
-    }
-    if (claim.ok() && catalog_.Owns(*claim) && KeyOf(claim->generation()) == heard.floor &&
-        verdict.value_or(std::nullopt) == Verdict::kCleared) {
-      found.floor = heard.floor;
-    }
+  for (const auto part : {&Fence::floor, &Fence::canary}) {
+    if ((heard.*part).id <= record_.floor().id()) continue;
+    ASSIGN_OR_RETURN(const bool cleared, WasCleared(heard.*part));
+    if (cleared) found.*part = heard.*part;
   }
   if (heard.takedowns > record_.takedowns()) {
     ASSIGN_OR_RETURN(const uint64_t newest, TakedownLog(catalog_).Newest());
@@ -118,13 +136,13 @@ absl::StatusOr<std::optional<LiveNodes>> RolloutDriver::WithoutStrayFences(const
   std::map<uint64_t, Fence> stray;
   std::optional<LiveNodes> sound;
   for (const auto& [name, node] : nodes) {
-    const Fence heard{KeyOf(node.floor()), node.takedowns()};
+    const Fence heard = FenceOf(node);
     if (!BelongsTo(node, record_.config()) || is_known(heard)) continue;
     const uint64_t incarnation = node.member().incarnation();
     if (!stray_.contains(incarnation) || stray_[incarnation] != heard) {
       RETURN_IF_ERROR(LookUp(heard));
       if (is_known(heard)) continue;
-      LOG(WARNING) << name << " has generation " << heard.floor.id << " and takedown list " << heard.takedowns
+      LOG(WARNING) << name << " has generation " << heard.newest() << " and takedown list " << heard.takedowns
                    << ", which this cluster has not reached; check its --store, and restart it";
     }
     stray[incarnation] = heard;
@@ -137,7 +155,7 @@ absl::StatusOr<std::optional<LiveNodes>> RolloutDriver::WithoutStrayFences(const
 }
 
 absl::Status RolloutDriver::CheckStagedClaim() {
-  if (!record_.has_staged()) return absl::OkStatus();
+  if (!record_.has_staged() || StagedIsCanary(record_)) return absl::OkStatus();
   const uint64_t id = record_.staged().id();
   if (!staged_.stored) {
     ASSIGN_OR_RETURN(staged_.stored, catalog_.HasClaim(staged_.claim));
@@ -200,6 +218,8 @@ absl::Status RolloutDriver::ReadRecord() {
   if (value_.empty() || *value != value_) {
     ASSIGN_OR_RETURN(record_, ParseRecord(*value));
     value_ = *value;
+    if (retreat_ && (!record_.has_canary() || HighestId(record_) >= retreat_->generation().id()))
+      retreat_.reset();
     // After a restore of etcd, another generation may be staged under the same id.
     if (pb::Claim claim = ClaimInHistory(record_, record_.staged()); !IsSameClaim(claim, staged_.claim)) {
       staged_ = {.claim = std::move(claim)};
@@ -261,6 +281,29 @@ absl::Status RolloutDriver::Do(const step::Probe& step) {
 absl::Status RolloutDriver::Do(const step::Clear& /*step*/) {
   ASSIGN_OR_RETURN(memory_.staged.verdict, catalog_.GiveVerdictOn(staged_.claim, Verdict::kCleared));
   return absl::OkStatus();
+}
+
+absl::Status RolloutDriver::Do(const step::Retreat& /*step*/) {
+  if (!retreat_ || retreat_->rollback_of() != record_.floor().id()) {
+    // A restored etcd may show a canary that has long ended.
+    ASSIGN_OR_RETURN(const Fence marked, catalog_.ReadFence());
+    RETURN_IF_ERROR(CheckCurrentStore(catalog_, record_));
+    memory_.in_store.Raise(marked);
+    if (!FenceOf(record_).Covers(marked)) return absl::OkStatus();
+    const absl::StatusOr<pb::Claim> stored = catalog_.ReadClaim(record_.floor().id());
+    if (!IsLost(stored.status())) RETURN_IF_ERROR(stored.status());
+    pb::Claim claim = stored.value_or(ClaimInHistory(record_, record_.floor()));
+    *claim.mutable_generation() = record_.floor();
+    claim.set_rollback_of(record_.floor().id());
+    claim.clear_undone_by();
+    claim.set_token(environment_.Random());
+    claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
+    ASSIGN_OR_RETURN(retreat_, catalog_.ClaimId(claim, HighestId(record_)));
+  }
+  pb::Record record = record_;
+  RETURN_IF_ERROR(StageRetreat(record, *retreat_));
+  return Do(step::Rewrite{record, absl::StrCat("staged generation ", record.staged().id(),
+                                               ", the retreat from canary ", record_.staged().id())});
 }
 
 }  // namespace genpin

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <map>
 #include <optional>
 #include <set>
@@ -10,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "base/environment.h"
 #include "io/etcd/etcd.h"
+#include "roles/controller/cutover/judge.h"
 #include "roles/controller/cutover/rollout.h"
 #include "rollout/record/store/store_layout.h"
 
@@ -20,6 +22,9 @@ using Prober = std::function<LiveNodes(const std::vector<pb::Member>&, const pb:
 
 // As GapWatch::Objection.
 using GapFinder = std::function<std::optional<std::string>(const pb::Record&)>;
+
+// As AskJudge.
+using JudgeCaller = std::function<std::future<JudgeReply>(const std::string&, const pb::JudgeQuestion&)>;
 
 // A leader acts on no older view of etcd.
 inline constexpr std::chrono::seconds kOldestToActOn{4};
@@ -41,7 +46,7 @@ class RolloutDriver {
  public:
   RolloutDriver(
       Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober,
-      GapFinder find_gap = [](const pb::Record&) { return ""; });
+      GapFinder find_gap = [](const pb::Record&) { return ""; }, JudgeCaller ask_judge = AskJudge);
 
   // Takes steps until there is something to wait for, and returns what. Call it again soon.
   absl::StatusOr<step::Wait> Advance(const LiveNodes& nodes, const pb::Traffic& peak,
@@ -50,6 +55,8 @@ class RolloutDriver {
  private:
   bool MayActOn(const ViewDate& date, Instant now) const;
   void BuryWithdrawn();
+  // Never waits for the judge.
+  void ConsultJudge();
   absl::Status ReadRecord();
   absl::Status LookAtStore();
   // A node that is ahead of the record shows that etcd was restored, if the store bears it out. If not, the
@@ -57,6 +64,7 @@ class RolloutDriver {
   absl::StatusOr<std::optional<LiveNodes>> WithoutStrayFences(const LiveNodes& nodes);
   // Raises `memory_.in_store` by the parts of `heard` that the store knows.
   absl::Status LookUp(const Fence& heard);
+  absl::StatusOr<bool> WasCleared(const GenerationKey& generation) const;
   // Fails while the store lacks the staged generation's claim, and in the end withdraws it. Also
   // notices that it is marked dead, which a restored etcd may not show.
   absl::Status CheckStagedClaim();
@@ -65,6 +73,7 @@ class RolloutDriver {
   absl::Status Do(const step::ReadProfiles& step);
   absl::Status Do(const step::Probe& step);
   absl::Status Do(const step::Clear& step);
+  absl::Status Do(const step::Retreat& step);
   static absl::Status Do(const step::Wait&) { return absl::OkStatus(); }
 
   Etcd& etcd_;
@@ -72,6 +81,9 @@ class RolloutDriver {
   Environment& environment_;
   const Prober prober_;
   const GapFinder find_gap_;
+  const JudgeCaller ask_judge_;
+  std::future<JudgeReply> judge_reply_;
+  std::optional<pb::Claim> retreat_;  // claimed, and not yet seen in the record
   RolloutMemory memory_;
   std::string value_;  // record_, as etcd holds it
   pb::Record record_;

@@ -106,6 +106,7 @@ class Rollout : public testing::Test, protected SampleCluster {
 
  private:
   static std::string Do(const step::Wait& step) { return "wait: " + step.text; }
+  static std::string Do(const step::Retreat& /*step*/) { return "retreat"; }
   std::string Do(const step::Rewrite& step) {
     const pb::Record before = std::exchange(record, step.record);
     record.set_epoch(++epochs_);

@@ -44,6 +44,10 @@ bool Handover::MustKeep(const LayoutTurn& turn, const Machine& machine, uint32_t
   const size_t replicas = record.config().replicas();
   // New owners never load the predecessor, which gateways may ask for until the acknowledgement.
   if (record.acknowledged() < record.floor().id() && holds(record.predecessor())) return true;
+  // Callers may ask for it, and new owners do not load one whose retreat is staged.
+  if (const pb::GenerationRef& canary = record.canary().generation();
+      record.has_canary() && holds(canary) && lacks(canary, 1) && !IsInTheWay(*machine.node, record, shard))
+    return true;
   // The commit may be counting on it.
   if (holds(record.staged()) && lacks(record.staged(), replicas) && !IsInTheWay(*machine.node, record, shard))
     return true;

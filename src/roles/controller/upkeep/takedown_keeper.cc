@@ -71,8 +71,9 @@ absl::Status TakedownKeeper::KeepMarker(const pb::Record& record) const {
   const Fence fence = FenceOf(record);
   if (!IsAcknowledged(record, fence)) return absl::OkStatus();  // the leader is about to write one
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
-  if (std::ranges::any_of(markers, [&](const Fence& marker) { return marker.Covers(fence); }))
-    return absl::OkStatus();
+  Fence marked;
+  for (const Fence& marker : markers) marked.Raise(marker);
+  if (!markers.empty() && marked.Covers(fence)) return absl::OkStatus();
   RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
   LOG(WARNING) << "the store has lost its newest marker; storing it again. " << kAdvice;
   return catalog_.WriteMarker(fence);

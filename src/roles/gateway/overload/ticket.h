@@ -8,6 +8,7 @@
 namespace genpin {
 
 struct FoundItems;
+class ArmTally;
 
 // A request that is owed its one outcome. Its work counts in typical requests.
 struct Ticket {
@@ -30,6 +31,8 @@ struct Ticket {
   bool costly = size >= kCostlyWork;
   bool started = false;
   std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up
+  ArmTally* arm = nullptr;                  // counts its outcome, while a canary is open
+  absl::Status canary_refusal;              // after which the floor is tried
 };
 
 using Tickets = std::vector<Ticket>;

@@ -58,6 +58,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
 
   latencies_.Add(now_ - call_->arrived);
   answered_ = true;
+  if (ticket.arm != nullptr) ticket.arm->Answered(now_ - call_->arrived, response.partial());
 }
 
 void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
@@ -71,6 +72,8 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
     refusal_ = why;
   }
   ++refusals_;
+  // Each catalog lacks some of the items that callers name.
+  if (ticket.arm != nullptr && !absl::IsNotFound(why)) ticket.arm->Failed();
 }
 
 v1::ResponseBatch& Outcomes::BatchFor(Ticket& ticket) {

@@ -11,6 +11,7 @@
 #include "io/grpc/refusal.h"
 #include "io/net/timer.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/canary_choice.h"
 #include "roles/gateway/request/item_look_up.h"
 #include "roles/gateway/request/outcomes.h"
 #include "roles/gateway/request/request_vectors.h"
@@ -51,6 +52,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     AwaitPosition(path, tickets, floor, now);
     if (tickets.empty()) return;
     if (pin->generation->key.id < floor) return StartSoon(path, std::move(tickets), floor);
+    if (pin->canary != nullptr) DivideWithCanary(path, tickets, *pin, floor, waited, batch);
     LookUpItems(path, *pin, tickets, batch,
                 [&path](Tickets told, uint64_t from) { Start(path, std::move(told), from); });
     if (tickets.empty()) return;
@@ -94,6 +96,37 @@ class Flight : public std::enable_shared_from_this<Flight> {
     path.workers.Post(path.priority, [&path, floor, waited, token = batch, rest = std::move(rest)]() mutable {
       Start(path, std::move(rest), floor, waited, std::move(token));
     });
+  }
+
+  // Leaves the tickets of one generation, and `pin` on that one.
+  static void DivideWithCanary(const RequestPath& path, std::vector<Ticket>& tickets, Pin& pin,
+                               uint64_t floor, Duration waited,
+                               const std::shared_ptr<const BatchToken>& batch) {
+    std::vector<Ticket> taken = TakeForCanary(pin, tickets, path.metrics.canary);
+    if (tickets.empty()) {
+      tickets = std::move(taken);
+      pin.generation = pin.canary;
+    } else if (!taken.empty()) {
+      path.workers.Post(path.priority,
+                        [&path, floor, waited, token = batch, taken = std::move(taken)]() mutable {
+                          Start(path, std::move(taken), floor, waited, std::move(token));
+                        });
+    }
+  }
+
+  // Takes the calls of the tickets that the canary could not embed, for the floor. If that can, it is proof
+  // against the canary.
+  void SettleWithCanary(std::span<const absl::Status> embedded) {
+    std::vector<Ticket> again;
+    for (size_t i = 0; i < tickets_.size(); ++i) {
+      Ticket& ticket = tickets_[i];
+      if (pin_.generation == pin_.canary) {
+        if (FallsBack(ticket, embedded[i], path_.node.floor())) again.push_back(std::move(ticket));
+      } else if (embedded[i].ok() && absl::IsInvalidArgument(ticket.canary_refusal)) {
+        path_.metrics.canary.FailedAlone(ticket.canary_refusal.message());
+      }
+    }
+    if (!again.empty()) StartSoon(path_, std::move(again), 0);
   }
 
   // The tower is being loaded again. Takes the calls of the `affected` tickets that have time to wait for it.
@@ -142,7 +175,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       return absl::NotFoundError("this cluster serves only the model \"default\"; leave `model` empty");
     }
     if (!pin.ok()) return pin.status();
-    if (pin->generation->key.id < request.min_generation()) {
+    if ((pin->canary ? pin->canary : pin->generation)->key.id < request.min_generation()) {
       return WithReason(
           absl::UnavailableError(absl::StrCat("this gateway serves generation ", pin->generation->key.id,
                                               ", which is below min_generation ", request.min_generation())),
@@ -178,6 +211,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       if (embedded[i].ok()) queries_.emplace_back(*queries[i]).selection = *selection;
     }
     selections_.Report(path_.metrics.attribute_use, began_);
+    if (pin_.canary != nullptr) SettleWithCanary(embedded);
     const auto why = [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; };
     if (std::ranges::any_of(embedded, absl::IsUnavailable) && path_.node.ReloadIfLost(generation_))
       AwaitReload(path_, tickets_, 0, [&](const Ticket& ticket) { return absl::IsUnavailable(why(ticket)); });
@@ -226,7 +260,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       });
     };
     path_.metrics.rounds.Increment();
-    path_.metrics.live_recall.NoteServing(generation_.key.id);
+    if (pin_.generation != pin_.canary) path_.metrics.live_recall.NoteServing(generation_.key.id);
     path_.metrics.Time(Step::kPlan, round.planned - began);
     planned_ = round.planned;
     path_.scatter.Submit(std::move(round));

@@ -113,6 +113,10 @@ Duration Keeper::Step(const std::stop_token& stop) {
                           directory_.Remember(heard.cluster_id, *heard.assignment));
   Follow(heard);
   ShareMemory();
+  // A canary that fails to load must keep no gateway out of service.
+  if (node_.gateway() && node_.serving.Find(heard.ids.floor, 0) != nullptr &&
+      std::ranges::none_of(std::views::values(CopiesOf(heard.fence.canary.id)), &LocalCopy::coming))
+    node_.serving.EndStart();
 
   // Let go first, so that the memory is free for what comes.
   GiveWayToFloor(heard.ids);

@@ -12,15 +12,19 @@ struct RolloutIds {
   uint64_t predecessor = 0;  // the floor before this one
   uint64_t staged = 0;
   uint64_t acknowledged = 0;
+  uint64_t canary = 0;  // the highest, even if it has ended
 
-  // From the record or the store's markers.
+  // From the record or the store's markers. A canary counts as staged, unless a later generation is.
   void HearFloor(uint64_t id);
+  void HearCanary(uint64_t id);
   // An older record, as from a restored etcd, lowers nothing.
   void HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged,
                   uint64_t record_predecessor = 0);
 
   // It answers from the floor alone, and without etcd it never hears of the acknowledgement.
-  RolloutIds ForAGatewayShortOfMemory() const { return {floor, predecessor, staged, /*acknowledged=*/floor}; }
+  RolloutIds ForAGatewayShortOfMemory() const {
+    return {floor, predecessor, staged, /*acknowledged=*/floor, canary};
+  }
 
   bool operator==(const RolloutIds&) const = default;
 };

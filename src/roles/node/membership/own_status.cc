@@ -61,6 +61,14 @@ pb::NodeStatus OwnStatus::Read() const {
   if (member.role() == pb::REPLICA) *member.mutable_assignment() = *heard.assignment;
   *status.mutable_floor() = RefOf(heard.fence.floor);
   status.set_takedowns(heard.takedowns_applied);
+  if (const uint64_t canary = heard.fence.canary.id; canary == 0 || member.role() != pb::GATEWAY) {
+    status.clear_canary_report();
+  } else {
+    *status.mutable_canary() = RefOf(heard.fence.canary);
+    if (status.canary_report().generation() != canary) status.clear_canary_report();
+    status.mutable_canary_report()->set_generation(canary);
+    status.mutable_canary_report()->set_percent(heard.canary_percent);
+  }
   if (member.role() == pb::GATEWAY) status.set_epoch(heard.epoch);
   if (status.trial().generation() != heard.ids.staged) status.clear_trial();
   const std::string& stall = problems_[static_cast<size_t>(Concern::kStall)];
@@ -110,6 +118,7 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
   status_.mutable_refusals()->Assign(load.refusals.begin(), load.refusals.end());
   status_.set_answers_under_floor(load.answers_under_floor);
   status_.mutable_attributes_in_use()->Assign(load.attributes_in_use.begin(), load.attributes_in_use.end());
+  *status_.mutable_canary_report() = load.canary;
   status_.set_refusing(load.refusing);
   status_.set_just_ready(load.just_ready);
 }

@@ -8,6 +8,7 @@
 #include "absl/random/random.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/keys.h"
 
@@ -32,12 +33,14 @@ std::pair<uint64_t, uint32_t> CopyOf(const pb::FetchOrder& order) {
 }  // namespace
 
 bool ClusterView::Snapshot::Urgent(uint64_t id) const {
-  return id == ids.floor || ids.floor == 0 || (staged_is_rollback && id != unhurried_rollback);
+  return id == ids.floor || id == fence.canary.id || ids.floor == 0 ||
+         (staged_is_rollback && id != unhurried_rollback);
 }
 
 GenerationKey ClusterView::Snapshot::Wanted(uint64_t id) const {
   if (id == fence.floor.id) return fence.floor;
-  return id == ids.staged ? staged : GenerationKey();
+  if (id != ids.staged) return {};
+  return id == fence.canary.id ? fence.canary : staged;
 }
 
 std::vector<uint32_t> ClusterView::Snapshot::ShardsOf(const GenerationKey& key) const {
@@ -73,6 +76,8 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
   ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
                   record.predecessor().id());
   staged_ = KeyOf(record.staged());
+  const std::pair open(record.canary().generation().id(), OpenPercent(record));
+  if (std::exchange(open_canary_, open) != open && gateway_) wakeups_.heartbeat.Notify();
   if (gateway_ && record.has_trial() && record.epoch() != epoch_) wakeups_.heartbeat.Notify();  // to echo it
   epoch_ = record.epoch();
   forgotten_ = record.forgotten();
@@ -149,6 +154,7 @@ ClusterView::Snapshot ClusterView::Read() const {
   Snapshot snapshot{.ids = ids_,
                     .fence = fence_,
                     .staged = staged_,
+                    .canary_percent = CanaryPercent(),
                     .epoch = epoch_,
                     .staged_is_rollback = staged_is_rollback_,
                     .unhurried_rollback = plan_.unhurried_rollback(),
@@ -190,7 +196,8 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<u
     if (!absl::c_linear_search(failed, order.peer_address())) return order;
   }
   // Every node lacks a staged generation, and none can serve it before a controller commits it. So it waits.
-  if (id != ids_.floor || BootClock::now() - planner_heard_ < kPlannerPatience) return std::nullopt;
+  if ((id != ids_.floor && id != fence_.canary.id) || BootClock::now() - planner_heard_ < kPlannerPatience)
+    return std::nullopt;
   pb::FetchOrder unplanned;
   unplanned.set_generation(id);
   unplanned.set_bytes_per_second(kUnplannedBytesPerSecond);
@@ -247,6 +254,7 @@ void ClusterView::Learn(const Fence& fence) {
   if (fence.takedowns > fence_.takedowns) wakeups_.takedown_follower.Notify();
   fence_.Raise(fence);
   ids_.HearFloor(fence_.floor.id);
+  ids_.HearCanary(fence_.canary.id);
   wakeups_.heartbeat.Notify();
   wakeups_.keeper.Notify();
 }
@@ -267,6 +275,11 @@ void ClusterView::LearnTakedowns(const pb::Record& record) {
   wakeups_.takedown_follower.Notify();
 }
 
+// A marker names no share, so a gateway that has never heard it from etcd gives the canary no key.
+double ClusterView::CanaryPercent() const {
+  return open_canary_.first == fence_.canary.id ? open_canary_.second : 0;
+}
+
 void ClusterView::ListReplicas() {
   const absl::MutexLock lock(directory_mutex_);
   directory_.Follow(config_.value_or(pb::ClusterConfig()));
@@ -274,7 +287,10 @@ void ClusterView::ListReplicas() {
 }
 
 void ClusterView::Publish() {
-  Serving::Terms terms{.floor = fence_.floor, .takedowns = takedowns_};
+  Serving::Terms terms{.floor = fence_.floor,
+                       .canary = fence_.canary,
+                       .canary_percent = CanaryPercent(),
+                       .takedowns = takedowns_};
   if (config_) {
     terms.cluster_id = config_->cluster_id();
     terms.request_life = RequestLife(*config_);

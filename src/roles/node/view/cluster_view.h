@@ -28,6 +28,7 @@ class ClusterView {
     RolloutIds ids;
     Fence fence;
     GenerationKey staged;
+    double canary_percent = 0;
     uint64_t epoch = 0;
     bool staged_is_rollback = false;
     uint64_t unhurried_rollback = 0;
@@ -91,6 +92,7 @@ class ClusterView {
   void Finish(const Renewal& renewal) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Learn(const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void LearnTakedowns(const pb::Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  double CanaryPercent() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -106,6 +108,7 @@ class ClusterView {
   Fence fence_ ABSL_GUARDED_BY(mutex_);
   RolloutIds ids_ ABSL_GUARDED_BY(mutex_);
   GenerationKey staged_ ABSL_GUARDED_BY(mutex_);
+  std::pair<uint64_t, double> open_canary_ ABSL_GUARDED_BY(mutex_);  // the last record's, and its percentage
   uint64_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t forgotten_ ABSL_GUARDED_BY(mutex_) = 0;
   bool staged_is_rollback_ ABSL_GUARDED_BY(mutex_) = false;

@@ -41,7 +41,7 @@ class Permit {
   // Says that requests pinned from now on exclude this version of the takedown list.
   void Applied(uint64_t takedowns);
 
-  // Requests may be pinned to highest().floor, and to nothing else, while this holds.
+  // Requests may be pinned to the floor or the canary of highest(), and to nothing else, while this holds.
   bool Held(Instant now) const { return now < expiry_; }
   Instant expiry() const { return expiry_; }
   const Fence& highest() const { return highest_; }

@@ -42,6 +42,11 @@ absl::StatusOr<Pin> Serving::PinFloor() const {
   const auto& [version, ids, subsets, digest, restored, item_position] = terms_.takedowns;
   Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version,  subsets,
           terms_.permit_expiry,           terms_.takedowns.Check(),         restored, item_position};
+  if (terms_.canary.id != 0) {
+    pin.canary = FindLocked(terms_.canary.id, 0);
+    if (pin.canary && pin.canary->key != terms_.canary) pin.canary = nullptr;
+    pin.canary_percent = terms_.canary_percent;
+  }
   const bool loaded = pin.generation && pin.generation->key == terms_.floor;
   const uint64_t floor = terms_.floor.id;
   const bool lacks_takedowns = terms_.lacks_takedowns;
@@ -58,6 +63,8 @@ absl::StatusOr<Pin> Serving::PinFloor() const {
     return absl::UnavailableError(
         absl::StrCat("this gateway has not loaded generation ", floor, " yet; see genpin status"));
   }
+  if (pin.canary_percent > 0 && pin.canary == nullptr && starting_)
+    return absl::UnavailableError("this gateway has not loaded the canary yet; see genpin status");
   return pin;
 }
 

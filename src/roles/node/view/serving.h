@@ -22,6 +22,8 @@ class Serving {
   struct Terms {
     std::string cluster_id;
     GenerationKey floor;
+    GenerationKey canary;
+    double canary_percent = 0;
     Instant permit_expiry = Instant::min();
     Duration request_life = kRequestLife;  // also before joining, or refusals would come too late
     Takedowns takedowns;
@@ -35,6 +37,9 @@ class Serving {
   std::shared_ptr<const ReplicaList> replicas() const;
   void Add(std::shared_ptr<const Resident> generation);
   void Remove(const Resident& generation);
+  // Until this call, a gateway also needs the open canary to answer, so that a restart moves no key to the
+  // floor.
+  void EndStart() { starting_ = false; }
 
   absl::StatusOr<Pin> PinFloor() const;
   std::shared_ptr<const Resident> Find(uint64_t id, uint32_t shard) const;
@@ -58,6 +63,7 @@ class Serving {
   std::shared_ptr<const ReplicaList> replicas_ = std::make_shared<const ReplicaList>();
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::shared_ptr<const Resident>> resident_;
   std::atomic<uint64_t> floor_ = 0;
+  std::atomic<bool> starting_ = true;
 };
 
 }  // namespace genpin

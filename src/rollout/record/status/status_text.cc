@@ -7,6 +7,7 @@
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "absl/time/time.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/status/fleet_text.h"
 #include "rollout/record/status/fleet_view.h"
 #include "rollout/record/status/status_view.h"
@@ -47,8 +48,9 @@ std::string HistoryText(const pb::ClusterStatus& status) {
     const std::string time = absl::FormatTime(
         "%Y-%m-%d %H:%M:%SZ", absl::FromUnixSeconds(shown.published().seconds()), absl::UTCTimeZone());
     absl::StrAppendFormat(
-        &text, "%5d %-10s %s  %s%s\n", shown.id(), shown.state(), time, shown.training_run(),
-        shown.rollback_of() == 0 ? "" : absl::StrCat(" (rollback to ", shown.rollback_of(), ")"));
+        &text, "%5d %-10s %s  %s%s%s\n", shown.id(), shown.state(), time, shown.training_run(),
+        shown.rollback_of() == 0 ? "" : absl::StrCat(" (rollback to ", shown.rollback_of(), ")"),
+        shown.retreat_reason().empty() ? "" : absl::StrCat(", since ", shown.retreat_reason()));
   }
   for (const uint32_t id : status.rollback_targets()) {
     const auto run = status.rollback_runs().find(id);
@@ -95,6 +97,20 @@ std::string CatalogText(const pb::ClusterStatus& status) {
       status.staged_items() > 0 ? absl::StrFormat(" (%.0f staged)", status.staged_items()) : "");
 }
 
+std::string CanaryText(const pb::ClusterStatus::Canary& canary) {
+  if (!canary.retreat_reason().empty())
+    return absl::StrCat(canary.generation(), ", retreating, since ", canary.retreat_reason());
+  return absl::StrFormat("%d, %s, with %g%% of routing keys", canary.generation(), canary.state(),
+                         canary.percent());
+}
+
+std::string ArmText(const pb::ArmCounts& arm) {
+  const double answered = std::max(1.0, arm.answered());
+  return absl::StrFormat("%.0f answered (%.0f partial), %.0f failed, mean %.1f ms, %.1f%% over %d ms",
+                         arm.answered(), arm.partial(), arm.refused(), 1e3 * arm.seconds() / answered,
+                         arm.late().empty() ? 0 : 100 * arm.late(0) / answered, kLateMs);
+}
+
 }  // namespace
 
 std::string StatusText(const pb::ClusterStatus& status) {
@@ -105,6 +121,11 @@ std::string StatusText(const pb::ClusterStatus& status) {
   line("serving", IdText(status.serving()));
   line("acknowledged", IdText(status.acknowledged()));
   line("staged", IdText(status.staged()));
+  if (status.has_canary()) {
+    line("canary", CanaryText(status.canary()));
+    line("  its keys", ArmText(status.canary().canary()));
+    line("  other keys", ArmText(status.canary().stable()));
+  }
   line("waiting for", status.waiting_for().empty() ? "nothing" : status.waiting_for());
   line("nodes", RolloutText(status));
   if (const std::string lost = LostText(status); !lost.empty()) line("lost", lost);

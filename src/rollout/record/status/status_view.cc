@@ -14,6 +14,7 @@
 #include "absl/strings/strip.h"
 #include "absl/time/clock.h"
 #include "google/protobuf/json/json.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/reach.h"
 #include "rollout/record/fleet/readiness.h"
@@ -273,9 +274,33 @@ void AddHistory(const pb::Record& record, pb::ClusterStatus& status) {
     shown.set_state(StateOf(entry, record));
     shown.set_training_run(entry.claim().training_run());
     shown.set_manifest(entry.claim().generation().manifest());
+    shown.set_retreat_reason(entry.retreat_reason());
     shown.set_rollback_of(entry.claim().rollback_of());
     *shown.mutable_published() = entry.claim().time();
   }
+}
+
+void AddCanary(const LiveNodes& nodes, const pb::Record& record, pb::ClusterStatus::Canary& shown) {
+  const pb::Canary& canary = record.canary();
+  pb::CanaryReport sum;
+  bool echoed = OpenPercent(record) > 0;
+  for (const pb::NodeStatus& node : std::views::values(nodes)) {
+    if (!IsGateway(node) || !BelongsTo(node, record.config())) continue;
+    const bool reports = node.canary_report().generation() == canary.generation().id();
+    if (reports) AddCounts(node.canary_report(), sum);
+    if (IsReady(node, canary.generation()) && !node.member().draining())
+      echoed = echoed && reports && node.canary_report().percent() > 0;
+  }
+  shown.set_generation(canary.generation().id());
+  shown.set_state(echoed ? "open" : "opening");
+  if (canary.course() != pb::Canary::UNDECIDED)
+    shown.set_state(canary.course() == pb::Canary::RETREAT ? "retreating" : "promoting");
+  shown.set_percent(canary.terms().percent());
+  shown.set_bake_seconds(canary.terms().bake_seconds());
+  shown.set_judged(!canary.terms().judge().empty());
+  shown.set_retreat_reason(canary.retreat_reason());
+  *shown.mutable_canary() = sum.canary();
+  *shown.mutable_stable() = sum.stable();
 }
 
 }  // namespace
@@ -314,6 +339,7 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.mutable_upgrade_next()->Add(upgrade.next.begin(), upgrade.next.end());
   status.set_upgrade_waits_for(upgrade.waits_for);
   AddHistory(record, status);
+  if (record.has_canary()) AddCanary(state.nodes, record, *status.mutable_canary());
   for (const uint64_t id : state.rollback_targets.ids()) {
     if (id < record.floor().id()) status.add_rollback_targets(id);
   }

@@ -147,7 +147,9 @@ void FindUndone(std::vector<PastGeneration>& past) {
 absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
                                                      const std::vector<Fence>& markers) {
   std::map<uint64_t, std::optional<GenerationKey>> known;
+  std::map<uint64_t, GenerationKey> canaries;
   for (const Fence& marker : markers) {
+    if (marker.canary.id != 0) canaries.try_emplace(marker.canary.id, marker.canary);
     if (marker.floor.id != 0) known.try_emplace(marker.floor.id, marker.floor);
   }
   if (known.empty()) return std::vector<PastGeneration>();
@@ -157,13 +159,14 @@ absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
   ASSIGN_OR_RETURN(Past all, ReadLog(catalog));
   for (const auto& [id, marked] : known) {
     if (id > floor) break;
+    const std::optional<GenerationKey> served = !marked && canaries.contains(id) ? canaries.at(id) : marked;
     if (!all.contains(id)) {
       ASSIGN_OR_RETURN(pb::Claim claim, UnlessLost(catalog.ReadClaim(id)));
-      if (!marked && !catalog.Owns(claim)) continue;
-      ASSIGN_OR_RETURN(all[id], Describe(catalog, id, std::move(claim), marked));
+      if (!served && !catalog.Owns(claim)) continue;
+      ASSIGN_OR_RETURN(all[id], Describe(catalog, id, std::move(claim), served));
     }
     all[id].marked = marked;
-    if (marked) all[id].service = std::max(all[id].service, Service::kBrief);
+    if (served) all[id].service = std::max(all[id].service, Service::kBrief);
   }
   std::vector<PastGeneration> past;
   for (PastGeneration& one : all | std::views::values | std::views::reverse) {

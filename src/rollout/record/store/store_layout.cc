@@ -19,6 +19,7 @@ namespace {
 
 constexpr char kConfig[] = "default/cluster.json";
 constexpr char kModels[] = "default/models/";
+constexpr std::string_view kCanary = "canary-";
 constexpr std::string_view kCleared = "cleared";
 constexpr std::string_view kDead = "dead";
 // Each attempt that fails has lost to another writer's success.
@@ -94,9 +95,11 @@ uint64_t StoreLayout::NumberOf(std::string_view key) {
 
 absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
   std::string_view name = key.substr(key.find('/') + 1);  // without the model's
-  if (!absl::ConsumePrefix(&name, "floors/") || name.empty() || !absl::ascii_isdigit(name.front()))
+  const bool among_floors = absl::ConsumePrefix(&name, "floors/");
+  const bool canary = absl::ConsumePrefix(&name, kCanary);
+  if (!among_floors || name.empty() || !absl::ascii_isdigit(name.front()))
     return absl::NotFoundError("it is another program's");
-  const std::vector<std::string_view> parts = absl::StrSplit(NameOf(key), '-');
+  const std::vector<std::string_view> parts = absl::StrSplit(NameOf(name), '-');
   Fence fence;
   if (parts.size() < 3 || parts.size() > 4 || !absl::SimpleAtoi(parts[0], &fence.floor.id) ||
       !absl::SimpleAtoi(parts[1], &fence.takedowns) ||
@@ -104,7 +107,7 @@ absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
     return absl::DataLossError(absl::StrCat(key, " in the store is not a floor marker; remove it"));
   }
   fence.floor.manifest = parts[2];
-  return fence;
+  return canary ? Fence{.canary = fence.floor} : fence;
 }
 
 absl::StatusOr<pb::ClusterConfig> StoreLayout::ReadConfig() const {
@@ -188,7 +191,7 @@ absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim, uint64_t above) 
   };
   // A copy of a running store may have an id's marker, verdict or log entry, and lack its claim.
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
-  if (!markers.empty()) above = std::max(above, markers.back().floor.id);
+  for (const Fence& marker : markers) above = std::max(above, marker.newest());
   ASSIGN_OR_RETURN(const std::vector<uint64_t> judged, ListNumbers(kVerdicts));
   if (!judged.empty()) above = std::max(above, judged.back());
   ASSIGN_OR_RETURN(const std::vector<StoredObject> logged, store_->List(past()));
@@ -267,10 +270,14 @@ absl::StatusOr<std::optional<Verdict>> StoreLayout::ReadVerdict(uint64_t id) con
 }
 
 absl::Status StoreLayout::WriteMarker(const Fence& fence) const {
-  std::string key = absl::StrFormat("%s-%010d-%s", NumberedKey(floors(), fence.floor.id), fence.takedowns,
-                                    fence.floor.manifest);
-  if (fence.floor.shards != 0) absl::StrAppend(&key, "-", fence.floor.shards);
-  return IgnoreExisting(store_->Create(key, ""));
+  const auto write = [&](std::string_view prefix, const GenerationKey& generation, uint64_t takedowns) {
+    std::string key =
+        absl::StrFormat("%s-%010d-%s", NumberedKey(prefix, generation.id), takedowns, generation.manifest);
+    if (generation.shards != 0) absl::StrAppend(&key, "-", generation.shards);
+    return IgnoreExisting(store_->Create(key, ""));
+  };
+  if (fence.canary.id != 0) RETURN_IF_ERROR(write(absl::StrCat(floors(), kCanary), fence.canary, 0));
+  return write(floors(), fence.floor, fence.takedowns);
 }
 
 absl::StatusOr<std::vector<Fence>> StoreLayout::ListMarkers() const {
@@ -281,12 +288,14 @@ absl::StatusOr<std::vector<Fence>> StoreLayout::ListMarkers() const {
     if (absl::IsNotFound(marker.status())) continue;
     ASSIGN_OR_RETURN(markers.emplace_back(), std::move(marker));
   }
+  std::ranges::stable_partition(markers, [](const Fence& marker) { return marker.canary.id != 0; });
   return markers;
 }
 
 absl::StatusOr<Fence> StoreLayout::ReadFence() const {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
-  if (markers.empty()) return absl::UnavailableError("the store has no floor marker; check --store");
+  if (markers.empty() || markers.back().canary.id != 0)
+    return absl::UnavailableError("the store has no floor marker; check --store");
   Fence highest;
   for (const Fence& marker : markers) highest.Raise(marker);
   return highest;

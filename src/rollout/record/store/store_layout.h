@@ -2,6 +2,7 @@
 //
 //   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading. It
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
+//   floors/canary-ID-0-MANIFEST         the same for a canary. Releases before 0.6 pass over these
 //   past/ID-...                         what became of each generation; see past.h
 //   kept/, forgotten/                   an operator's word on a generation; see rollback_targets.h
 //
@@ -79,7 +80,7 @@ class StoreLayout {
   static std::string NumberedKey(std::string_view prefix, uint64_t number);
   static uint64_t NumberOf(std::string_view key);
   // The fence that a marker's key names. NOT_FOUND for a name that begins with no number, as other
-  // programs leave them. Listings pass over those.
+  // programs leave them. Listings pass over those. A canary's marker names nothing else.
   static absl::StatusOr<Fence> ParseMarker(std::string_view key);
 
   // NOT_FOUND before the cluster is created.
@@ -118,8 +119,9 @@ class StoreLayout {
   absl::StatusOr<Verdict> GiveVerdictOn(const pb::Claim& claim, Verdict wanted) const;
   absl::StatusOr<std::optional<Verdict>> ReadVerdict(uint64_t id) const;
 
-  // OK if the marker exists already.
+  // OK if the marker exists already. A canary gets one of its own.
   absl::Status WriteMarker(const Fence& fence) const;
+  // By rising floor, so those of canaries come first.
   absl::StatusOr<std::vector<Fence>> ListMarkers() const;
   // A permit round through the store: the highest fence marked. An empty listing is an error. A new
   // cluster has a marker for floor 0.

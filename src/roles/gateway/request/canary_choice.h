@@ -1,0 +1,23 @@
+// Which requests the canary answers. Either answer is right, so the choice needs no fence.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "roles/gateway/metrics/canary_tally.h"
+#include "roles/gateway/overload/ticket.h"
+#include "roles/node/node.h"
+
+namespace genpin {
+
+// A key's place from 0 to under 100, which is independent for each `draw`. Gateways of different releases
+// must agree on it.
+double PlaceOfKey(std::string_view routing_key, uint64_t draw);
+
+// Removes and returns the tickets that are for the canary of `pin`, and gives each ticket its side's tally.
+Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally);
+
+// The canary has made no query of the request, for the reason `why`. Returns whether the floor is to try.
+bool FallsBack(Ticket& ticket, const absl::Status& why, uint64_t floor);
+
+}  // namespace genpin

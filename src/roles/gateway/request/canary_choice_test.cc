@@ -1,0 +1,48 @@
+#include "roles/gateway/request/canary_choice.h"
+
+#include <gtest/gtest.h>
+
+#include "absl/strings/str_cat.h"
+
+namespace genpin {
+namespace {
+
+TEST(PlaceOfKey, GivesEachDrawItsShareOfOtherKeys) {
+  constexpr int kUsers = 200'000;
+  for (const bool binary : {false, true}) {
+    int first = 0;
+    int both = 0;
+    for (int64_t user = 0; user < kUsers; ++user) {
+      const std::string key =
+          binary ? std::string(reinterpret_cast<const char*>(&user), sizeof user) : absl::StrCat(user);
+      first += PlaceOfKey(key, 8) < 10 ? 1 : 0;
+      both += PlaceOfKey(key, 8) < 10 && PlaceOfKey(key, 9) < 10 ? 1 : 0;
+    }
+    EXPECT_NEAR(first, 0.1 * kUsers, 0.003 * kUsers);
+    EXPECT_NEAR(both, 0.01 * kUsers, 0.001 * kUsers);
+  }
+}
+
+TEST(PlaceOfKey, IsTheSameInEveryRelease) { EXPECT_NEAR(PlaceOfKey("user-17", 8), 31.304738, 1e-6); }
+
+TEST(CanaryTally, BeginsAnewWithEachCanary) {
+  prometheus::Registry registry;
+  CanaryTally tally(registry);
+  tally.Follow(2);
+  tally.canary.Failed();
+  tally.FailedAlone("why");
+  tally.Follow(4);
+  tally.Follow(2);
+  tally.canary.Answered(std::chrono::milliseconds(39), /*partial=*/false);
+  tally.canary.Answered(std::chrono::milliseconds(41), /*partial=*/true);
+  const pb::CanaryReport report = tally.Report();
+  EXPECT_EQ(report.generation(), 4);
+  EXPECT_EQ(report.failed_alone() + report.canary().refused(), 0);
+  EXPECT_EQ(report.canary().answered(), 2);
+  EXPECT_EQ(report.canary().partial(), 1);
+  EXPECT_EQ(report.canary().late(0), 1);
+  EXPECT_EQ(report.canary().late(1), 0);
+}
+
+}  // namespace
+}  // namespace genpin
