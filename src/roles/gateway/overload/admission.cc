@@ -17,6 +17,9 @@ constexpr int kStepsOfGoodNews = 2;
 // A gateway that admits a smaller share than the others allows a longer queue, so they end up alike.
 constexpr double kMillisecondsForEachHalving = 1.5;
 
+// The costly part holds so few requests that chance often fills it. Refusing those would prolong an overload for ever.
+constexpr size_t kMostCostlyHeld = 256;
+
 constexpr int kStepsInPeriod = 5;
 // It is overload once a queue has grown in so many more periods than it has shrunk, and by so much. That
 // outlasts a stall. A period counts threefold if more came than has lately ever started, which no stall
@@ -39,7 +42,8 @@ bool Admission::HasRoom(Claim claim) const {
 }
 
 bool Admission::WouldAdmit(Claim claim) const {
-  return HasRoom(claim) || (!overloaded_ && in_flight() + held() < kMostWork);
+  if (HasRoom(claim)) return true;
+  return overloaded_ ? claim.costly && costly_.held < kMostCostlyHeld : in_flight() + held() < kMostWork;
 }
 
 bool Admission::Admit(size_t work, Duration age, Claim claim) {

@@ -155,6 +155,25 @@ TEST(Admission, CostlyWorkTakesNoRoomFromTheRestAndMakesWayFirst) {
   }
 }
 
+TEST(Admission, AnOverloadOfCostlyWorkEndsThoughSomeStillArrivesTogether) {
+  Admission admission;
+  const auto run = [&](int arrivals, int in_steps) {
+    for (int step = 0; step < 200; ++step) {
+      for (int i = 0; step % in_steps == 0 && i < arrivals; ++i) {
+        if (admission.Admit(40, {}, {.costly = true}) && admission.HasRoom({.costly = true})) admission.Start(40, true);
+      }
+      admission.Finish(std::min<size_t>(admission.in_flight(), 40), true);
+      if (admission.held() > 0) admission.Start(40, true);
+      admission.Step({.waiting = admission.held() > 0});
+      if (admission.overloaded() && admission.held() > 1000) admission.Drop(admission.held(), true);
+    }
+  };
+  run(10, 1);
+  EXPECT_TRUE(admission.overloaded());
+  run(4, 10);
+  EXPECT_FALSE(admission.overloaded());
+}
+
 TEST(Admission, AMomentAtATenthOfCapacityIsAbsorbedToo) {
   Cluster cluster;
   cluster.Run(5000, 70, 100);

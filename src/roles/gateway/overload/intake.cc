@@ -134,8 +134,8 @@ void Intake::Step() {
     if (++steps_ % kStepsInAge == 0) queue_.Age();
     queue_.Sweep(
         [&](FairQueue::Sender sender, const Ticket& ticket) {
-          return now >= ticket.deadline ||
-                 (overloaded() && !sender.IsLight(ticket.costly, static_cast<double>(ticket.work)));
+          return now >= ticket.deadline || (overloaded() && now > ticket.call->arrived + Admission::kTarget &&
+             !sender.IsLight(ticket.costly, static_cast<double>(ticket.work)));
         },
         shed);
     for (const Ticket& ticket : shed) admission_.Drop(ticket.work, ticket.costly);
