@@ -5,6 +5,7 @@ counts from its first moment. Every run is judged by the checker too.
 """
 
 import argparse
+import json
 import os
 import signal
 import time
@@ -15,7 +16,7 @@ from functools import partial
 
 import numpy as np
 from rate import next_rate, settled
-from tail import good
+from tail import good, long_history, recovery_s, without_the_best
 
 from harness.activity import machine_seconds, stolen_share
 from harness.benchmark import WARMUP_S, Benchmark, add_flags, say
@@ -26,7 +27,7 @@ from harness.own_cores import OwnCores, pinned
 from harness.process import Node
 from harness.record import complete, latency_ms
 
-FAULT_S, ZONE_FAULT_S, TRIAL_S = 10, 20, 10
+FAULT_S, ZONE_FAULT_S, OVERLOAD_S, TRIAL_S = 10, 20, 60, 10
 UNDER_WAY_NS = 40_000_000  # Requests sent so long before a fault may still meet it.
 EVERY_CORE = os.sched_getaffinity(0)
 
@@ -155,6 +156,50 @@ def restarts(stage: Stage) -> Result:
     )
 
 
+def largest_requests(stage: Stage) -> Result:
+    """They have the largest count, the longest history, their best 10,000 excluded, or all three."""
+    cluster, export = stage.cluster, stage.benchmark.exports[0]
+    requests = []
+    for request in export.first_requests(10):
+        long = long_history(cluster, request)
+        requests += [request | {"count": 2000}, long, without_the_best(cluster, request)]
+        requests += [without_the_best(cluster, long) | {"count": 2000}]
+    file = cluster.directory / "largest.jsonl"
+    file.write_text("".join(json.dumps(request) + "\n" for request in requests))
+    largest = []
+
+    @contextmanager
+    def fault() -> Iterator[None]:
+        rate = int(0.025 * stage.highest)
+        largest.append(cluster.start_load(export, rate, FAULT_S, "--requests", file, "--sample", 40))
+        largest[0].events()
+        yield
+
+    result = stage.play(fault(), stage.start_load(0.475))
+    stage.check(largest[0])
+    return Result(
+        result.met, f"{result.figures}; {complete(largest[0].events()).mean():.0%} of the large answered"
+    )
+
+
+def overload(stage: Stage) -> Result:
+    """A second generator adds to a load of 70%, which goes on afterwards."""
+    load = stage.start_load(0.7)
+    rate = int(2.3 * stage.highest)
+    flood = stage.cluster.start_load(stage.benchmark.exports[0], rate, OVERLOAD_S, "--sample", stage.sample)
+    began_ns, ended_ns = flood.events()["sent_ns"].min(), flood.events()["sent_ns"].max()
+    time.sleep(4)
+    load.stop()
+    events = np.concatenate([load.events(), flood.events()])
+    stage.check(flood)
+    during = events[(events["sent_ns"] >= began_ns) & (events["sent_ns"] <= ended_ns)]
+    share = np.count_nonzero(good(during)) / OVERLOAD_S / stage.highest
+    recovery = recovery_s(load.events(), ended_ns)
+    return Result(
+        bool(share >= 0.9 and recovery <= 2), f"{share:.0%} of {stage.highest:,}/s, normal after {recovery} s"
+    )
+
+
 CASES: dict[str, Callable[[Stage], Result]] = {
     "no-fault": no_fault,
     **{f"replica-{fault.__name__}": partial(one, "replica", 0.8, fault) for fault in (killed, paused, sick)},
@@ -162,6 +207,8 @@ CASES: dict[str, Callable[[Stage], Result]] = {
     **{f"zone-{fault.__name__}": partial(zone, fault) for fault in (killed, paused)},
     "tower-killed": tower_killed,
     "restarts": restarts,
+    "largest-requests": largest_requests,
+    "overload": overload,  # on a small cluster of its own
 }
 
 
@@ -194,6 +241,12 @@ def main() -> int:
     flags = parser.parse_args()
     benchmark = Benchmark(flags)
     rows = []
+
+    def play(name: str, stage: Stage) -> None:
+        result = CASES[name](stage)
+        rows.append(f"| {name} | {'met' if result.met else 'missed'} | {result.figures} |")
+        say(rows[-1])
+
     with benchmark.cluster() as cluster:
         cores = OwnCores(cluster, {"replica": flags.replica_cores, "gateway": flags.gateway_cores})
         cluster.wait_until_ready()
@@ -201,9 +254,15 @@ def main() -> int:
         with pinned(cores.spare[1:] or cores.spare):
             stage.highest = flags.highest or highest_rate(stage, flags.first_rate)
             for name in flags.cases:
-                result = CASES[name](stage)
-                rows.append(f"| {name} | {'met' if result.met else 'missed'} | {result.figures} |")
-                say(rows[-1])
+                if name != "overload":
+                    play(name, stage)
+    if "overload" in flags.cases:
+        every = sorted(EVERY_CORE)
+        four = every[:-1][:4]
+        with pinned(four), benchmark.cluster(smallest=True) as cluster, pinned(every[len(four) :]):
+            small = Stage(benchmark, cluster, cores, flags.sample)
+            small.highest = highest_rate(small, 6000)
+            play("overload", small)
     print(f"\n{benchmark}, sustaining {stage.highest:,} requests/s\n")
     print("| Fault | Target | Complete within 40 ms |\n|---|---|---|", *rows, sep="\n")
     return 0

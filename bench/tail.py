@@ -188,24 +188,24 @@ def most_items(_: Case, ids: np.ndarray) -> np.ndarray:
     return np.random.default_rng(0).permutation(ids)[: len(ids) * 9 // 10]
 
 
-def costly(change: Callable[[Case, Request], Request], case: Case) -> Result:
+def costly(change: Callable[[Cluster, Request], Request], case: Case) -> Result:
     """The run is of the ordinary requests alone."""
     traffic = case.traffic(
-        [change(case, request) for request in case.benchmark.exports[0].first_requests(40)]
+        [change(case.cluster, request) for request in case.benchmark.exports[0].first_requests(40)]
     )
     others = []
     run = case.run(0.475, lambda: others.append(case.events(0.025, case.seconds, traffic)))
     return sustained(run, f"{complete(others[0]).mean():.0%} of the costly were answered")
 
 
-def without_the_best(case: Case, request: Request) -> Request:
+def without_the_best(cluster: Cluster, request: Request) -> Request:
     best: list[str] = []
     for _ in range(5):
-        best += case.cluster.query(request | {"count": 2000, "exclude_item_ids": best})[1]["itemIds"]
+        best += cluster.query(request | {"count": 2000, "exclude_item_ids": best})[1]["itemIds"]
     return request | {"exclude_item_ids": best}
 
 
-def long_history(_: Case, request: Request) -> Request:
+def long_history(_: Cluster, request: Request) -> Request:
     return {"item_ids": ((request.get("item_ids") or [1]) * 10_000)[:10_000]}
 
 

@@ -125,13 +125,17 @@ class Benchmark:
         )
 
     @contextmanager
-    def cluster(self) -> Iterator[Cluster]:
-        """A new cluster that serves the first export. Its files stay until the next one starts."""
+    def cluster(self, smallest: bool = False) -> Iterator[Cluster]:
+        """A new cluster that serves the first export. Its files stay until the next one starts.
+
+        The `smallest` has one gateway and one replica, whatever the flags say.
+        """
         flags, directory = self._flags, self._out / "cluster"
         shutil.rmtree(directory, ignore_errors=True)
-        extra = ["--gateways", flags.gateways, *["--tls"] * flags.tls]
+        gateways, copies, hosts = (1, 1, 1) if smallest else (flags.gateways, flags.replicas, flags.hosts)
+        extra = ["--gateways", gateways, *["--tls"] * flags.tls]
         with local_cluster(
-            directory, flags.shards, flags.replicas, *extra, hosts=flags.hosts, indexes=self._indexes
+            directory, flags.shards, copies, *extra, hosts=hosts, indexes=self._indexes
         ) as cluster:
             cluster.publish(self.exports[0], *self.publish_flags)
             cluster.wait_until_ready()

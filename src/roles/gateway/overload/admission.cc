@@ -17,7 +17,8 @@ constexpr int kStepsOfGoodNews = 2;
 // A gateway that admits a smaller share than the others allows a longer queue, so they end up alike.
 constexpr double kMillisecondsForEachHalving = 1.5;
 
-// The costly part holds so few requests that chance often fills it. Refusing those would prolong an overload for ever.
+// The costly part holds so few requests that chance often fills it. Refusing those would prolong an overload
+// for ever.
 constexpr size_t kMostCostlyHeld = 256;
 
 constexpr int kStepsInPeriod = 5;

@@ -160,7 +160,8 @@ TEST(Admission, AnOverloadOfCostlyWorkEndsThoughSomeStillArrivesTogether) {
   const auto run = [&](int arrivals, int in_steps) {
     for (int step = 0; step < 200; ++step) {
       for (int i = 0; step % in_steps == 0 && i < arrivals; ++i) {
-        if (admission.Admit(40, {}, {.costly = true}) && admission.HasRoom({.costly = true})) admission.Start(40, true);
+        if (admission.Admit(40, {}, {.costly = true}) && admission.HasRoom({.costly = true}))
+          admission.Start(40, true);
       }
       admission.Finish(std::min<size_t>(admission.in_flight(), 40), true);
       if (admission.held() > 0) admission.Start(40, true);

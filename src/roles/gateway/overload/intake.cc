@@ -135,7 +135,7 @@ void Intake::Step() {
     queue_.Sweep(
         [&](FairQueue::Sender sender, const Ticket& ticket) {
           return now >= ticket.deadline || (overloaded() && now > ticket.call->arrived + Admission::kTarget &&
-             !sender.IsLight(ticket.costly, static_cast<double>(ticket.work)));
+                                            !sender.IsLight(ticket.costly, static_cast<double>(ticket.work)));
         },
         shed);
     for (const Ticket& ticket : shed) admission_.Drop(ticket.work, ticket.costly);
