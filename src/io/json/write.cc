@@ -1,6 +1,7 @@
 #include "io/json/write.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <boost/endian/conversion.hpp>
 #include <boost/json/serialize.hpp>
@@ -8,6 +9,7 @@
 #include <cmath>
 #include <utility>
 
+#include "absl/base/attributes.h"
 #include "absl/log/check.h"
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
@@ -22,14 +24,19 @@ constexpr size_t kLongestNumber = 24;
 constexpr uint32_t kEightDigits = 100'000'000;
 constexpr uint64_t kZeros = 0x3030'3030'3030'3030;
 
-// A byte for each digit, the first lowest. Each step divides all parts of the word at once: by 10,000, by 100
-// and by 10. The libraries' loops and calls took a third of a JSON port's time.
-uint64_t EightDigits(uint64_t number) {
-  const uint64_t fours = (number / 10'000) | ((number % 10'000) << 32);
-  const uint64_t hundreds = ((fours * 10'486) >> 20) & 0x0000'007F'0000'007F;
-  const uint64_t twos = hundreds | ((fours - (100 * hundreds)) << 16);
-  const uint64_t tens = ((twos * 103) >> 10) & 0x000F'000F'000F'000F;
-  return tens | ((twos - (10 * tens)) << 8);
+// A byte for each digit, the first lowest. The libraries' loops and calls took a third of a JSON port's time.
+constexpr auto kThreeDigits = [] {
+  std::array<uint32_t, 1000> all{};
+  for (uint32_t i = 0; i < all.size(); ++i) all[i] = (i / 100) | (i / 10 % 10 << 8) | (i % 10 << 16);
+  return all;
+}();
+
+ABSL_ATTRIBUTE_ALWAYS_INLINE inline uint64_t EightDigits(uint64_t number) {
+  const auto whole = static_cast<uint32_t>(number);
+  const uint32_t thousands = whole / 1000;
+  const uint32_t millions = whole / 1'000'000;
+  return (kThreeDigits[millions] >> 8) | (uint64_t{kThreeDigits[thousands - (1000 * millions)]} << 16) |
+         (uint64_t{kThreeDigits[whole - (1000 * thousands)]} << 40);
 }
 
 // All of these return the end of what they wrote, and may spoil the rest of kLongestNumber.
@@ -38,11 +45,21 @@ char* WriteDigits(uint64_t digits, int count, char* out) {
   return out + count;
 }
 
-char* Write(uint64_t number, char* out) {
-  const uint64_t digits = EightDigits(number % kEightDigits);
-  if (number >= kEightDigits) return WriteDigits(digits, 8, Write(number / kEightDigits, out));
-  const int zeros = std::min(std::countr_zero(digits) / 8, 7);
+// Of up to eight digits.
+ABSL_ATTRIBUTE_ALWAYS_INLINE inline char* WriteShort(uint64_t number, char* out) {
+  if (number < 10) return WriteDigits(number, 1, out);
+  const uint64_t digits = EightDigits(number);
+  const int zeros = std::countr_zero(digits) / 8;
   return WriteDigits(digits >> (8 * zeros), 8 - zeros, out);
+}
+
+ABSL_ATTRIBUTE_ALWAYS_INLINE inline char* Write(uint64_t number, char* out) {
+  if (number < kEightDigits) return WriteShort(number, out);
+  const uint64_t high = number / kEightDigits;
+  out = high < kEightDigits
+            ? WriteShort(high, out)
+            : WriteDigits(EightDigits(high % kEightDigits), 8, WriteShort(high / kEightDigits, out));
+  return WriteDigits(EightDigits(number % kEightDigits), 8, out);
 }
 
 char* Write(uint32_t number, char* out) { return Write(uint64_t{number}, out); }
@@ -57,16 +74,26 @@ char* Write(int64_t number, char* out) {
   return out + 1;
 }
 
+uint64_t Rounded(double size) { return static_cast<uint64_t>(static_cast<int64_t>((2 * size) + 1)) / 2; }
+
 char* Write(float number, char* out) {
   // From 1/8 on, floats lie over 10^-8 apart, so eight decimals are exact. Finding the fewest takes far
   // longer.
   if (const double size = std::abs(number); size >= 0.125 && size < kEightDigits) {
-    const auto fixed = static_cast<uint64_t>((size * 2 * kEightDigits) + 1) / 2;
+    const auto fixed = Rounded(size * kEightDigits);
     *out = '-';
-    out = Write(fixed / kEightDigits, number < 0 ? out + 1 : out);
+    out = WriteShort(fixed / kEightDigits, number < 0 ? out + 1 : out);
     *out = '.';
     const uint64_t decimals = EightDigits(fixed % kEightDigits);
     return decimals == 0 ? out : WriteDigits(decimals, 8 - (std::countl_zero(decimals) / 8), out + 1);
+  }
+  // Likewise with eleven from 2^-13 on, as most values of a vector are.
+  if (const double size = std::abs(number); size >= 0x1p-13 && size < 1) {
+    const uint64_t fixed = Rounded(size * 1e11);
+    *out = '-';
+    out = std::copy_n("0.", 2, number < 0 ? out + 1 : out);
+    return WriteDigits(EightDigits(fixed % kEightDigits), 8,
+                       WriteDigits(kThreeDigits[fixed / kEightDigits], 3, out));
   }
   if (std::isfinite(number)) return std::to_chars(out, out + kLongestNumber, number).ptr;
   const std::string_view name = std::isnan(number) ? R"("NaN")"

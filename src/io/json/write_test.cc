@@ -27,7 +27,7 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   response.add_missing_shards(63);
   response.add_item_ids(INT64_MIN);
   for (const float special : {INFINITY, -INFINITY, NAN, 0.0F, -0.0F, 1e-45F, 0.125F, 0.12500001F, 0.99999994F,
-                              100.F, 99999992.F, 1e8F})
+                              0x1p-13F, -0.12499999F, 100.F, 99999992.F, 1e8F})
     response.add_user_vector(special);
   std::mt19937_64 random(1);
   for (int i = 0; i < 2000; ++i) {
