@@ -25,10 +25,11 @@ ScanStats ScanSlice(const CircularScan::Slice& slice, ScanWorker& scanner) {
 
 // Slices of the lower priorities are of one run, since nothing interrupts them.
 ScanQueue::ScanQueue(const ScanBackEnd& back_end, size_t cores, std::function<size_t()> memory,
-                     ReplicaMetrics& metrics)
+                     ReplicaMetrics& metrics, std::function<bool()> loading)
     : back_end_(back_end),
       cores_(cores),
       memory_(std::move(memory)),
+      loading_(std::move(loading)),
       metrics_(metrics),
       scans_{CircularScan(back_end.slice_runs()), CircularScan(1), CircularScan(1)} {
   absl::Cleanup stop = [this] { Stop(); };  // If one cannot start, the others are waited for.
@@ -118,6 +119,7 @@ void ScanQueue::Work() {
   AskForOrdinaryTurns();
   std::unique_ptr<ScanWorker> scanner;
   uint64_t taken_at = 0;  // of the freeings
+  Duration before_yield{};
   CircularScan::Slice slice;
   CircularScan::Members ended;
   const absl::MutexLock lock(mutex_);
@@ -163,10 +165,15 @@ void ScanQueue::Work() {
     }
     Conclude(ended);
     // The network and a loader get their turn now, and not while this thread holds a slice that frames wait
-    // for.
+    // for. But each yield gives a loader a whole turn, whatever its priority, and so most of the core.
+    before_yield -= now - began;
+    if (before_yield > Duration()) continue;
     mutex_.unlock();
+    const Instant left = BootClock::now();
     sched_yield();
+    const Duration away = loading_() ? BootClock::now() - left : Duration();
     mutex_.lock();
+    before_yield = turns_.ScanAfterYield(away);
   }
 }
 

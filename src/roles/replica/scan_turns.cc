@@ -23,6 +23,11 @@ std::optional<size_t> ScanTurns::Next(const Waiting& waiting) const {
   return next;
 }
 
+// A loader has the share of costly frames.
+Duration ScanTurns::ScanAfterYield(Duration away) const {
+  return std::min(away, kLongestSlice) * (queued_ < kHarmless ? 1 : kOnePartIn[1]);
+}
+
 // Time that nobody else wanted is free.
 void ScanTurns::Charge(size_t priority, Duration took, const Waiting& waiting) {
   took = std::min(took, kLongestSlice);
