@@ -250,6 +250,7 @@ TEST_P(Selecting, ThePriceFollowsTheItemsThatAreScored) {
   EXPECT_GT(seconds(1), 4 * seconds(0));
   EXPECT_GT(seconds(2), 30 * seconds(0));
   EXPECT_FALSE(batch.PriceOf(3));
+  EXPECT_GT(batch.PlanningSecondsOf(2), 0);
 }
 
 }  // namespace

@@ -57,6 +57,7 @@ class QuerySearch {
   QueryHeader Plan(uint32_t shards);
   // The query's entry in SectionId::kSelection for that round, if it has one.
   std::string ForReplicas() const { return selection_ ? selection_->ForReplicas() : ""; }
+  bool selects() const { return selection_.has_value(); }
   // Of that round, if it has a Selection.
   std::optional<ScanPrice> Price() const {
     if (!selection_) return std::nullopt;

@@ -6,6 +6,7 @@
 
 #include "absl/log/check.h"
 #include "base/request_limits.h"
+#include "base/threads.h"
 #include "search/codes/hit_rows.h"
 
 namespace genpin {
@@ -78,7 +79,12 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
   planned_ = 0;
   for (const uint32_t i : open_) {
     Directions& directions = searches_[i].directions();
+    const double began = searches_[i].selects() ? ThreadCpuSeconds() : 0;
     const QueryHeader header = searches_[i].Plan(expected);
+    if (searches_[i].selects()) {
+      planning_seconds_.resize(searches_.size());
+      planning_seconds_[i] = ThreadCpuSeconds() - began;
+    }
     if (const std::string own = directions.Append(header, catalog_.searcher, request); !own.empty())
       sections.AddEntry(SectionId::kSiblings, {planned_, own});
     if (const std::string own = searches_[i].ForReplicas(); !own.empty())

@@ -72,6 +72,8 @@ class SearchBatch {
   size_t planned() const { return planned_; }
   // Of that request, for a query that is in it and has a Selection.
   std::optional<ScanPrice> PriceOf(size_t query) const { return searches_[query].Price(); }
+  // Likewise, the CPU that planning it took.
+  double PlanningSecondsOf(size_t query) const { return planning_seconds_[query]; }
 
   // Ends the round. Its answers list as missing each shard that no reply covers, and keep the recall floor
   // over the rest. A reply that is malformed, or names a shard that an earlier one did, counts for nothing.
@@ -92,6 +94,7 @@ class SearchBatch {
   PreparedQueries prepared_;  // for the sample
   std::vector<Direction> directions_;
   std::vector<QuerySearch> searches_;
+  std::vector<double> planning_seconds_;
   std::vector<uint32_t> open_;
   std::vector<uint32_t> wanting_rows_;  // ascending
   Sections sections_;

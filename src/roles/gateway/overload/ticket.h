@@ -19,9 +19,6 @@ struct Ticket {
   // It lives no longer than `life`.
   Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life);
 
-  // Whether it has nothing that could make its search longer than usual.
-  bool plain() const { return kind == 0; }
-
   std::shared_ptr<Call> call;  // keeps `request` valid; null once the outcome is delivered
   const v1::CandidatesRequest* request;
   Instant deadline;

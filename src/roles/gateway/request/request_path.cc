@@ -269,10 +269,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
   // Only the plan shows that a filter, a cap or a Bloom filter will make the replicas score much of the
   // catalog.
   void ChargeSelections() const {
+    constexpr double kPlainPlanningSeconds = 50e-6;
     for (size_t i = 0; path_.live() && i < tickets_.size(); ++i) {
       if (tickets_[i].call == nullptr) continue;
       if (const std::optional<ScanPrice> price = search_->PriceOf(i))
-        path_.intake.Charge(tickets_[i], price->seconds, price->plain_seconds);
+        path_.intake.Charge(tickets_[i], price->seconds + search_->PlanningSecondsOf(i),
+                            price->plain_seconds + kPlainPlanningSeconds);
     }
   }
 
