@@ -62,8 +62,9 @@ absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& cat
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index) {
   absl::Mutex mutex;
   VectorSketcher all;
+  // The passes before and after this one go forward. So each begins with what the page cache still has.
   ParallelFor(index.shards().size(), [&](size_t number) {
-    const Items& shard = index.shards()[number];
+    const Items& shard = index.shards()[index.shards().size() - 1 - number];
     VectorSketcher own;
     for (size_t item = 0; item < shard.size(); ++item) own.Add(shard.ids[item], shard.Row(item));
     const absl::MutexLock lock(mutex);
