@@ -1,5 +1,7 @@
 #include "roles/gateway/scatter/account.h"
 
+#include <algorithm>
+
 #include "absl/random/random.h"
 
 namespace genpin {
@@ -9,9 +11,10 @@ constexpr Duration kMargin = std::chrono::microseconds(500);
 // Where replicas share their cores, a frame that is up to this late has only waited for one, as its hedge
 // would.
 constexpr Duration kTurnOnACore = std::chrono::milliseconds(4);
-constexpr double kHedgeShare = 0.3;
-// All gateways spend theirs at once after a hiccup, so more would be a surge of load.
-constexpr double kHedgesSaved = 6;
+constexpr double kHedgesForReply = 0.25;
+// After a hiccup all gateways spend what they have saved at once. So that is in proportion to the work in
+// flight, and about enough for the frames of one copy that stops.
+constexpr double kHedgesSaved = 2, kHedgesSavedForFrame = 0.4;
 constexpr int kMostRenewals = 2;
 constexpr Duration kDropRemembered = std::chrono::milliseconds(250);
 
@@ -30,8 +33,17 @@ Duration Patience::BeforeHedge(bool pooled) const {
 
 Duration Patience::operator*() const { return (upper_quartile_ * 6 / 5) + kMargin; }
 
+HedgeBudget::HedgeBudget() : saved_(kHedgesSaved) {}
+
+void HedgeBudget::Replied(bool in_time, double worth) {
+  const double most = kHedgesSaved + (kHedgesSavedForFrame * --in_flight_);
+  saved_ = std::clamp(saved_ + (kHedgesForReply * (in_time ? worth : -worth)), 0., most);
+}
+
+void HedgeBudget::Spend() { saved_ = std::max(0., saved_ - 1); }
+
 // Gateways begin at random places, or all would send to the same copy at once.
-Account::Account() : PeerShare(absl::Uniform(absl::InsecureBitGen(), 0., 1.)), hedges_(kHedgesSaved) {}
+Account::Account() : PeerShare(absl::Uniform(absl::InsecureBitGen(), 0., 1.)) {}
 
 Instant Account::OverdueUnlessBusy(Instant sent, Duration patience) const {
   const bool overtaken = oldest() > sent;
@@ -43,7 +55,5 @@ Duration Account::Standstill(Instant now, Duration patience) const {
 }
 
 bool Account::Full(Instant now) const { return now - kDropRemembered < dropped_; }
-
-void Account::EarnHedge(double frames) { hedges_ = std::min(kHedgesSaved, hedges_ + (frames * kHedgeShare)); }
 
 }  // namespace genpin

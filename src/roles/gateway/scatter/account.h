@@ -2,8 +2,6 @@
 // No I/O and no clock.
 #pragma once
 
-#include <algorithm>
-
 #include "base/peer_share.h"
 
 namespace genpin {
@@ -26,6 +24,26 @@ class Patience {
   Duration median_queued_{};
 };
 
+// How many frames a lane may hedge in one set. A hedge helps while most copies are quick, and only adds load
+// while most are late. So replies that come in time earn hedges, and late ones forfeit them.
+// journal/hedge-storms.md has what happens otherwise.
+class HedgeBudget {
+ public:
+  HedgeBudget();
+
+  // Each Sent is followed by Replied or Failed. `worth` is less than 1 if a hedge costs more than a frame.
+  void Sent() { ++in_flight_; }
+  void Replied(bool in_time, double worth = 1);
+  void Failed() { --in_flight_; }
+
+  bool Allows() const { return saved_ >= 1; }
+  void Spend();
+
+ private:
+  double saved_;
+  int in_flight_ = 0;
+};
+
 // One copy's dealings with one lane. Its share goes by ordinary frames alone.
 class Account : public PeerShare {
  public:
@@ -40,18 +58,11 @@ class Account : public PeerShare {
   // By how much its oldest frame is overdue in that sense.
   Duration Standstill(Instant now, Duration patience) const;
 
-  // Hedges add load, so a copy takes at most three for ten other frames. One that is cut among several copies
-  // counts for each by its `part`.
-  void EarnHedge(double frames = 1);
-  bool CanTakeHedge() const { return hedges_ >= 1; }
-  void TakeHedge(double part = 1) { hedges_ = std::max(0., hedges_ - part); }
-
   // A frame that one copy has dropped counts as a hedge for another that has lately dropped one too.
   void NoteDrop(Instant now) { dropped_ = now; }
   bool Full(Instant now) const;
 
  private:
-  double hedges_;
   Instant dropped_ = Instant::min();
 };
 

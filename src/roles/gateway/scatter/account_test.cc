@@ -33,14 +33,35 @@ TEST(Account, ACopyThatGoesOnAnsweringGetsMoreTimeButNotForAFrameThatItHasPassed
   EXPECT_EQ(copy.OverdueUnlessBusy(at(3), kPatience), at(13));
 }
 
-TEST(Account, HedgesAreThreeTenthsOfTheFrames) {
-  Account copy;
+int SpendAll(HedgeBudget& budget) {
   int hedges = 0;
-  for (int i = 0; i < 10'000; ++i) {
-    copy.EarnHedge();
-    for (; copy.CanTakeHedge(); ++hedges) copy.TakeHedge();
+  for (; budget.Allows(); ++hedges) budget.Spend();
+  return hedges;
+}
+
+TEST(HedgeBudget, AllowsAQuarterOfTheFramesAndNoneWhileHalfAreLate) {
+  const auto hedges = [](int late_of_ten) {
+    HedgeBudget budget;
+    int sum = 0;
+    for (int i = 0; i < 10'000; ++i) {
+      budget.Sent();
+      budget.Replied(/*in_time=*/i * 7 % 10 >= late_of_ten);
+      sum += SpendAll(budget);
+    }
+    return sum;
+  };
+  EXPECT_NEAR(hedges(0), 2500, 10);
+  EXPECT_GT(hedges(1), 1900);
+  EXPECT_LT(hedges(5), 10);
+}
+
+TEST(HedgeBudget, SavesUpOnlyAPartOfWhatIsInFlight) {
+  for (const auto& [in_flight, saved] : {std::pair(0, 2), std::pair(3, 3), std::pair(20, 10)}) {
+    HedgeBudget budget;
+    for (int i = 0; i < in_flight; ++i) budget.Sent();
+    for (int i = 0; i < 1000; ++i) budget.Sent(), budget.Replied(/*in_time=*/true);
+    EXPECT_EQ(SpendAll(budget), saved);
   }
-  EXPECT_NEAR(hedges, 3000, 10);
 }
 
 TEST(Patience, FollowsTheUsualFrameAndNotTheStragglers) {

@@ -42,9 +42,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     std::vector<Ask*> replacements;  // share its shards out among them
     size_t uncovered = 0;            // of those
     bool pending = false;
-    bool dropped = false;     // by its replica, or by that of one that it replaces
-    bool covered = false;     // by its answer, or by all its replacements
-    uint64_t connection = 0;  // of the link
+    bool dropped = false;           // by its replica, or by that of one that it replaces
+    bool covered = false;           // by its answer, or by all its replacements
+    uint64_t connection = 0;        // of the link
+    HedgeBudget* hedges = nullptr;  // of its set, once it is sent
     Instant sent;
     Instant overdue;
     std::optional<Frame> answer;
@@ -97,7 +98,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
           link->connection() != earlier->connection && std::ranges::count(reconnected, link) == 0;
       (again ? reconnected : tried).push_back(link);
     }
-    if (ask.dropped) AddFullCopies(ask, now, tried);
+    if (ask.dropped && !lane_.HedgesOfSet(round_, ask.shards[0]).Allows()) AddFullCopies(ask, now, tried);
     // Copies would else be found silent one by one, if they stand by or the work waits long for each.
     if (ask.pending) {
       for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(ask.shards[0])) {
@@ -113,19 +114,16 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (frames == 0 || (hedge && !MayHedge(ask, shares, now))) return;
 
     ask.uncovered = shares.size();
+    bool adds_load = hedge;
     for (Routes::Share& share : shares) {
       Ask& replacement = asks_.emplace_back(Ask{std::move(share.shards), std::move(share.link), &ask});
       ask.replacements.push_back(&replacement);
       replacement.dropped = ask.dropped;
       if (!replacement.link) continue;
-      Account& account = replacement.link->account();
-      const double part =
-          static_cast<double>(replacement.shards.size()) / static_cast<double>(ask.shards.size());
-      const double earns =
-          lane_.RoutesFor(round_).IsDivided(replacement.shards[0]) ? 1 / kDividedHedgeCost : 1;
-      hedge || (ask.dropped && account.Full(now)) ? account.TakeHedge(part) : account.EarnHedge(earns);
+      adds_load |= ask.dropped && replacement.link->account().Full(now);
       Send(replacement, now);
     }
+    if (adds_load) lane_.HedgesOfSet(round_, ask.shards[0]).Spend();
     GatewayMetrics& metrics = lane_.metrics();
     prometheus::Counter& later = hedge ? metrics.hedge_frames : metrics.failover_frames;
     (ask.parent == nullptr ? metrics.first_frames : later).Increment(static_cast<double>(frames));
@@ -135,8 +133,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void AddFullCopies(const Ask& ask, Instant now, std::vector<const ReplicaLink*>& spared) {
     for (const uint32_t shard : ask.shards) {
       for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(shard)) {
-        const Account& account = copy->account();
-        if (account.Full(now) && !account.CanTakeHedge() && std::ranges::count(spared, copy.get()) == 0)
+        if (copy->account().Full(now) && std::ranges::count(spared, copy.get()) == 0)
           spared.push_back(copy.get());
       }
     }
@@ -145,10 +142,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   // A hedge to a copy that is behind too would only lengthen the queue that it waits in.
   bool MayHedge(const Ask& ask, std::span<const Routes::Share> shares, Instant now) const {
     const bool lost = now - ask.sent > kPatiencesUntilLost * (ask.overdue - ask.sent);
-    return std::ranges::all_of(shares, [&](const Routes::Share& share) {
-      return !share.link || (!share.link->account().Queues(now, lane_.patience()) &&
-                             (lost || share.link->account().CanTakeHedge()));
-    });
+    return (lost || ask.hedges->Allows()) && std::ranges::none_of(shares, [&](const Routes::Share& share) {
+             return share.link && share.link->account().Queues(now, lane_.patience());
+           });
   }
 
   Duration TimeBeforeHedge(uint32_t shard) {
@@ -163,6 +159,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     ask.divided = lane_.RoutesFor(round_).IsDivided(ask.shards[0]);
     ask.connection = ask.link->connection();
     ++pending_;
+    ask.hedges = &lane_.HedgesOfSet(round_, ask.shards[0]);
+    ask.hedges->Sent();
     ask.sent = BootClock::now();
     ask.overdue = ask.sent + TimeBeforeHedge(ask.shards[0]);
     // One that our etcd does not list may live on a copy of the store, whose earlier lists are not ours.
@@ -185,6 +183,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void OnReply(Ask& ask, const Frame* reply) {
     ask.pending = false;
     --pending_;
+    if (reply != nullptr && reply->header.kind == FrameKind::kAnswer) {
+      ask.hedges->Replied(BootClock::now() <= ask.overdue, ask.divided ? 1 / kDividedHedgeCost : 1);
+    } else {
+      ask.hedges->Failed();
+    }
     if (reply != nullptr && reply->header.kind == FrameKind::kDropped) {
       (DroppedAsBehind(reply->sections) ? behind_ : ask.dropped) = true;
       return Advance();

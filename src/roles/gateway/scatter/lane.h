@@ -64,15 +64,18 @@ class Lane {
   // would get the most hedges too. But shards that are divided have one reader, which must not set its own
   // bar.
   Patience& PatienceOfSet(const Round& round, uint32_t shard) {
-    return set_patience_
-        .try_emplace(RoutesFor(round).IsDivided(shard) ? kMaxFrameShards : shard, context_.patience)
-        .first->second;
+    return set_patience_.try_emplace(SetOf(round, shard), context_.patience).first->second;
   }
+  // Lives as long as the lane.
+  HedgeBudget& HedgesOfSet(const Round& round, uint32_t shard) { return set_hedges_[SetOf(round, shard)]; }
   boost::asio::io_context& io() const { return context_.io; }
   GatewayMetrics& metrics() const { return metrics_; }
 
  private:
   void Upkeep();
+  uint32_t SetOf(const Round& round, uint32_t shard) {
+    return RoutesFor(round).IsDivided(shard) ? kMaxFrameShards : shard;
+  }
 
   const LaneOptions options_;
   const size_t cores_;  // of the gateway
@@ -82,6 +85,7 @@ class Lane {
   Links links_{context_};
   std::map<uint64_t, Routes> routes_;  // by generation
   std::map<uint32_t, Patience> set_patience_;
+  std::map<uint32_t, HedgeBudget> set_hedges_;
   uint64_t routed_changes_ = 0;
   std::atomic<uint64_t> unreachable_ = 0;  // a generation, and a number of its shards
   std::atomic<size_t> width_ = 1;
