@@ -149,7 +149,7 @@ def restarts(stage: Stage) -> Result:
         yield
 
     with haproxy(stage.cluster) as proxy:
-        result = stage.play(fault(), stage.start_load(0.6, "--unary", gateway=proxy.address))
+        result = stage.play(fault(), stage.start_load(0.6, "--unary", gateway=",".join([proxy.address] * 3)))
         failed = proxy.failed_calls()
     return Result(
         result.met and result.lost + failed == 0, f"{result.figures}, {failed} failed at the balancer"

@@ -11,8 +11,10 @@ from pathlib import Path
 from harness.cluster import Cluster
 
 # It balances each gRPC call, probes as by default, never retries, and logs only the calls that fail.
+# Its usual 100 calls at a time on a connection would hold one client to about 7,000 a second.
 _CONFIGURATION = """global
   log stdout format raw local0
+  tune.h2.max-concurrent-streams 1000
 listen gateways
   mode http
   bind fd@{descriptor} proto h2
