@@ -90,6 +90,11 @@ def main() -> int:
         states = rng.integers(3, size=50).tolist()
         writer.set_attributes(ids, {"age_rating": [[0, 18, None][i] for i in states], "creator": states})
 
+    def let_rollouts_go_on() -> None:
+        writer.fill_gaps(writer.embed)
+        cluster.run("accept", "--for", "rolled-back", check=False)
+        time.sleep(1)
+
     with (
         Cable() as cable,
         ThreadPoolExecutor(3) as pool,
@@ -101,9 +106,7 @@ def main() -> int:
         cluster.wait_until_ready()
         traffic = "--requests", directory / "requests.jsonl", "--sample", 10_000
         load = cluster.start_load(exports[1], 30, args.seconds + 3600, *traffic)
-        jobs = [
-            pool.submit(repeat, job) for job in (upload, rate_again, partial(writer.fill_gaps, writer.embed))
-        ]
+        jobs = [pool.submit(repeat, job) for job in (upload, rate_again, let_rollouts_go_on)]
         end = time.monotonic() + args.seconds
         try:
             while time.monotonic() < end:
