@@ -7,7 +7,7 @@ Two hours bring millions of items, so a side buffer that is searched by brute fo
 ## The design
 
 Added items lie in a few **parts**, each an ordinary shard in runs, so filters, caps, takedowns and the proof apply unchanged. Even the tail is one: it has under 512 items, and is built anew with each entry.
-A full tail is frozen. A thread of low priority merges a part with all later ones once it has at most three times their items, up to 262,144.
+A full tail is frozen. A thread of low priority merges a part with all later ones once it has at most seven times their items, up to 262,144.
 
 A replica keeps the items of all its shards together. A frame that asks for fewer shards gets a mask.
 
@@ -28,7 +28,17 @@ The first column has lists of 1,024 in its last two rows, and all else lists of 
 | Change, on 4 replicas | Added items' µs |
 |---|---|
 | Lists of 512, 1,024, 2,048 and 4,096 | 165, 149, 141 and 143 |
-| Merging at seven times, which leaves 12 parts | 2 to 5% less, for more merging. Not taken. |
+| Merging at seven times, which leaves 12 parts | 2 to 6% less than at three times, which the other figures have. Taken later; what it adds to the merging was not measured. |
+
+A later build dealt the same 1.6M items at random, so the choice is on an edge there. The search alone then cost 1.26, 1.29, 1.34 and 1.41 times on 1, 4, 16 and 64 replicas. A second run gave 1.36 on 4, and 1.33 with merging at seven times.
+
+**Whole requests** also run the tower and cross the network. `bench/uploads.py` has two clusters of four replicas take 6,000 requests a second in turn, and counts all servers' CPU. The machine was crowded, and one cluster's figure varied from 810 to 1,480 µs.
+
+| Run | Times the cost of one index, in four turns | Over all four |
+|---|---|---|
+| 1 | 1.55, 1.09, 1.16, 1.24 | 1.27 |
+| 2, on another export | 1.21, 1.05, 0.98, 0.90 | 1.01 |
+| 3 | 1.15, 1.20, 1.05, 1.06 | 1.10 |
 
 ## Options that lost
 

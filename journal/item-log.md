@@ -26,6 +26,9 @@ Permits, markers and restores needed no new code. Additions stay out of the fenc
 
 **Relays.** The head names 16 replicas, and a segment's position picks one. It reads the store once and sends each replica its own shards' items. In the unit test four replicas cost one reading of each segment.
 
+**A replica that lags** is known by the others' replies: it is behind what one of them had one to two seconds ago. It is then passed over, and asked every 100 ms until it has caught up.
+If all copies are behind an `items set`, the round ends as `kBehind`. Its filtered requests are refused with that reason, and its plain ones start again. Before, all were refused as overload.
+
 ## Options that lost
 
 Only the second was built.
@@ -39,6 +42,9 @@ Only the second was built.
 | A home shard by the vector's cluster | Residuals would be shorter, but two additions of one id could land on two shards. |
 | Writers append by themselves, and race for the number | No place to check memory, and nodes would have to poll the store. |
 | A replica that is behind `min_position` drops the frame | The gateway takes a drop for lack of room, so one early caller would upset the routing for all. |
+| Gateways watch the head, to see who lags | Five events a second for each gateway, and none while it is cut off from etcd. |
+| Always take the copy that is furthest on | Each entry would move all traffic to the first that has read it. |
+| Separate frames for plain and filtered requests | Mixed traffic would always pay for a rare fault. |
 | A fixed reserve of memory | Clusters that add nothing would pay for it. Additions may take what is left beside two generations. |
 | Each replica asks a relay of its own | The store would be read 16 times, and a rollback's catch-up would find little in the caches. |
 
@@ -58,10 +64,26 @@ The whole cluster, the load and the writer shared three cores of a machine with 
 
 The slow run on SeaweedFS was the first that wrote to the log, and we did not find its cause. The first run on a directory was before the relays, and refused some requests.
 
-Requests slowed, probably because writing took 0.8 of the three cores: 0.37 for etcd, 0.14 for the writer, 0.11 for the controllers and 0.1 for the replicas. They have not been timed with cores to spare.
+Requests slowed, probably because writing took 0.8 of the three cores: 0.37 for etcd, 0.14 for the writer, 0.11 for the controllers and 0.1 for the replicas.
 Two threads of the service in place of four, and fewer looks for the receipt, took etcd's part to about 0.18. The rows of SeaweedFS have that change.
 
 `items add` of 400,000 items, until all were served, took 5.7 and 6.6 s.
+
+Three later runs had 13 cores, shared with other work, at 3,000 requests a second on SeaweedFS for 20 s each. None refused a request.
+
+| Additions a second | Acknowledged, s | Served, s | Requests, ms |
+|---|---|---|---|
+| 0 | | | 6.9, 131, 20 |
+| 1,000 | 0.41, 0.45, 0.43 | 0.50, 0.70, 0.58 | 8.9, 133, 89 |
+| 10,000 | 0.43, 0.66, 0.50 | 0.52, 0.70, 0.62 | 10.3, 95, 98 |
+
+Each began with an empty log, and the worst acknowledgement took 0.71 s, so the 2.97 s did not come back. The machine's load average was 28, 44 and 98 at their ends, and only the first says much about requests.
+
+## What was checked
+
+- `tools/chaos_items.py` checks a record through cutovers, rollbacks, kills, pauses, wiped disks, cut links and outages of the store. Seeds 1 and 2 had 746 uploads, 26 changes and 10,836 answers held against brute force, with no fault found.
+- `item_log_simulation_test.cc` runs the real clients, two writers at once, the packer and the trimmer, with late calls and restores of etcd. It finds a store that overwrites, and a queue without its gate. Its readers are a model, and not the replicas' code.
+- An independent check found [B1420](bugs/B1420-a-change-of-several-columns-was-torn.md) and [B1421](bugs/B1421-a-value-was-lost-under-another-type.md).
 
 ## Wrong guesses
 
@@ -71,9 +93,9 @@ Two threads of the service in place of four, and fewer looks for the receipt, to
 
 ## What is left
 
-- Changes of attributes are never compacted. A load reads them all, and each changed value stays in every replica's memory.
-- A replica keeps no added items on its disk. One that restarts while the store is away stays unready, if its run has any.
-- Gateways do not avoid a replica that is behind. Answers through it have a lower `position`, and the alert names it.
-- The gateway's sample lacks added items, so thresholds are lower than they need be.
-- A run's segments are never merged. Two hours at five entries a second are 36,000 objects, which a replica that starts fetches eight at a time.
+- The last value of each changed attribute of each item stays in every replica's memory, since an id may be added later, and an export without `--position` may come.
+- The gateway's sample lacks added items and changed values, so thresholds are lower than they need be.
+- At most a third of a set's copies are passed over for lagging, as for slowness.
 - A repeated addition counts against the memory for 10 s, although replicas drop it. So with no room left, a repeat is refused too.
+
+[Packs and the replicas' disks](item-packs.md) have an entry of their own.

@@ -177,7 +177,7 @@ class ItemRun {
 TEST(ItemLogSimulationTest, WhatIsAcknowledgedIsReadAtItsPositionAndNeverUndone) {
   size_t packs_read = 0;
   for (const ItemOutcome& outcome :
-       Play(ItemRun::Simulate, 1, Setting("GENPIN_SEEDS").value_or(50), ItemLogBug::kNone)) {
+       Play(ItemRun::Simulate, 1, Setting("GENPIN_ITEM_SEEDS").value_or(50), ItemLogBug::kNone)) {
     EXPECT_EQ(outcome.violation, "") << "GENPIN_SEED=" << outcome.seed;
     packs_read += outcome.packs_read;
   }

@@ -9,7 +9,7 @@ namespace {
 // The mean size of a list. Each ends in a tile that is half empty.
 constexpr size_t kPartListItems = 2048;
 // A part is merged with the later ones once it is no more than so many times their size.
-constexpr size_t kMergeRatio = 3;
+constexpr size_t kMergeRatio = 7;
 // A merge holds its items twice.
 constexpr size_t kMostPartItems = 1 << 18;
 

@@ -313,5 +313,18 @@ TEST_F(AddedShardsTest, ValuesThatAGenerationCannotHoldAreCounted) {
   EXPECT_THAT(lost(), testing::HasSubstr("gave 5 items"));
 }
 
+TEST_F(AddedShardsTest, TheDiskKeepsTheRunsInUseAndTheLatestTwoOthers) {
+  const SegmentName name{1, std::string(64, 'a')};
+  std::vector shelves = {SegmentShelf::OfChanges(directory)};
+  for (uint32_t shard = 0; shard < 4; ++shard)
+    shelves.push_back(SegmentShelf::OfAdditions(directory, manifest->index(), {&shard, 1}));
+  for (auto time = std::filesystem::file_time_type::clock::now(); const SegmentShelf& shelf : shelves) {
+    shelf.Write(name, {});
+    std::filesystem::last_write_time(shelf.directory(), time += std::chrono::seconds(1));
+  }
+  SegmentShelf::Clean(directory, {shelves[1].directory()});
+  for (size_t i = 0; i < shelves.size(); ++i) EXPECT_EQ(shelves[i].Read(name).has_value(), i != 2) << i;
+}
+
 }  // namespace
 }  // namespace genpin

@@ -20,6 +20,8 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kIdleInterval = 5s;
 // The mirror reads etcd more often than this, unless it is cut off.
 constexpr Duration kPatienceWithEtcd = 45s;
+// By then a replica that has restarted has loaded all that it is to hold.
+constexpr Duration kCleaningInterval = 10min;
 constexpr int kSecondsBetweenWarnings = 10;
 
 pb::ItemLogHead WithoutNewestEntry(pb::ItemLogHead head) {
@@ -69,9 +71,6 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
   auto added = std::make_shared<AddedShards>(reader_, files.manifest, shards, data_dir_);
-  std::set<Path> shelves = {added->shelf().directory()};
-  for (const auto& other : All()) shelves.insert(other->shelf().directory());
-  SegmentShelf::Clean(data_dir_, shelves);
   // The store may have gone between the newest entry's commit and its reading. Then no replica has that one.
   absl::Status level = added->Advance(head, takedowns_());
   if (absl::IsUnavailable(level)) {
@@ -211,7 +210,13 @@ absl::Status ItemFollower::Advance() {
 
 void ItemFollower::KeepMerging(const std::stop_token& stop) {
   EnterBackground({.cancelled = [&] { return stop.stop_requested(); }});
-  while (!stop.stop_requested()) {
+  for (Instant cleaned = BootClock::now(); !stop.stop_requested();) {
+    if (BootClock::now() >= cleaned + kCleaningInterval) {
+      std::set<Path> in_use;
+      for (const auto& added : All()) in_use.insert(added->shelf().directory());
+      SegmentShelf::Clean(data_dir_, in_use);
+      cleaned = BootClock::now();
+    }
     bool merged = false;
     for (const auto& added : All()) {
       const absl::StatusOr<bool> outcome = added->Merge(takedowns_());

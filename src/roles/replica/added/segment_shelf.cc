@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr char kRoot[] = "items";
 constexpr char kChanges[] = "attributes";
-// After a restart, the other generation has yet to be loaded. And one is for a rollback.
+// One may be loading, and one is for a rollback.
 constexpr size_t kUnusedKept = 2;
 
 std::vector<Path> PathsIn(const Path& directory) {
@@ -56,6 +56,7 @@ SegmentShelf SegmentShelf::OfAdditions(const Path& data_dir, const pb::IndexDesc
 }
 
 void SegmentShelf::Clean(const Path& data_dir, const std::set<Path>& in_use) {
+  if (data_dir.empty()) return;
   std::multimap<fs::file_time_type, Path, std::greater<>> unused;
   for (const Path& shelf : PathsIn(data_dir / kRoot)) {
     std::error_code ignored;

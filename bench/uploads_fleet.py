@@ -1,7 +1,4 @@
-"""Follows the item log on many replica processes, and counts what they read from the store.
-
-Run it as bench/uploads.py is run, with bench/ on the path. See journal/item-packs.md.
-"""
+"""Follows the item log on many replica processes, and counts what they read from the store."""
 
 import argparse
 import collections
