@@ -31,6 +31,8 @@ struct Flags {
   size_t shards_each = 16;
   size_t threads = CoreCount();
   float mean_recall = 0;
+  uint32_t page = 1;
+  size_t paging = 1;
   bool unnoticed = false;
   bool avx2 = false;
 };
@@ -52,7 +54,7 @@ class Lab {
   // asked what the whole catalog would be, which leaves it too few hits to go on from.
   Figures Time(size_t pass, size_t count) {
     std::vector<Frame> further = std::exchange(source_->unfinished, {});
-    const Turn turn = Run(source_->requests->Take(count), pass, further, 0, [](size_t, const Answer&) {});
+    const Turn turn = Run(Take(count), pass, further, 0, [](size_t, const Answer&) {});
     if (shards_ == searcher_->shards()) source_->unfinished = std::move(further);
     const double each = 1 / static_cast<double>(count);
     const double scale = each * searcher_->shards() / static_cast<double>(shards_);
@@ -82,7 +84,7 @@ class Lab {
 
   // Shards that are not at hand count as lost.
   Figures Check(size_t pass, size_t count) {
-    const std::vector<Query> queries = source_->requests->Take(count);
+    const std::vector<Query> queries = Take(count);
     std::vector<std::vector<Hit>> served(count);
     const auto keep = [&](size_t query, const Answer& answer) {
       for (size_t i = 0; i < answer.item_ids.size(); ++i)
@@ -156,6 +158,25 @@ class Lab {
     std::vector<Frame> unfinished;
   };
 
+  // Every `paging`th query excludes the pages before its own.
+  std::vector<Query> Take(size_t count) {
+    std::vector<Query> queries = source_->requests->Take(count);
+    if (flags_.page == 1) return queries;
+    std::vector<Query> earlier;
+    for (size_t i = 0; i < count; i += flags_.paging)
+      earlier.emplace_back(queries[i]).count *= flags_.page - 1;
+    const auto exclude = [&](size_t i, const Answer& answer) {
+      std::span<const int64_t>& excluded = queries[i * flags_.paging].excluded;
+      std::vector<int64_t>& ids = pages_.emplace_back(excluded.begin(), excluded.end());
+      ids.insert(ids.end(), answer.item_ids.begin(), answer.item_ids.end());
+      excluded = ids;
+    };
+    std::vector<Frame> further;
+    Run(earlier, 128, further, 0, exclude);
+    while (!further.empty()) Run({}, 128, further, 0, exclude);
+    return queries;
+  }
+
   // One round of `queries` and of `further`, which is left with the frames that need another.
   Turn Run(
       std::span<const Query> queries, size_t pass, std::vector<Frame>& further, size_t unreachable,
@@ -209,6 +230,7 @@ class Lab {
   Replicas replicas_{index_, settings_, flags_.index, shards_, flags_.shards_each, flags_.threads};
   std::map<Path, Source> sources_;
   Source* source_ = nullptr;
+  std::vector<std::vector<int64_t>> pages_;  // which unfinished frames may point into
 };
 
 void Obey(const Flags& flags) {
@@ -246,6 +268,10 @@ int main(int argc, char** argv) {
   app.add_option("index", flags.index)->required();
   app.add_option("users", flags.users, "A directory that main.py has put user vectors in")->required();
   app.add_option("--count", flags.count, "Items in an answer")->check(CLI::Range(1, 2000));
+  app.add_option("--page", flags.page, "Ask for this page, by excluding those before")
+      ->check(CLI::Range(1, 10));
+  app.add_option("--paging", flags.paging, "Do that for only one query in so many")
+      ->check(CLI::PositiveNumber);
   app.add_option("--frame", flags.frame, "Queries that a gateway plans together")->check(CLI::Range(1, 128));
   app.add_option("--shards", flags.shards, "Scan only this many, and scale the cost")
       ->check(CLI::PositiveNumber);

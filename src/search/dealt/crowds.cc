@@ -103,9 +103,10 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
   size_t count = 0;
   const auto rotate = [&](size_t reader) {
     const ScanJob& job = *readers_[reader].job;
-    auto rotated = std::make_shared<RotatedQueries>(
-        std::make_unique_for_overwrite<Picks[]>(job.size()),
-        std::make_unique_for_overwrite<int8_t[]>(job.size() * axes), PrepareStrict(reader, group));
+    std::shared_ptr<RotatedQueries>& rotated = own_[reader];
+    if (kept || rotated == nullptr || rotated->room < job.size() || rotated->axes != axes)
+      rotated = std::make_shared<RotatedQueries>(job.size(), axes);
+    rotated->strict = PrepareStrict(reader, group);
     for (size_t query = 0; query < job.size(); ++query) {
       if (&RulesOf(reader, query) != &shard_->rules().loose()) continue;
       if (waiting.size() == kRotatedAtOnce) flush();
@@ -114,11 +115,12 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
                      [&](float value) { return value * scale; });
       waiting.emplace_back(&rotated->picks[query], &rotated->weights[query * axes]);
     }
-    rotated_[reader] = std::move(rotated);
+    rotated_[reader] = kept ? std::move(rotated) : rotated;
     count += job.size();
     if (kept) unkept.push_back(reader);
     if (kept && waiting.size() >= kRotatedAtOnce / 2) flush();
   };
+  Grow(own_, readers_.size());
   rotated_.assign(readers_.size(), nullptr);
   for (size_t reader = 0; reader < readers_.size(); ++reader) {
     if (!kept || derived_[reader]->Claim(number)) rotate(reader);

@@ -70,6 +70,7 @@ struct Crowds {
   // By reader.
   std::vector<const DealtQueries*> derived_;
   std::vector<std::shared_ptr<const RotatedQueries>> rotated_;
+  std::vector<std::shared_ptr<RotatedQueries>> own_;  // which no job has kept, to be used again
 
   std::vector<Placed> crowds_;
   size_t crowd_count_ = 0;

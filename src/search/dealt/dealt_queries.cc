@@ -1,6 +1,8 @@
 #include "search/dealt/dealt_queries.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 
 #include "search/dealt/query_kernels.h"
@@ -10,6 +12,20 @@ namespace {
 
 // In depths. It is far more than any rounding adds.
 constexpr float kMargin = 0.01F;
+
+// The depth of a cosine, by its leading bits. That rounds it down, by at most a sixteenth of a depth.
+constexpr float kLeastCosine = 0.125F;
+constexpr uint32_t kDroppedBits = 13;
+const auto kDepthsByBits = [] {
+  std::array<uint8_t, (3U << (23 - kDroppedBits)) + 1> depths{};
+  for (auto bits = std::bit_cast<uint32_t>(kLeastCosine); uint8_t& depth : depths) {
+    depth = std::min(
+        kDepths - 1,
+        1 + static_cast<int>(kMargin - (kLevelsPerE * std::log(double{std::bit_cast<float>(bits)}))));
+    bits += 1U << kDroppedBits;
+  }
+  return depths;
+}();
 
 }  // namespace
 
@@ -30,9 +46,10 @@ int DealtQueries::Query::Need(const Residual& item) const {
 int DealtQueries::Query::Has(const Residual& item, float score) const {
   const auto cosine =
       static_cast<float>((ProductUnder(score) - scores[item.list]) * inverse_length / item.radius);
-  if (!(cosine > 0.1F)) return kDepths - 1;
-  return std::min(kDepths - 1,
-                  1 + static_cast<int>(kMargin - (kLevelsPerE * std::log(std::min(1.F, cosine)))));
+  if (!(cosine >= kLeastCosine)) return kDepths - 1;
+  return kDepthsByBits[(std::bit_cast<uint32_t>(std::min(1.F, cosine)) -
+                        std::bit_cast<uint32_t>(kLeastCosine)) >>
+                       kDroppedBits];
 }
 
 DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Rotation& rotation,

@@ -23,6 +23,14 @@ struct ListScorer {
 
 // A job's queries after one group's rotation.
 struct RotatedQueries {
+  RotatedQueries(size_t room, size_t axes)
+      : room(room),
+        axes(axes),
+        picks(std::make_unique_for_overwrite<Picks[]>(room)),
+        weights(std::make_unique_for_overwrite<int8_t[]>(room * axes)) {}
+
+  size_t room;  // for so many queries
+  size_t axes;
   // By query, for those that take loose looks.
   std::unique_ptr<Picks[]> picks;
   std::unique_ptr<int8_t[]> weights;  // [queries, axes]

@@ -12,8 +12,7 @@ namespace genpin {
 namespace {
 
 constexpr size_t kLine = 64;
-// Fewer pairs are sieved singly, since the kernel reads a whole tile.
-constexpr size_t kLeastSieved = 12;
+// Fewer pairs are sieved singly, if the kernel would have to wait for the whole tile.
 constexpr size_t kLeastSievedUnfetched = 48;
 // Likewise for the strict sieve, which turns the tile first.
 constexpr size_t kLeastSifted = 32;
@@ -70,6 +69,7 @@ class DealtScanner::Pass {
       masks_.Add(reader.eligible, reader.job->masked(crowds_.members[i].query));
     }
     Fetching fetching{{tiles_->Address(first), tiles_->Address(first)}};
+    fetching.density = (crowds_.size <= 80 ? 1 : 0) + (crowds_.size <= 40 ? 1 : 0);
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
       FetchAhead(tile, end, fetching.stream);
       if (window != tiles_->At(tile).first_list) crowds_.MoveWindows(window = tiles_->At(tile).first_list);
@@ -117,8 +117,12 @@ class DealtScanner::Pass {
       kernels_->plan(tile, crowd, *plan);
       work += plan++->work;
     }
-    // The sieve fetches the last tenth.
-    fetching.pace = std::max<ptrdiff_t>(0, fetching.stream.end - fetching.stream.next) * 232 / work;
+    // The sieve fetches the last eighth.
+    const size_t bytes = std::max<ptrdiff_t>(0, fetching.stream.end - fetching.stream.next) * 7 / 8;
+    const size_t in_looks = std::min(bytes, work * kLine * 5 / 4 / kWorkPerFetch[fetching.density]);
+    fetching.pace = in_looks * 256 / work;
+    burst_ = (bytes - in_looks) / 4;
+    Burst(fetching.stream);
     ++stats_.tiles;
     swept_.clear();
     for (const TilePlan* next = plans_.data(); const Crowds::Placed& crowd : crowds_.all()) {
@@ -133,6 +137,7 @@ class DealtScanner::Pass {
       }
       sure_.Test(number, {pairs_.get(), std::exchange(pair_count_, 0)});
     }
+    Burst(fetching.stream);
     if (!swept_.empty()) sure_.Sweep(number, hidden, swept_);
   }
 
@@ -140,11 +145,13 @@ class DealtScanner::Pass {
                    Fetching& fetching) {
     const LaneTile& tile = tiles_->At(number);
     kernels_->look(tile, hidden, crowd, plan, *room_, fetching);
+    Burst(fetching.stream);
     size_t pairs = kernels_->list(plan.lookers(), *room_);
+    Burst(fetching.stream);
     stats_.lines += plan.lines;
     if (!shard_->rules().lossy()) {
       stats_.sieved += pairs;
-      if (pairs < (Streams() ? kLeastSieved : kLeastSievedUnfetched))
+      if (pairs < std::max(kernels_->least_sieved, Streams() ? 0 : kLeastSievedUnfetched))
         return singles_.Add(number, crowd, plan, std::span(room_->pairs).first(pairs));
       pairs = kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching);
     }
@@ -177,6 +184,11 @@ class DealtScanner::Pass {
       pair_count_ = unseen + strict_.Sift(*tiles_, number, passed);
   }
 
+  // What the looks are too few to fetch comes in four parts, between the kernels.
+  void Burst(Ahead::Stream& stream) const {
+    for (size_t done = 0; done < burst_ && stream.Fetch<4>();) done += 4 * Ahead::kSpan;
+  }
+
   void AddPair(size_t item, size_t query) {
     pairs_[pair_count_++] = {static_cast<uint16_t>(item), static_cast<uint16_t>(query)};
   }
@@ -186,6 +198,7 @@ class DealtScanner::Pass {
   std::span<const ScanReader> readers_;
   const DealtKernels* kernels_ = nullptr;
   ScanStats stats_;
+  size_t burst_ = 0;
   size_t usual_lines_ = 0;  // that the last few tiles have had read
 
   std::shared_ptr<const AttributeIndex> attributes_;

@@ -96,10 +96,32 @@ struct alignas(64) TilePlan {
   uint32_t work;                             // and their WorkOf
 };
 
+// By density. The fewer the queries, the more lines each look must fetch.
+inline constexpr std::array<size_t, 3> kWorkPerFetch{16, 8, 4};
+
 // Memory to fetch, a little at each step.
 struct Fetching {
   Ahead::Stream stream;  // It may be empty, but must point into the tiles.
   uint32_t pace = 0;     // bytes for each 256 of work
+  uint32_t density = 0;
+};
+
+// Fetches as the looks of one shape are taken. A branch or a loop here would cost a fiftieth of the scan.
+template <int kWork, size_t kDensity>
+class Pacer {
+ public:
+  explicit Pacer(size_t pace) : step_(std::min(64 * kLines, pace * kWork / 256)) {}
+
+  [[gnu::always_inline]] void Step(const char*& ahead) const {
+#pragma GCC unroll 64
+    for (size_t i = 0; i < kLines; ++i) __builtin_prefetch(ahead + (64 * i));
+    ahead += step_;
+  }
+
+ private:
+  static constexpr size_t kLines = ((kWork + 4) / kWorkPerFetch[kDensity]) + 1;
+
+  size_t step_;
 };
 
 // One thread's working memory, most of which is seldom touched.
@@ -129,6 +151,8 @@ struct DealtKernels {
   // Moves to the front those of the first so many `room.pairs` that pass, and returns how many.
   size_t (*sieve)(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t pairs,
                   VisitRoom& room, Fetching& fetching);
+  // That reads a whole tile, so fewer pairs had better be sieved singly.
+  size_t least_sieved;
 };
 
 // For the best instruction set that this machine has.

@@ -306,17 +306,16 @@ struct Lanes {
 };
 
 // For the queries that take one shape, if there are any.
-template <int kNumber>
+template <int kNumber, size_t kDensity>
 HWY_INLINE void LookWith(const LaneTile& tile, const Lanes& lanes, const Crowd& crowd, const TilePlan& plan,
-                         Bits* passed, const char*& ahead, size_t pace, bool small) {
+                         Bits* passed, const char*& ahead, size_t pace) {
   constexpr Shape kShape = kShapes[kNumber];
   constexpr bool kLast = kNumber == kShapeCount - 1;
-  constexpr size_t kFetched = ((WorkOf(kShape) + 4) / 16) + 1;
   const uint8_t* place = &plan.order[plan.firsts[kNumber]];
   const uint8_t* const end = &plan.order[plan.firsts[kNumber + 1]];
   if (place == end) return;
   auto* out = reinterpret_cast<Half*>(passed + plan.firsts[kNumber]);
-  const size_t step = std::min(64 * kFetched * (small ? 2 : 1), pace * WorkOf(kShape) / 256);
+  const Pacer<WorkOf(kShape), kDensity> pacer(pace);
   const uint64_t* const codes = tile.codes()->high.words.data();
   const uint8_t least = kLast ? 0 : crowd.rules->floors[kNumber];
   const Table<kLast ? kDepths : kSpread> table(&crowd.rules->table.starts[kNumber][least]);
@@ -325,13 +324,7 @@ HWY_INLINE void LookWith(const LaneTile& tile, const Lanes& lanes, const Crowd& 
   do {
     const size_t query = *place;
     const Pick* picks = crowd.picks[query].data();
-#pragma GCC unroll 32
-    for (size_t i = 0; i < kFetched; ++i) __builtin_prefetch(ahead + (64 * i));
-    if (small) {
-#pragma GCC unroll 32
-      for (size_t i = kFetched; i < 2 * kFetched; ++i) __builtin_prefetch(ahead + (64 * i));
-    }
-    ahead += step;
+    pacer.Step(ahead);
     if constexpr (kShape.digits == 0) {
       Half bits[2]{lanes.shown[0], lanes.shown[1]};
       constexpr int kLines = kShape.look.Lines();
@@ -367,12 +360,11 @@ HWY_INLINE void LookWith(const LaneTile& tile, const Lanes& lanes, const Crowd& 
   } while (++place != end);
 }
 
-template <int... kNumbers>
+template <size_t kDensity, int... kNumbers>
 HWY_NOINLINE void LookFor(const LaneTile& tile, const Lanes& lanes, const Crowd& crowd, const TilePlan& plan,
-                          Bits* HWY_RESTRICT passed, Fetching& fetching,
-                          std::integer_sequence<int, kNumbers...> /*shapes*/) {
+                          Bits* HWY_RESTRICT passed, Fetching& fetching) {
   const char* ahead = fetching.stream.next;
-  (LookWith<kNumbers>(tile, lanes, crowd, plan, passed, ahead, fetching.pace, crowd.size <= 64), ...);
+  (LookWith<kNumbers, kDensity>(tile, lanes, crowd, plan, passed, ahead, fetching.pace), ...);
   fetching.stream.next = ahead;
 }
 
@@ -386,8 +378,11 @@ void LookAt(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const 
     lanes.low_slots[half] = _mm256_add_epi8(slots, Bytes(128 - 16));
     lanes.high_slots[half] = _mm256_sub_epi8(slots, Bytes(16));
   }
-  LookFor(tile, lanes, crowd, plan, room.passed.data(), fetching,
-          std::make_integer_sequence<int, kShapeCount>());
+  constexpr auto kAll = std::make_integer_sequence<int, kShapeCount>();
+  constexpr auto kByDensity = []<int... kNumbers>(std::integer_sequence<int, kNumbers...>) {
+    return std::array{LookFor<0, kNumbers...>, LookFor<1, kNumbers...>, LookFor<2, kNumbers...>};
+  }(kAll);
+  kByDensity[fetching.density](tile, lanes, crowd, plan, room.passed.data(), fetching);
   for (size_t i = 0, end = crowd.hidden == nullptr ? 0 : plan.lookers(); i < end; ++i) {
     for (size_t word = 0; word < kTileItems / 64; word += 4) {
       uint64_t* const passed = &room.passed[i].words[word];
@@ -533,7 +528,7 @@ size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, 
 
 }  // namespace
 
-const DealtKernels kAvx2DealtKernels{Turn, Plan, LookAt, List, SieveAll};
+const DealtKernels kAvx2DealtKernels{Turn, Plan, LookAt, List, SieveAll, 56};
 
 }  // namespace genpin
 // NOLINTEND(portability-simd-intrinsics)

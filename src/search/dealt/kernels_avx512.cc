@@ -146,38 +146,58 @@ void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
 template <int kNumber>
 class Counter {
  public:
-  HWY_INLINE explicit Counter(Line starts) {
+  static constexpr int kDigits = kShapes[kNumber].digits;
+
+  // `digit_of` gives each digit's first value.
+  HWY_INLINE explicit Counter(auto digit_of) {
 #pragma GCC unroll 8
-    for (int d = 0; d < kDigits; ++d) digits_[d] = _mm512_gf2p8affine_epi64_epi8(starts, Bytes(1 << d), 0);
+    for (int d = 0; d < kDigits; ++d) digits_[d] = digit_of(d);
   }
 
   template <int... kRanks>
   HWY_INLINE Line Overflows(const uint64_t* codes, const Pick* picks, std::integer_sequence<int, kRanks...>) {
-    (AddRank<kRanks>(codes + picks[2 * kRanks], codes + picks[(2 * kRanks) + 1]), ...);
+    uint64_t four = 0;
+    (AddRank<kRanks>(codes, picks, four), ...);
     Flush<1, Carried(kLook.ranks[0])>();
     return over_;
   }
 
  private:
   static constexpr Look kLook = kShapes[kNumber].look;
-  static constexpr int kDigits = kShapes[kNumber].digits;
 
-  // Adds `a` and `b` to the digit, or `a` and the opposite of `b`, and returns the carry.
-  template <bool kOpposite>
+  // Adds `a` and `b` to the digit, and returns the carry.
   static HWY_INLINE Line Add(Line& digit, Line a, Line b) {
-    asm("" : "+v"(b));  // Or GCC loads it twice.
-    digit = _mm512_ternarylogic_epi64(digit, a, b, kOpposite ? 0x69 : 0x96);
-    return _mm512_ternarylogic_epi64(a, b, digit, kOpposite ? 0x71 : 0xd4);
+    digit = _mm512_ternarylogic_epi64(digit, a, b, 0x96);
+    return _mm512_ternarylogic_epi64(a, b, digit, 0xd4);
+  }
+  // The same for one line and the opposite of another. GCC would load the second twice, or add up addresses
+  // first.
+  template <size_t kOffset>
+  static HWY_INLINE Line AddLines(Line& digit, const uint64_t* codes, size_t low, size_t high) {
+    Line carry;
+    Line other;
+    asm("vmovdqa64 %c6(%3,%4,8), %1\n\t"
+        "vmovdqa64 %c6(%3,%5,8), %2\n\t"
+        "vpternlogq $0x69, %2, %1, %0\n\t"
+        "vpternlogq $0x71, %0, %2, %1"
+        : "+v"(digit), "=&v"(carry), "=&v"(other)
+        : "r"(codes), "r"(low), "r"(high), "i"(kOffset));
+    return carry;
   }
 
   template <int kRank>
-  HWY_INLINE void AddRank(const uint64_t* low, const uint64_t* high) {
+  HWY_INLINE void AddRank(const uint64_t* codes, const Pick* picks, uint64_t& four) {
+    // Looks are bound by their loads, so one fetches four picks.
+    four >>= 32U;
+    if constexpr (kRank % 2 == 0) std::memcpy(&four, picks + (2 * kRank), sizeof four);
+    asm("" : "+r"(four));
+    const size_t low = four & UINT16_MAX;
+    const size_t high = static_cast<uint32_t>(four) >> 16U;
     constexpr int kDigit = std::countr_zero(static_cast<unsigned>(kLook.HighWeight(kRank)));
-    Carry<kDigit + 1, Carried(kRank)>(Add<true>(digits_[kDigit], Load(low), Load(high)));
-    if constexpr (kDigit > 0) {
+    Carry<kDigit + 1, Carried(kRank)>(AddLines<0>(digits_[kDigit], codes, low, high));
+    if constexpr (kDigit > 0)
       Carry<kDigit, Carried(kRank) + (2 << kDigit)>(
-          Add<true>(digits_[kDigit - 1], Load(low + (kAxisWords / 2)), Load(high + (kAxisWords / 2))));
-    }
+          AddLines<sizeof(Bits)>(digits_[kDigit - 1], codes, low, high));
   }
 
   // The worth of all carries of the first ranks. Its binary digits tell where one waits for a second.
@@ -193,7 +213,7 @@ class Counter {
     if constexpr (kDigit == kDigits) {
       over_ |= carry;
     } else if constexpr ((kCarried >> kDigit) % 2 == 1) {
-      Carry<kDigit + 1, kCarried>(Add<false>(digits_[kDigit], waiting_[kDigit], carry));
+      Carry<kDigit + 1, kCarried>(Add(digits_[kDigit], waiting_[kDigit], carry));
     } else {
       waiting_[kDigit] = carry;
     }
@@ -214,37 +234,41 @@ class Counter {
   Line over_{};
 };
 
+// Fills each byte with that bit of it.
+HWY_INLINE Line DigitOf(Line bytes, int digit) {
+  return _mm512_gf2p8affine_epi64_epi8(bytes, Bytes(1 << digit), 0);
+}
+
 // For the queries that take one shape, if there are any.
-template <int kNumber, int kHalves>
+template <int kNumber, size_t kDensity>
 HWY_INLINE void LookWith(const LaneTile& tile, Line shown, const Crowd& crowd, const TilePlan& plan,
                          Bits* passed, const char*& ahead, size_t pace) {
   constexpr Shape kShape = kShapes[kNumber];
   constexpr bool kLast = kNumber == kShapeCount - 1;
-  constexpr size_t kFetched = ((WorkOf(kShape) + 4) / (8 * kHalves)) + 1;
   const uint8_t* place = &plan.order[plan.firsts[kNumber]];
   const uint8_t* const end = &plan.order[plan.firsts[kNumber + 1]];
   if (place == end) return;
   passed += plan.firsts[kNumber];
-  const size_t step = std::min(64 * kFetched, pace * WorkOf(kShape) / 256);
+  const Pacer<WorkOf(kShape), kDensity> pacer(pace);
   const uint64_t* codes = tile.codes()->high.words.data();
   const Line slots = Load(&tile.slots);
-  const Line classes = Load(&tile.classes);
-  const Line shallow_starts = Load(crowd.rules->table.starts[kNumber].data());
-  const Line deep_starts = Load(&crowd.rules->table.starts[kNumber][64]);
-  const auto starts_of = [&](size_t query) GENPIN_INLINED {
+  const uint8_t least = kLast ? 0 : crowd.rules->floors[kNumber];
+  const Line classes = _mm512_adds_epu8(Load(&tile.classes), Bytes(least));
+  const uint8_t* const starts = &crowd.rules->table.starts[kNumber][least];
+  Line digits[kShape.digits + 1];  // by depth
+#pragma GCC unroll 8
+  for (int d = 0; d < kShape.digits; ++d) digits[d] = DigitOf(Load(starts), d);
+  const auto depths_of = [&](size_t query) GENPIN_INLINED {
     const Line lists =
         _mm512_castsi256_si512(_mm256_load_si256(reinterpret_cast<const __m256i*>(&crowd.windows[query])));
-    const Line depths = _mm512_subs_epu8(_mm512_permutexvar_epi8(slots, lists), classes);
-    return _mm512_permutex2var_epi8(shallow_starts, kLast ? Capped(depths) : depths, deep_starts);
+    return _mm512_subs_epu8(_mm512_permutexvar_epi8(slots, lists), classes);
   };
-  // Each look waits for its starts, so those are found during the look before it.
+  // Each look waits for its depths, so those are found during the look before it.
   size_t next_query = *place;
-  Line next_starts = starts_of(next_query);
+  Line next_depths = depths_of(next_query);
   do {
     const Pick* picks = crowd.picks[std::exchange(next_query, *++place)].data();
-#pragma GCC unroll 32
-    for (size_t i = 0; i < kFetched; ++i) __builtin_prefetch(ahead + (64 * i));
-    ahead += step;
+    pacer.Step(ahead);
     // Or GCC works out addresses before the loop, and keeps them on the stack.
     asm volatile("" : "+r"(codes), "+r"(picks));
     Line bits = shown;
@@ -254,9 +278,12 @@ HWY_INLINE void LookWith(const LaneTile& tile, Line shown, const Crowd& crowd, c
       for (int i = 0; i < kLines; i += 2)
         bits = _mm512_ternarylogic_epi64(bits, Load(codes + picks[i]), Load(codes + picks[i + 1]), 0x20);
     } else {
-      Counter<kNumber> counter(next_starts);
-      const __mmask64 counted = _mm512_test_epi8_mask(next_starts, next_starts);
-      next_starts = starts_of(next_query);
+      const Line own = LookUp(starts, Capped(next_depths));
+      Counter<kNumber> counter([&](int d) GENPIN_INLINED {
+        return kLast ? DigitOf(own, d) : _mm512_permutexvar_epi8(next_depths, digits[d]);
+      });
+      const __mmask64 counted = _mm512_test_epi8_mask(own, own);
+      next_depths = depths_of(next_query);
       const Line over =
           counter.Overflows(codes, picks, std::make_integer_sequence<int, kShape.look.ranks[0]>());
       bits &= ~(kLast ? _mm512_maskz_mov_epi8(counted, over) : over);
@@ -265,24 +292,22 @@ HWY_INLINE void LookWith(const LaneTile& tile, Line shown, const Crowd& crowd, c
   } while (place != end);
 }
 
-template <int kHalves, int... kNumbers>
+template <size_t kDensity, int... kNumbers>
 HWY_NOINLINE void LookFor(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
-                          Bits* HWY_RESTRICT passed, Fetching& fetching,
-                          std::integer_sequence<int, kNumbers...> /*shapes*/) {
+                          Bits* HWY_RESTRICT passed, Fetching& fetching) {
   const char* ahead = fetching.stream.next;
   const Line shown = ~Load(&hidden);
-  (LookWith<kNumbers, kHalves>(tile, shown, crowd, plan, passed, ahead, fetching.pace), ...);
+  (LookWith<kNumbers, kDensity>(tile, shown, crowd, plan, passed, ahead, fetching.pace), ...);
   fetching.stream.next = ahead;
 }
 
 void LookAt(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
             VisitRoom& room, Fetching& fetching) {
   constexpr auto kAll = std::make_integer_sequence<int, kShapeCount>();
-  if (crowd.size > 64) {
-    LookFor<2>(tile, hidden, crowd, plan, room.passed.data(), fetching, kAll);
-  } else {
-    LookFor<1>(tile, hidden, crowd, plan, room.passed.data(), fetching, kAll);
-  }
+  constexpr auto kByDensity = []<int... kNumbers>(std::integer_sequence<int, kNumbers...>) {
+    return std::array{LookFor<0, kNumbers...>, LookFor<1, kNumbers...>, LookFor<2, kNumbers...>};
+  }(kAll);
+  kByDensity[fetching.density](tile, hidden, crowd, plan, room.passed.data(), fetching);
   const Bits* const own = crowd.hidden;
   if (own == nullptr) return;
   const size_t looked = plan.firsts[kBlind];
@@ -347,13 +372,40 @@ class SievedPairs {
         queries_(LookUp(&plan.order, Field(pairs, 9))),
         bit_(LookUp64(&kBitOf, Field(pairs, 0))) {}
 
-  HWY_INLINE uint64_t Lost(const LaneTile& tile, const Crowd& crowd, Ahead::Stream& stream) {
+  HWY_INLINE void Start(const Crowd& crowd) {
     const Line low = ByQuery(crowd.sieve_starts[0]);
     const Line high = ByQuery(crowd.sieve_starts[1]);
     sums_[0] = _mm512_unpacklo_epi8(low, high);
     sums_[1] = _mm512_unpackhi_epi8(low, high);
-    for (size_t axis = 0; axis < crowd.axes; axis += kSievePiece)
-      AddPiece(tile.codes() + axis, crowd.weights + axis, std::min(kSievePiece, crowd.axes - axis), stream);
+  }
+
+  static constexpr int kLast = kHalves - 1;
+  // What all pairs read of one axis.
+  struct Axis {
+    Line high;
+    Line low;
+    Line weights[2];
+  };
+  HWY_INLINE void Add(const Axis& axis, size_t sum) {
+    const Line weight = kHalves == 1 ? _mm512_permutexvar_epi8(queries_, axis.weights[0])
+                                     : _mm512_permutex2var_epi8(axis.weights[0], queries_, axis.weights[1]);
+    AddWhereSet(highs_[sum], axis.high, weight);
+    AddWhereSet(lows_[sum], axis.low, weight);
+  }
+
+  HWY_INLINE void Widen() {
+    const Line worths = Shorts(2 + (1 << 8));
+#pragma GCC unroll 4
+    for (size_t i = 0; i < kSieveSums; ++i) {
+      sums_[0] =
+          _mm512_add_epi16(sums_[0], _mm512_maddubs_epi16(worths, _mm512_unpacklo_epi8(highs_[i], lows_[i])));
+      sums_[1] =
+          _mm512_add_epi16(sums_[1], _mm512_maddubs_epi16(worths, _mm512_unpackhi_epi8(highs_[i], lows_[i])));
+      highs_[i] = lows_[i] = Line{};
+    }
+  }
+
+  HWY_INLINE uint64_t Lost(const LaneTile& tile, const Crowd& crowd) {
     const Line cuts = LookUp(&crowd.rules->table.cuts, Depths(tile, crowd));
     const Line unit = Shorts(-CutUnit(crowd.axes) / 2 & UINT8_MAX);
     sums_[0] = _mm512_add_epi16(sums_[0], _mm512_maddubs_epi16(_mm512_unpacklo_epi8(cuts, cuts), unit));
@@ -372,35 +424,11 @@ class SievedPairs {
     return kHalves == 1 ? LookUp64(&bytes, queries_) : LookUp(&bytes, queries_);
   }
 
-  HWY_INLINE void AddWhereSet(Line& sum, const Bits& line, Line weight) const {
+  HWY_INLINE void AddWhereSet(Line& sum, Line line, Line weight) const {
     // With the intrinsic, GCC copies the sum each time.
     asm("vpaddsb %2, %0, %0%{%1%}"
         : "+v"(sum)
-        : "Yk"(_mm512_test_epi8_mask(LookUp64(&line, lanes_), bit_)), "v"(weight));
-  }
-
-  HWY_INLINE void AddPiece(const Codes* codes, const CrowdBytes* weights, size_t axes,
-                           Ahead::Stream& stream) {
-    Line highs[kSieveSums]{};
-    Line lows[kSieveSums]{};
-#pragma GCC unroll 1
-    for (const Codes* const end = codes + axes; codes != end; codes += 16, weights += 16) {
-      stream.Fetch<2 / kHalves>();
-#pragma GCC unroll 16
-      for (size_t i = 0; i < 16; ++i) {
-        const Line weight = ByQuery(weights[i]);
-        AddWhereSet(highs[i % kSieveSums], codes[i].high, weight);
-        AddWhereSet(lows[i % kSieveSums], codes[i].low, weight);
-      }
-    }
-    const Line worths = Shorts(2 + (1 << 8));
-#pragma GCC unroll 4
-    for (size_t i = 0; i < kSieveSums; ++i) {
-      sums_[0] =
-          _mm512_add_epi16(sums_[0], _mm512_maddubs_epi16(worths, _mm512_unpacklo_epi8(highs[i], lows[i])));
-      sums_[1] =
-          _mm512_add_epi16(sums_[1], _mm512_maddubs_epi16(worths, _mm512_unpackhi_epi8(highs[i], lows[i])));
-    }
+        : "Yk"(_mm512_test_epi8_mask(_mm512_permutexvar_epi8(lanes_, line), bit_)), "v"(weight));
   }
 
   HWY_INLINE Line Depths(const LaneTile& tile, const Crowd& crowd) const {
@@ -416,23 +444,62 @@ class SievedPairs {
   Line queries_;
   Line bit_;      // of the item in its lane
   Line sums_[2];  // in 16 bits, in the order that unpacking gives
+  Line highs_[kSieveSums]{};
+  Line lows_[kSieveSums]{};
 };
+
+// Two sets of pairs share their loads.
+template <class First, class... More>
+HWY_INLINE void SumCodes(const LaneTile& tile, const Crowd& crowd, Ahead::Stream& stream, First& first,
+                         More&... more) {
+  (first.Start(crowd), ..., more.Start(crowd));
+  const Codes* codes = tile.codes();
+  const CrowdBytes* weights = crowd.weights;
+  for (size_t done = 0; done < crowd.axes; done += kSievePiece) {
+#pragma GCC unroll 1
+    for (const Codes* const end = codes + std::min(kSievePiece, crowd.axes - done); codes != end;
+         codes += 8, weights += 8) {
+      stream.Fetch<1>();
+#pragma GCC unroll 8
+      for (size_t i = 0; i < 8; ++i) {
+        typename First::Axis axis{
+            Load(&codes[i].high), Load(&codes[i].low), {Load(weights[i].data()), Load(&weights[i][64])}};
+        if constexpr (sizeof...(more) > 0)
+          asm("" : "+v"(axis.high), "+v"(axis.low), "+v"(axis.weights[First::kLast]));
+        (first.Add(axis, i % kSieveSums), ..., more.Add(axis, i % kSieveSums));
+      }
+    }
+    (first.Widen(), ..., more.Widen());
+  }
+}
 
 template <int kHalves>
 size_t SieveFor(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t count, uint32_t* pairs,
                 Fetching& fetching) {
   Ahead::Stream stream = fetching.stream;
   size_t kept = 0;
-  for (size_t first = 0; first < count; first += 64) {
-    const uint64_t lost = SievedPairs<kHalves>(pairs + first, plan).Lost(tile, crowd, stream);
-    const uint64_t passed = _bzhi_u64(~lost, std::min<size_t>(64, count - first));
+  size_t first = 0;
+  const auto keep = [&](SievedPairs<kHalves>& sieved) GENPIN_INLINED {
+    const uint64_t passed = _bzhi_u64(~sieved.Lost(tile, crowd), std::min<size_t>(64, count - first));
 #pragma GCC unroll 4
-    for (size_t i = 0; i < 64; i += 16) {
-      const Line some = Load(pairs + first + i);
+    for (size_t i = 0; i < 64; i += 16, first += 16) {
+      const Line some = Load(pairs + first);
       const auto own = static_cast<uint16_t>(passed >> i);
       Store(pairs + kept, _mm512_mask_compress_epi32(some, own, some));
       kept += std::popcount(own);
     }
+  };
+  while (first + 64 < count) {
+    SievedPairs<kHalves> some(pairs + first, plan);
+    SievedPairs<kHalves> more(pairs + first + 64, plan);
+    SumCodes(tile, crowd, stream, some, more);
+    keep(some);
+    keep(more);
+  }
+  if (first < count) {
+    SievedPairs<kHalves> some(pairs + first, plan);
+    SumCodes(tile, crowd, stream, some);
+    keep(some);
   }
   fetching.stream = stream;
   return kept;
@@ -445,7 +512,7 @@ size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, 
 
 }  // namespace
 
-const DealtKernels kAvx512DealtKernels{Turn, Plan, LookAt, List, SieveAll};
+const DealtKernels kAvx512DealtKernels{Turn, Plan, LookAt, List, SieveAll, 8};
 
 }  // namespace genpin
 // NOLINTEND(portability-simd-intrinsics)

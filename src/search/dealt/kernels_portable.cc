@@ -158,6 +158,6 @@ const std::array<uint8_t, 128> kThinning = [] {
   return depths;
 }();
 
-const DealtKernels kPortableDealtKernels{Turn, Plan, LookAt, List, SieveAll};
+const DealtKernels kPortableDealtKernels{Turn, Plan, LookAt, List, SieveAll, SIZE_MAX};
 
 }  // namespace genpin

@@ -44,7 +44,7 @@ absl::StatusOr<std::vector<Residual>> Measure(const Items& items, const Rotation
       const double radius = std::min(std::max(kLeastRadius, mapped.row(i++).norm()), 1e38);
       all[item] = {std::nextafter(static_cast<float>(radius), INFINITY),
                    static_cast<int16_t>(std::ceil((kLevelsPerE * std::log(radius)) + kMargin)),
-                   static_cast<uint16_t>(items.runs[item])};
+                   static_cast<uint16_t>(items.runs[item]), item};
     }
     return absl::OkStatus();
   }));

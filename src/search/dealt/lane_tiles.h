@@ -23,6 +23,7 @@ struct Residual {
   float radius;  // rounded up
   int16_t size;
   uint16_t list;
+  uint32_t item;  // Places has that too, but here it comes with the same fetch.
 };
 
 // Immutable and thread-safe.

@@ -114,17 +114,16 @@ void SureTests::TestRows(std::span<const Candidate> some) {
 }
 
 void SureTests::AddContender(size_t place, uint32_t query) {
-  __builtin_prefetch(&tiles_->places().items()[place]);
   contenders_.emplace_back(place, query);
   if (contenders_.size() == kBurst) ScoreContenders();
 }
 
 void SureTests::ScoreContenders() {
-  constexpr size_t kAhead = 8;
+  constexpr size_t kAhead = 12;
   const Items& items = shard_->items();
   const std::span some = contenders_;
   std::array<uint32_t, kBurst> numbers;
-  for (size_t i = 0; i < some.size(); ++i) numbers[i] = tiles_->places().items()[some[i].place];
+  for (size_t i = 0; i < some.size(); ++i) numbers[i] = tiles_->ResidualAt(some[i].place).item;
   for (size_t i = 0; i < some.size(); ++i) __builtin_prefetch(items.Row(numbers[i]).data());
   std::array<float, kBurst> scores;
   std::array<uint8_t, kBurst> hits;
@@ -137,10 +136,7 @@ void SureTests::ScoreContenders() {
     scores[own] = Score(crowds_.vectors[some[own].query], items.Row(numbers[own]).data(), items.dim);
     count += scores[own] >= crowds_.thresholds[some[own].query] ? 1 : 0;
   }
-  for (const size_t i : std::span(hits).first(count)) {
-    __builtin_prefetch(&items.ids[numbers[i]]);
-    __builtin_prefetch(&tiles_->ResidualAt(some[i].place));
-  }
+  for (const size_t i : std::span(hits).first(count)) __builtin_prefetch(&items.ids[numbers[i]]);
   for (const size_t i : std::span(hits).first(count)) AddHit(some[i], numbers[i], scores[i]);
   stats_.exact += some.size();
   contenders_.clear();
