@@ -54,8 +54,8 @@ class Ahead {
     if (next_ >= size_) return;
 #pragma GCC unroll 64
     for (size_t i = 0; i < kSpans; ++i) {
-      __builtin_prefetch(addresses_[next_ + i], 0, 2);
-      __builtin_prefetch(addresses_[next_ + i] + (kSpan / 2), 0, 2);
+      __builtin_prefetch(addresses_[next_ + i]);
+      __builtin_prefetch(addresses_[next_ + i] + (kSpan / 2));
     }
     next_ += kSpans;
   }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <ranges>
 
 #include "search/codes/test_targets.h"
 #include "search/cpu/cpu_back_end.h"
@@ -149,12 +150,15 @@ TEST_F(DealtTest, AQueryLosesTheSameItemsInAnyBatchAndOnAnyProcessor) {
     const Chances together = Scan(request, ignored);
     ASSERT_LT(together.size(), (reach * kUsers) - 2);
     OnEveryTarget([&] {
+      // A stated chance may differ by a rounding where multiplications are not fused.
+      const Chances here = Scan(request, ignored);
+      EXPECT_TRUE(std::ranges::equal(std::views::keys(here), std::views::keys(together)));
       for (const size_t batch : {size_t{1}, kUsers / 2}) {
         Chances found;
         for (size_t each = request.size() / kUsers, user = 0; user < kUsers; user += batch)
           Read(Index().search.Scan(request.substr(user * each, batch * each), ignored), user, found);
-        EXPECT_TRUE(found == together)
-            << found.size() << " hits in batches of " << batch << ", and " << together.size() << " in one";
+        EXPECT_TRUE(found == here) << found.size() << " hits in batches of " << batch << ", and "
+                                   << together.size() << " in one";
       }
     });
   }

@@ -78,13 +78,22 @@ float Dot(const float* a, const float* b, size_t size) {
 
 float Score(const float* a, const float* b, size_t size) {
   constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
-  auto low = hn::Zero(kDoubles);
-  auto high = hn::Zero(kDoubles);
-  ForEachVector(size, [&](auto load, size_t) HWY_ATTR {
-    low = hn::MulAdd(hn::PromoteLowerTo(kDoubles, load(a)), hn::PromoteLowerTo(kDoubles, load(b)), low);
-    high = hn::MulAdd(hn::PromoteUpperTo(kDoubles, load(a)), hn::PromoteUpperTo(kDoubles, load(b)), high);
-  });
-  return static_cast<float>(hn::ReduceSum(kDoubles, hn::Add(low, high)));
+  constexpr hn::Half<decltype(kFloats)> kHalf;
+  constexpr size_t kStep = kLanes / 2;
+  hn::Vec<decltype(kDoubles)> sums[4]{hn::Zero(kDoubles), hn::Zero(kDoubles), hn::Zero(kDoubles),
+                                      hn::Zero(kDoubles)};
+  const auto add = [&](auto& sum, auto x, auto y) HWY_ATTR {
+    sum = hn::MulAdd(hn::PromoteTo(kDoubles, x), hn::PromoteTo(kDoubles, y), sum);
+  };
+  size_t i = 0;
+  while (i + (4 * kStep) <= size) {
+#pragma GCC unroll 4
+    for (size_t k = 0; k < 4; ++k, i += kStep) add(sums[k], hn::LoadU(kHalf, a + i), hn::LoadU(kHalf, b + i));
+  }
+  for (; i < size; i += kStep)
+    add(sums[0], hn::LoadN(kHalf, a + i, size - i), hn::LoadN(kHalf, b + i, size - i));
+  return static_cast<float>(
+      hn::ReduceSum(kDoubles, hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3]))));
 }
 
 // The products of kCount vectors, each spread over as many neighbouring lanes as that leaves it.
