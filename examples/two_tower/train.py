@@ -26,7 +26,7 @@ Example = tuple[list[int], int]  # a history, and the item that came next
 class UserTower(nn.Module):  # type: ignore[misc]
     """A small transformer. Slots of weight 0 are padding, and must not change the result."""
 
-    def __init__(self, catalog: Tensor) -> None:
+    def __init__(self, catalog: Tensor, interests: int) -> None:
         super().__init__()
         # Row 0 is for unknown ids, which the last slot of the look-up table also stands for.
         row_of_id = torch.zeros(int(catalog.max()) + 2, dtype=torch.int32)
@@ -38,6 +38,7 @@ class UserTower(nn.Module):  # type: ignore[misc]
             nn.init.normal_(table.data, std=0.05)
         self.attention = nn.TransformerEncoderLayer(DIM, 2, 2 * DIM, 0.2, batch_first=True, norm_first=True)
         self.out = nn.Linear(DIM, DIM)
+        self.interests = nn.Linear(DIM, interests) if interests > 1 else None
 
     def rows(self, item_ids: Tensor) -> Tensor:
         unknown = len(self.row_of_id) - 1
@@ -49,6 +50,9 @@ class UserTower(nn.Module):  # type: ignore[misc]
         views = self.items(self.rows(item_ids)) + self.ages(age)
         # A finite mask and a clamped sum keep an empty history from giving NaN.
         views = self.attention(views, src_key_padding_mask=(seen - 1) * 1e4)
+        if self.interests is not None:  # Each attends to views of its own.
+            heed = (self.interests(views) + (seen - 1).unsqueeze(2) * 1e4).softmax(1) * weights.unsqueeze(2)
+            return self.out(heed.transpose(1, 2) @ views)
         shares = weights / weights.abs().sum(1, keepdim=True).clamp(min=1e-6)
         return self.out((views * shares.unsqueeze(2)).sum(1))
 
@@ -56,11 +60,15 @@ class UserTower(nn.Module):  # type: ignore[misc]
 class TwoTowers(nn.Module):  # type: ignore[misc]
     """The item tower is a table, with a row for each id of the sorted `catalog`."""
 
-    def __init__(self, catalog: Tensor) -> None:
+    def __init__(self, catalog: Tensor, interests: int) -> None:
         super().__init__()
         self.register_buffer("catalog", catalog)
-        self.user = UserTower(catalog)
+        self.user = UserTower(catalog, interests)
         self.vectors = nn.Parameter(0.05 * torch.randn(len(catalog), DIM))
+
+    def scores(self, users: Tensor) -> Tensor:
+        """For each user and item. With several interests, an item has its highest."""
+        return (users.reshape(len(users), -1, DIM) @ self.vectors.T).amax(1)
 
     def embed_items(self, item_ids: np.ndarray) -> Tensor:
         return self.vectors[torch.searchsorted(self.catalog, torch.from_numpy(item_ids))]
@@ -95,8 +103,8 @@ def padded(examples: list[Example]) -> tuple[Tensor, Tensor]:
     return torch.from_numpy(item_ids), torch.from_numpy(weights)
 
 
-def train(catalog: Tensor, examples: list[Example], epochs: int) -> TwoTowers:
-    model = TwoTowers(catalog)
+def train(catalog: Tensor, examples: list[Example], epochs: int, interests: int) -> TwoTowers:
+    model = TwoTowers(catalog, interests)
     optimiser = torch.optim.AdamW(model.parameters(), lr=3e-3, weight_decay=0.1)
     item_ids, weights = padded(examples)
     targets = torch.searchsorted(catalog, torch.tensor([target for _, target in examples]))
@@ -104,7 +112,7 @@ def train(catalog: Tensor, examples: list[Example], epochs: int) -> TwoTowers:
         losses = []
         for batch in torch.randperm(len(examples)).split(BATCH):
             loss = nn.functional.cross_entropy(
-                model.user(item_ids[batch], weights[batch]) @ model.vectors.T, targets[batch]
+                model.scores(model.user(item_ids[batch], weights[batch])), targets[batch]
             )
             optimiser.zero_grad()
             loss.backward()
@@ -140,6 +148,7 @@ def main() -> None:
     parser.add_argument("data", type=Path)
     parser.add_argument("out", type=Path, help="a new directory, whose name also names the training run")
     parser.add_argument("--epochs", type=int, default=3)
+    parser.add_argument("--interests", type=int, default=1, help="vectors for each user")
     parser.add_argument("--seed", type=int, default=0)
     args = parser.parse_args()
     if args.out.exists():
@@ -150,12 +159,14 @@ def main() -> None:
     catalog = torch.tensor(sorted({item for history in histories for item in history}))
     examples = [(seen[:end][-HISTORY:], seen[end]) for seen in histories for end in range(1, len(seen) - 1)]
     held_out = [(seen[:-1], seen[-1]) for seen in histories if len(seen) > 1]
-    model = train(catalog, examples, args.epochs)
+    model = train(catalog, examples, args.epochs, args.interests)
 
     export(args.out, model, examples[:: max(1, len(examples) // 10_000)])
     with torch.no_grad(), (args.out / "requests.jsonl").open("w") as out:
         users = model.user(*padded(held_out))
-        offline = [hits(model.vectors @ user, catalog, example) for user, example in zip(users, held_out)]
+        offline = [
+            hits(model.scores(user[None])[0], catalog, example) for user, example in zip(users, held_out)
+        ]
         for (history, target), hit in zip(held_out, offline):
             # genpin ignores the last two keys, which are for hit_rate.py.
             line = {"item_ids": history, "exclude_item_ids": history, "next": target, "offline_hit": hit}
