@@ -21,13 +21,14 @@ def run(script, *args):
 
 
 @pytest.mark.skipif(not PYTHON, reason="set GENPIN_TORCH_PYTHON to a python with the example's packages")
-def test_hit_rates_match(cluster, tmp_path):
+@pytest.mark.parametrize("interests", [1, 4])
+def test_hit_rates_match(cluster, tmp_path, interests):
     lines = (
         " ".join(map(str, [user, *dict.fromkeys(line["item_ids"])]))
         for user, line in enumerate(histories(1000))
     )
     (tmp_path / "views.txt").write_text("\n".join(lines))
-    run("train.py", tmp_path / "views.txt", tmp_path / "run-1")
+    run("train.py", tmp_path / "views.txt", tmp_path / "run-1", f"--interests={interests}")
     cluster.publish(Export(tmp_path / "run-1"))
 
     printed = run("hit_rate.py", tmp_path / "run-1", "--cluster", cluster.directory)

@@ -86,7 +86,7 @@ def _counted_with_own_best(scores: np.ndarray, count: int, each: int) -> np.ndar
     scores = scores + _TIE_TOLERANCE * abs(scores) * held[:, None]
     highest = scores.max(1)
     due = np.zeros(len(scores), bool)
-    for own in scores.T:
+    for own in filter(np.any, scores.T):  # Any items are the best of a vector of zeros.
         due[np.lexsort((highest, ~held, -own))[:each]] = True
     due[np.lexsort((~held, -highest, ~due))[:count]] = True
     return due[:count]

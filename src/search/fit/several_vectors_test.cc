@@ -191,6 +191,30 @@ TEST_P(SeveralVectors, VectorsOfZerosScoreEveryItemZero) {
   }
 }
 
+TEST_P(SeveralVectors, CopiesAndZerosAreNotScannedAndReserveNothing) {
+  const Matrix two = Interests(2, 0);
+  Matrix six = Matrix::Zero(6, kDim);
+  six.middleRows(1, 2) = six.bottomRows(2) = two;
+  const Query query{.vector = Flat(six), .min_per_vector = 30};
+  const Query bare{.vector = Flat(two), .min_per_vector = 30};
+  const Searcher& searcher = *index().search.searcher;
+  EXPECT_TRUE(SearchBatch(searcher, {&query, 1}, nullptr).Plan() ==
+              SearchBatch(searcher, {&bare, 1}, nullptr).Plan());
+  const TestIndex::Result result = index().Search({&query, 1})[0];
+  EXPECT_EQ(result.ids, Check(bare).ids);
+  EXPECT_EQ(std::set(result.vector_index.begin(), result.vector_index.end()), (std::set<uint8_t>{1, 2}));
+  Check({Flat(Matrix(two.row(0).replicate(3, 1)))});
+}
+
+TEST_P(SeveralVectors, AReservedItemScoresNoLessThanAVectorOfZerosGivesIt) {
+  const Selection one_topic{.filter = {{.attribute = kTopic, .any_of = {7}}}};
+  Matrix vectors = Matrix::Zero(3, kDim);
+  vectors.row(2) = -catalog().topics.row(7).normalized();
+  vectors.row(0) = catalog().topics.row(8) - (catalog().topics.row(8).dot(vectors.row(2)) * vectors.row(2));
+  const Query query{.vector = Flat(vectors), .selection = &one_topic, .min_per_vector = 60};
+  EXPECT_EQ(index().Search({&query, 1})[0].scores.back(), 0);
+}
+
 TEST_P(SeveralVectors, OnlyTheQueriesThatAskGetTheirItemsVectors) {
   const Matrix interests = Interests(3, 1);
   const Selection rare{.filter = {{.attribute = kDraw, .max = 9}}};

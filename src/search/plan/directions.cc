@@ -1,8 +1,12 @@
 #include "search/plan/directions.h"
 
 #include <algorithm>
+#include <cfloat>
+#include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/log/check.h"
+#include "base/request_limits.h"
 
 namespace genpin {
 namespace {
@@ -35,6 +39,35 @@ Extent GatherHits(std::span<std::string_view> replies, std::vector<Hit>& hits) {
   return extent;
 }
 
+Directions::Directions(std::span<const float> vectors, const Sample& sample, std::span<Direction>& room,
+                       std::span<float>& units)
+    : several_vectors_(vectors.size() > sample.dim()) {
+  const MatrixView rows = ViewOf(vectors, sample.dim());
+  CHECK_LE(rows.rows(), static_cast<Eigen::Index>(kMaxRequestVectors));
+  std::array<double, kMaxRequestVectors> lengths;
+  for (uint8_t vector = 0; std::cmp_less(vector, rows.rows()); ++vector) {
+    const auto is_same = [&](const Direction& earlier) {
+      return rows.row(earlier.vector) == rows.row(vector);
+    };
+    if (std::ranges::any_of(all_, is_same)) continue;
+    const std::span unit = std::exchange(units, units.subspan(sample.dim())).first(sample.dim());
+    lengths[vector] = Normalise(RowOf(rows, vector), unit.data());
+    // A vector of length 0 scores every item 0, so the best along any direction are a right answer.
+    if (lengths[vector] == 0) std::ranges::copy(sample.tie_breaker(), unit.begin());
+    length_ = std::max(length_, lengths[vector]);
+    all_ = room.first(all_.size() + 1);
+    all_.back() = {.unit = unit, .vector = vector};
+  }
+  room = room.subspan(all_.size());
+  for (Direction& direction : all_) {
+    const double own = lengths[direction.vector];
+    if (own < length_)
+      direction.scale = own == 0 ? 0 : std::max(static_cast<float>(own / length_), FLT_TRUE_MIN);
+  }
+  if (const auto zero = std::ranges::find(all_, 0, &Direction::scale); zero != all_.end())
+    std::rotate(zero, zero + 1, all_.end());
+}
+
 // Together they reach the goal at a higher score than any does alone, which makes each one's scan cheaper.
 Sample::Cut Directions::JointCut(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
                                  const Eligibility* eligible) {
@@ -44,19 +77,21 @@ Sample::Cut Directions::JointCut(const Sample& sample, Sample::Goal goal, float 
   own_best.clear();
   float threshold = kNoThreshold;
   for (Direction& direction : all_) {
+    direction.highest = INFINITY;
+    if (direction.scale == 0 && threshold > 0) break;
     const Sample::Cut cut = sample.CutAt(goal, share, direction.unit, *direction.prepared, check, eligible);
     direction.alone = cut.threshold;
     direction.end_level = cut.end_level;
     // The tiles that --mean-recall leaves out were fitted to a vector's own threshold.
-    direction.highest = cut.end_level < kLevels ? cut.threshold : INFINITY;
+    if (cut.end_level < kLevels) direction.highest = cut.threshold;
     threshold = std::max(threshold, ToCommonUnit(cut.threshold, direction.scale));
     for (const Sample::Find& find : cut.best) finds.push_back(InCommonUnit(find, direction.scale));
-    if (own_share_ == 0) continue;
+    if (own_share_ == 0 || direction.scale == 0) continue;
 
     const double items = goal.items * own_share_;
     const std::optional<size_t> enough = FindsFor({items, goal.deviations}, cut.best);
     direction.highest = std::min(direction.highest, enough ? cut.best[*enough - 1].score : cut.threshold);
-    if (direction.scale == 0 || direction.highest == kNoThreshold) continue;
+    if (direction.highest == kNoThreshold) continue;
     for (const Sample::Find& find : cut.best.first(FindsFor({items, 0}, cut.best).value_or(cut.best.size())))
       own_best.emplace_back(InCommonUnit(find, direction.scale), direction.highest * direction.scale);
   }
@@ -82,7 +117,13 @@ std::string Directions::Append(const QueryHeader& header, const Searcher& search
   std::string siblings;
   if (all_.size() > 1)
     siblings += static_cast<char>(own_share_ > 0 ? SiblingHits::kAll : SiblingHits::kHighest);
+  sent_ = 0;
   for (Direction& direction : all_) {
+    // No hit of the others could score as low as a vector of zeros scores it.
+    if (direction.scale == 0 && std::ranges::min(sent(), {}, &Direction::sent).sent > 0 &&
+        header.threshold > 0)
+      break;
+    ++sent_;
     QueryHeader own = header;
     if (all_.size() > 1) {
       own.threshold = ToOwnUnit(header.threshold, direction.scale);
@@ -103,16 +144,15 @@ std::string Directions::Append(const QueryHeader& header, const Searcher& search
 Extent Directions::Gather(std::span<std::string_view> replies, std::vector<Hit>& hits) const {
   if (all_.size() == 1) return GatherHits(replies, hits);
   Extent extent;
-  for (uint8_t vector = 0; const Direction& direction : all_) {
+  for (const Direction& direction : sent()) {
     const size_t first = hits.size();
     const Extent own = GatherHits(replies, hits);
     for (Hit& hit : std::span(hits).subspan(first)) {
       hit.score = ToCommonUnit(hit.score, direction.scale);
-      hit.vector = vector;
+      hit.vector = direction.vector;
     }
     extent = {std::max(extent.threshold, ToCommonUnit(own.threshold, direction.scale)),
               extent.passed_over + own.passed_over};
-    ++vector;
   }
   return extent;
 }

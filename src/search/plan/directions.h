@@ -17,6 +17,7 @@ struct Direction {
   std::span<const float> unit;
   const PreparedQueries::Query* prepared = nullptr;  // for the sample
   float scale = 1;
+  uint8_t vector = 0;  // its number in the query
   // These are set only among several, by the last cut. Scores are in this direction's own unit.
   float alone = kNoThreshold;    // meets the goal without the others
   float highest = kNoThreshold;  // that its threshold may be
@@ -30,11 +31,16 @@ Extent GatherHits(std::span<std::string_view> replies, std::vector<Hit>& hits);
 // One thread at a time. Scores are in the common unit of siblings.h.
 class Directions {
  public:
-  // `all` must outlive this. `length` is the longest vector's.
-  Directions(std::span<Direction> all, double length) : all_(all), length_(length) {}
+  // Takes a place from the front of `room`, and a row from that of `units`, for each vector that is no copy
+  // of an earlier one. Both must outlive this.
+  Directions(std::span<const float> vectors, const Sample& sample, std::span<Direction>& room,
+             std::span<float>& units);
 
   std::span<const Direction> all() const { return all_; }
-  double length() const { return length_; }
+  // Those of the last Append.
+  std::span<const Direction> sent() const { return all_.first(sent_); }
+  bool several_vectors() const { return several_vectors_; }  // copies included
+  double length() const { return length_; }                  // of the longest
   // From now on each direction's own best items are sought too, as many as this share of a cut's goal.
   void SeekOwnBest(double share) { own_share_ = share; }
 
@@ -48,7 +54,8 @@ class Directions {
   // Each is raised by as much as its direction's threshold is lower.
   std::span<const Sample::Find> own_finds() const { return own_finds_; }
 
-  // Appends a query for each, and returns the first one's entry in SectionId::kSiblings, if it needs one.
+  // Appends a query for each that can matter, and returns the first one's entry in SectionId::kSiblings, if
+  // it needs one.
   std::string Append(const QueryHeader& header, const Searcher& searcher, std::string& request);
   // As GatherHits, for all of those queries. Not after SeekOwnBest.
   Extent Gather(std::span<std::string_view> replies, std::vector<Hit>& hits) const;
@@ -57,8 +64,10 @@ class Directions {
   Sample::Cut JointCut(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
                        const Eligibility* eligible);
 
-  std::span<Direction> all_;
-  double length_;
+  std::span<Direction> all_;  // one of length 0 comes last
+  size_t sent_ = 0;
+  bool several_vectors_;
+  double length_ = 0;
   double own_share_ = 0;
   std::vector<Sample::Find> own_finds_;
 };

@@ -22,17 +22,33 @@ Extent OwnBest::Gather(std::span<const Direction> directions, const Terms& terms
                                     ? Outscored::Of(hit)
                                     : Outscored{ToCommonUnit(hit.score, direction.scale), vector};
       hit.score = highest.score;
-      hit.vector = static_cast<uint8_t>(highest.vector);
+      hit.vector = directions[std::min<size_t>(highest.vector, directions.size() - 1)].vector;
     }
     const bool cut_short = extent.threshold > direction.sent;
-    if (!Reserve(own, terms, cut_short) && extent.threshold != kNoThreshold)
+    // Any items are the best of a vector of zeros.
+    if (direction.scale > 0 && !Reserve(own, terms, cut_short) && extent.threshold != kNoThreshold)
       setback_ = cut_short ? Setback::kLimit : Setback::kFewHits;
-    std::ranges::copy_if(own, std::back_inserter(hits), [&](const Hit& hit) { return hit.vector == vector; });
+    std::ranges::copy_if(own, std::back_inserter(hits),
+                         [&](const Hit& hit) { return hit.vector == direction.vector; });
     joint = {std::max(joint.threshold, ToCommonUnit(extent.threshold, direction.scale)),
              joint.passed_over + extent.passed_over};
     ++vector;
   }
+  ForgetUnneeded(hits, terms);
   return joint;
+}
+
+void OwnBest::ForgetUnneeded(std::vector<Hit>& hits, const Terms& terms) const {
+  absl::flat_hash_set<int64_t> answer(terms.count);
+  for (const Hit& hit : reserved_) answer.insert(hit.id);
+  KeepBest(hits, hits.size());
+  for (Hit& hit : hits) {
+    if (answer.size() >= terms.count) {
+      hit.chance = kNoChance;
+    } else if (!terms.excluded(hit.id)) {
+      answer.insert(hit.id);
+    }
+  }
 }
 
 bool OwnBest::Reserve(std::span<Hit> hits, const Terms& terms, bool cut_short) {

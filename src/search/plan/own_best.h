@@ -21,13 +21,15 @@ inline constexpr uint32_t kSpareOfAVector = 16;
 class OwnBest {
  public:
   struct Terms {
+    uint32_t count;  // of the answer
     uint32_t each;
     uint32_t spare;
     absl::FunctionRef<bool(int64_t)> taken_down;
     absl::FunctionRef<bool(int64_t)> excluded;
   };
 
-  // As Directions::Gather. A hit that is tallied here arrives in `hits` without its chance.
+  // As Directions::Gather. A hit that is tallied here, or that the answer has no room for, arrives in `hits`
+  // without its chance.
   Extent Gather(std::span<const Direction> directions, const Terms& terms,
                 std::span<std::string_view> replies, std::vector<Hit>& hits);
 
@@ -40,6 +42,8 @@ class OwnBest {
  private:
   // Whether it needed no more than these hits, which are best first.
   bool Reserve(std::span<Hit> hits, const Terms& terms, bool cut_short);
+
+  void ForgetUnneeded(std::vector<Hit>& hits, const Terms& terms) const;
 
   std::vector<Hit> reserved_;
   std::vector<ChanceCode> chances_;

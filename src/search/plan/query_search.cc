@@ -153,7 +153,7 @@ std::optional<Setback> QuerySearch::Settle(std::span<std::string_view> replies, 
   const auto excluded = [this](int64_t id) { return Excludes(id); };
   OwnBest own_best;
   const Extent extent = own_best.Gather(
-      directions_.all(), {min_per_vector_, spare_per_vector(), taken_down, excluded}, replies, hits);
+      directions_.sent(), {count_, min_per_vector_, spare_per_vector(), taken_down, excluded}, replies, hits);
   const std::optional<Setback> setback = Certify(hits, extent, shards, &own_best);
   if (!setback) std::move(own_best).Compose(hits, count_);
   return setback;

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "absl/log/check.h"
-#include "base/request_limits.h"
 #include "base/threads.h"
 #include "search/codes/hit_rows.h"
 
@@ -40,27 +39,17 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
   CHECK_LE(directions_.size(), kMostQueries);
   std::iota(open_.begin(), open_.end(), 0);
   searches_.reserve(queries.size());
-  const size_t dim = searcher.dim();
-  for (Eigen::Index row = 0; const Query& query : queries) {
-    const std::span own = std::span(directions_).subspan(row, query.vector.size() / dim);
-    CHECK_LE(own.size(), kMaxRequestVectors);
-    std::array<double, kMaxRequestVectors> lengths;
-    double longest = 0;
-    for (size_t i = 0; i < own.size(); ++i, ++row) {
-      lengths[i] = Normalise(query.vector.subspan(i * dim, dim), units_.row(row).data());
-      // A vector of length 0 scores every item 0, so the best along any direction are a right answer.
-      if (lengths[i] == 0) std::ranges::copy(searcher.sample().tie_breaker(), units_.row(row).data());
-      own[i].unit = RowOf(units_, row);
-      longest = std::max(longest, lengths[i]);
-    }
-    for (size_t i = 0; i < own.size(); ++i) {
-      if (lengths[i] < longest) own[i].scale = static_cast<float>(lengths[i] / longest);
-    }
+  std::span room(directions_);
+  std::span units(units_.data(), units_.size());
+  for (const Query& query : queries) {
     if (query.item_vectors) wanting_rows_.push_back(searches_.size());
-    searches_.emplace_back(catalog_, query, Directions(own, longest), mode == Mode::kExact);
+    searches_.emplace_back(catalog_, query, Directions(query.vector, searcher.sample(), room, units),
+                           mode == Mode::kExact);
   }
-  prepared_ = searcher.sample().Prepare(ViewOf(Flat(units_), dim));
-  for (size_t i = 0; i < directions_.size(); ++i) directions_[i].prepared = &prepared_[i];
+  directions_.resize(directions_.size() - room.size());
+  prepared_ = searcher.sample().Prepare(ViewOf({units_.data(), units.data()}, searcher.dim()));
+  for (Direction& direction : directions_)
+    direction.prepared = &prepared_[(direction.unit.data() - units_.data()) / searcher.dim()];
 }
 
 void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
@@ -89,10 +78,10 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
       sections.AddEntry(SectionId::kSiblings, {planned_, own});
     if (const std::string own = searches_[i].ForReplicas(); !own.empty())
       sections.AddEntry(SectionId::kSelection, {planned_, own});
-    for (uint32_t own = 0; own < directions.all().size() && std::ranges::binary_search(wanting_rows_, i);
+    for (uint32_t own = 0; own < directions.sent().size() && std::ranges::binary_search(wanting_rows_, i);
          ++own)
       sections.AddEntry(SectionId::kHitRows, {planned_ + own, ""});
-    planned_ += directions.all().size();
+    planned_ += directions.sent().size();
   }
   sections_ = std::move(sections).Build();
   return request;
@@ -122,7 +111,7 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
   const auto rows_by_query = RowsByQuery(replies, wanting_rows_.empty() ? 0 : planned_);
   for (size_t next = 0; const uint32_t i : std::exchange(open_, {})) {
     const Directions& directions = searches_[i].directions();
-    const size_t first = std::exchange(next, next + directions.all().size());
+    const size_t first = std::exchange(next, next + directions.sent().size());
     if (const auto setback = searches_[i].Settle(usable, covered.size() - missing.size(), hits)) {
       ++setbacks[static_cast<size_t>(*setback)];
       open_.push_back(i);
@@ -134,11 +123,11 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
       ids[rank] = hits[rank].id;
       scores[rank] = static_cast<float>(hits[rank].score * directions.length());
     }
-    vector_index.resize(directions.all().size() > 1 ? hits.size() : 0);
+    vector_index.resize(directions.several_vectors() ? hits.size() : 0);
     for (size_t rank = 0; rank < vector_index.size(); ++rank) vector_index[rank] = hits[rank].vector;
     rows.resize(std::ranges::binary_search(wanting_rows_, i) ? ids.size() * catalog_.searcher.dim() : 0);
     if (!rows.empty()) {
-      const auto own = std::span(rows_by_query).subspan(first, directions.all().size()) | std::views::join;
+      const auto own = std::span(rows_by_query).subspan(first, directions.sent().size()) | std::views::join;
       if (!ReadHitRows(std::vector(own.begin(), own.end()), ids, rows)) {
         open_.push_back(i);
         continue;

@@ -1,0 +1,2 @@
+add_executable(several_vectors_lab lab.cc)
+target_link_libraries(several_vectors_lab PRIVATE genpin_fit)
