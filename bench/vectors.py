@@ -1,7 +1,7 @@
 """Measure what several vectors, liked items and item vectors cost.
 
-A replica spends spare time on shorter passes, so a fixed rate would flatter the dearer kinds. Each kind is sent
-in turns instead, one batch at a time, with the same number of vectors in a batch.
+A replica spends spare time on shorter passes, so a fixed rate would flatter the dearer kinds. Each kind is
+sent in turns instead, one batch at a time, with the same number of vectors in a batch.
 """
 
 import argparse
@@ -147,8 +147,9 @@ def measure(cluster: Cluster, kinds: dict[str, tuple[int, list[Fields]]], flags:
         usual = {key: statistics.median(each[key] for each in own) for key in own[0]}
         ratios = sorted(each["all"] / first["all"] for each, first in zip(own, next(iter(turns.values()))))
         say(
-            f"{name}: {statistics.median(ratios):.2f} ({ratios[0]:.2f} to {ratios[-1]:.2f}); {usual['all']:.0f} us, "
-            f"gateway {usual['gateway']:.0f}, replicas {usual['replica']:.0f}; {usual['again']:.1%} again"
+            f"{name}: {statistics.median(ratios):.2f} ({ratios[0]:.2f} to {ratios[-1]:.2f}); "
+            f"{usual['all']:.0f} us, gateway {usual['gateway']:.0f}, replicas {usual['replica']:.0f}; "
+            f"{usual['again']:.1%} again"
         )
 
 

@@ -58,9 +58,11 @@ const Selection kSelection{{{.attribute = 0, .min = 2, .max = 30},
                             {.attribute = 1, .none_of = {2, 4, 6, 8, 10, 12, 14, 16, 18}}},
                            Cap{0, 2},
                            BloomFilter(kSeen)};
-const std::array<Query, 2> kQueries = {
+const std::array<Query, 4> kQueries = {
     Query{.vector = std::span(kCatalog.vectors).first(kDim), .count = 5},
-    Query{.vector = std::span(kCatalog.vectors).last(kDim), .selection = &kSelection}};
+    Query{.vector = std::span(kCatalog.vectors).last(kDim), .selection = &kSelection},
+    Query{.vector = std::span(kCatalog.vectors).first(2 * kDim), .selection = &kSelection},
+    Query{.vector = std::span(kCatalog.vectors).last(3 * kDim), .count = 9, .min_per_vector = 2}};
 
 const LocalSearch& Index() {
   static const LocalSearch index = [] {

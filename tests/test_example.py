@@ -28,10 +28,11 @@ def test_hit_rates_match(cluster, tmp_path, interests):
         for user, line in enumerate(histories(1000))
     )
     (tmp_path / "views.txt").write_text("\n".join(lines))
-    run("train.py", tmp_path / "views.txt", tmp_path / "run-1", f"--interests={interests}")
-    cluster.publish(Export(tmp_path / "run-1"))
+    out = tmp_path / f"run-{interests}"
+    run("train.py", tmp_path / "views.txt", out, f"--interests={interests}")
+    cluster.publish(Export(out))
 
-    printed = run("hit_rate.py", tmp_path / "run-1", "--cluster", cluster.directory)
+    printed = run("hit_rate.py", out, "--cluster", cluster.directory)
     offline, served = map(float, re.findall(r"hit rate: (\S+)", printed))
     assert offline > 0.5 and served == pytest.approx(offline, abs=0.005)
 

@@ -76,8 +76,24 @@ def test_four_interests_are_served_through_a_rollout_that_other_runs_vectors_do_
     assert "INVALID_ARGUMENT" not in load.summary()["refusals"]
 
 
+def test_a_canary_may_have_more_vectors_and_another_run_than_the_floor(start_cluster, runs, tmp_path):
+    one = pipeline.NumpyModel()
+    one.update(views=towers.item_vectors(2), items=towers.item_vectors(2))
+    cluster, floor = start_cluster(2, 1), sealed(tmp_path / "floor", "one", one)
+    cluster.publish(floor)
+    both = {"query_vectors": own_vectors(floor, [7]) + own_vectors(runs[0], [7, 70])}
+    liked = {"like_item_ids": [7, 700], "return_item_vectors": True}
+    towers.write_lines(tmp_path / "traffic", [*floor.first_requests(100), *[both, liked] * 50])
+    traffic = "--requests", tmp_path / "traffic", "--routing-keys", 1000
+    with checked_load(cluster, floor, *traffic, rate=100) as load:
+        cluster.publish(runs[0], "--canary", 50)
+    assert set(load.events()["generation"]) >= {1, 2}
+    assert not load.summary()["refusals"].keys() & {"INVALID_ARGUMENT", "FAILED_PRECONDITION", "NOT_FOUND"}
+
+
 def test_publish_judges_a_tower_by_all_of_its_vectors(shared, runs, tmp_path):
-    assert publish(shared, runs[1], "--dry-run")["outcome"] == "checked"
+    for export in runs[1], runs[1].unsealed_copy(tmp_path / "unsealed"):
+        assert publish(shared, export, "--dry-run")["outcome"] == "checked"
 
     class TwoInterestsLost(pipeline.NumpyInterests):
         def embed_items(self, ids):

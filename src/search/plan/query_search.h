@@ -61,7 +61,10 @@ class QuerySearch {
   // Of that round, if it has a Selection.
   std::optional<ScanPrice> Price() const {
     if (!selection_) return std::nullopt;
-    return selection_->Price(catalog_.searcher.sample(), catalog_.searcher.shards());
+    ScanPrice price = selection_->Price(catalog_.searcher.sample(), catalog_.searcher.shards());
+    // With no threshold to share, each vector scores all eligible items.
+    if (sent_.threshold == kNoThreshold) price.seconds *= static_cast<double>(directions_.sent().size());
+    return price;
   }
 
   // Takes its hits from the front of all replies, which covered so many shards. Leaves the answer in `hits`,
