@@ -95,32 +95,36 @@ Routes::Routes(const std::vector<Copies>& by_shard) {
     rank_in_set_.push_back(sets_[set->second].shards++);
     unreachable_ += copies.empty() ? 1 : 0;
   }
-  pooled_cores_ = CoresOfOnePool();
+  if (!links.empty()) {
+    const ReplicaLink& first = **links.begin();
+    const auto in_its_pool = [&](const auto& link) {
+      return OnOneHost(*link, first) && link->pool() == first.pool();
+    };
+    if (std::ranges::all_of(links, in_its_pool)) pooled_cores_ = first.pool().cores;
+  }
+  const bool readers_fill_pool = pooled() && CoresOfReaders() >= 0.95 * pooled_cores_;
   for (Set& set : sets_) {
     const auto beside_first = [&](const auto& copy) { return OnOneHost(*copy, *set.copies.front()); };
     // With fewer shards than copies, some would stand by, and their cores be lost.
     set.divided = set.copies.size() > 1 && std::ranges::all_of(set.copies, beside_first) &&
-                  (pooled() || set.shards >= set.copies.size());
+                  (readers_fill_pool || set.shards >= set.copies.size());
     width_ += set.divided ? std::min<size_t>(set.shards, set.copies.size()) : 1;
   }
   width_ = std::min(width_, links.size());
 }
 
-double Routes::CoresOfOnePool() const {
-  const ReplicaLink* first = nullptr;
+double Routes::CoresOfReaders() const {
   std::set<const ReplicaLink*> counted;
   double busy = 0;
   for (const Set& set : sets_) {
     const auto copies = static_cast<double>(set.copies.size());
     for (const auto& copy : set.copies) {
-      if (first == nullptr) first = copy.get();
-      if (!OnOneHost(*copy, *first) || copy->pool() != first->pool()) return 0;
       // The readers that have the most shards set the pace.
       if (counted.insert(copy.get()).second)
         busy += copy->entry().cores * set.shards / copies / std::ceil(set.shards / copies);
     }
   }
-  return first != nullptr && busy >= 0.95 * first->pool().cores ? first->pool().cores : 0;
+  return busy;
 }
 
 std::vector<Routes::Share> Routes::Divide(std::span<const uint32_t> shards,

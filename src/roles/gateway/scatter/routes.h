@@ -32,8 +32,7 @@ class Routes {
   bool Heard(uint32_t shard) const;
   const Copies& CopiesOf(uint32_t shard) const { return sets_[set_of_shard_[shard]].copies; }
   bool IsDivided(uint32_t shard) const { return sets_[set_of_shard_[shard]].divided; }
-  // If all replicas compete for the same cores, and one reader for each shard can keep those busy, how many
-  // they are. Otherwise 0.
+  // If all replicas compete for the same cores, how many those are. Otherwise 0.
   double pooled_cores() const { return pooled_cores_; }
   bool pooled() const { return pooled_cores_ > 0; }
   size_t unreachable_shards() const { return unreachable_; }
@@ -52,7 +51,8 @@ class Routes {
     bool divided = false;
   };
 
-  double CoresOfOnePool() const;
+  // That one reader for each shard can keep busy.
+  double CoresOfReaders() const;
 
   std::vector<Set> sets_;
   std::vector<uint32_t> rank_in_set_;  // by shard

@@ -11,6 +11,7 @@
 #include "io/frames/channel.h"
 #include "io/net/event_loop.h"
 #include "io/sections/position.h"
+#include "roles/gateway/scatter/batch_gap.h"
 
 namespace genpin {
 namespace {
@@ -756,6 +757,15 @@ TEST_F(OneHostTest, CopiesEachScanSomeShardsOfEveryRound) {
   shards_ = 7;
   EXPECT_TRUE(
       ComesTo({FakeReplica(), FakeReplica(), FakeReplica()}, [](int least, int) { return least >= 100; }));
+}
+
+// Too few to fill their cores, as after the loss of one. They still wait for one another's turns on those.
+TEST_F(OneHostTest, FewCopiesInALargePoolCountAsPooled) {
+  shards_ = 3;
+  const std::array replicas = {FakeReplica(InPool(1, 4)), FakeReplica(InPool(1, 4)),
+                               FakeReplica(InPool(1, 4))};
+  EXPECT_TRUE(ComesTo(replicas, [](int least, int) { return least >= 100; }));
+  EXPECT_GE(scatter_->BatchGap(), GapBetweenBatches({.frames = 3, .pooled_cores = 4}));
 }
 
 TEST_F(OneHostTest, CopiesStandByOnlyIfTheReadersCanUseTheirCores) {
