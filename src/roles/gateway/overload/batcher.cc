@@ -11,9 +11,16 @@ namespace {
 // A smaller group costs more in waking its worker than it saves, and a larger one holds that for too long.
 constexpr std::chrono::microseconds kGroupTime{1500};
 constexpr size_t kSmallestGroup = 6;
-constexpr size_t kLargestGroup = 16;
+constexpr size_t kFullGroup = 16;
+constexpr size_t kLargestGroup = 32;  // for a quick tower
 
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
+
+// Exclusions count in a request's work for their memory, and take little time.
+size_t PlanningWork(const Ticket& ticket) {
+  constexpr size_t kExclusionsInOne = 288;
+  return ticket.work - std::min(ticket.work - 1, ticket.request->exclude_item_ids_size() / kExclusionsInOne);
+}
 
 }  // namespace
 
@@ -26,7 +33,7 @@ void Batcher::Add(Ticket ticket, bool single) {
   if (alike == open_.end()) (alike = open_.emplace(alike))->tickets.reserve(kLargestGroup);
   only_singles_ &= single;
   work_ += ticket.work;
-  alike->work += ticket.work;
+  alike->work += PlanningWork(ticket);
   alike->tickets.push_back(std::move(ticket));
 }
 
@@ -37,7 +44,7 @@ Instant Batcher::Due(size_t in_flight) const {
   constexpr std::chrono::microseconds kForEachInFlight(250);
   constexpr size_t kMostCounted = 4;
   if (in_flight == 0) return Instant::min();
-  if (!only_singles_ || work_ >= kLargestGroup) return next_batch_;
+  if (!only_singles_ || work_ >= kFullGroup) return next_batch_;
   const auto counted = static_cast<int>(std::min(in_flight, kMostCounted));
   return std::max(next_batch_, last_batch_ + (counted * kForEachInFlight));
 }
@@ -55,8 +62,8 @@ std::vector<Tickets> Batcher::Take(Instant now, Duration gap) {
 
 // Equal ones, so that they are planned by the same time.
 void Batcher::CutIntoGroups(Alike whole, std::vector<Tickets>& groups) const {
-  const size_t count =
-      std::max(std::min(DivideUp(whole.work, usual_group_), workers_), DivideUp(whole.work, kLargestGroup));
+  const size_t count = std::max(std::min(DivideUp(whole.work, usual_group_), workers_),
+                                DivideUp(whole.work, std::max(usual_group_, kFullGroup)));
   if (count == 1) return groups.push_back(std::move(whole.tickets));
   const size_t share = DivideUp(whole.work, count);
   for (size_t work = share; Ticket& ticket : whole.tickets) {
@@ -64,7 +71,7 @@ void Batcher::CutIntoGroups(Alike whole, std::vector<Tickets>& groups) const {
       groups.emplace_back().reserve(share);
       work = 0;
     }
-    work += ticket.work;
+    work += PlanningWork(ticket);
     groups.back().push_back(std::move(ticket));
   }
 }

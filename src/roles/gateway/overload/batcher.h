@@ -29,7 +29,7 @@ class Batcher {
   // Of one class, and with deadlines that agree.
   struct Alike {
     Tickets tickets;
-    size_t work = 0;
+    size_t work = 0;  // of planning
   };
 
   void CutIntoGroups(Alike whole, std::vector<Tickets>& groups) const;

@@ -9,11 +9,12 @@ using std::chrono::microseconds;
 
 constexpr Duration kShortest = microseconds(250);
 constexpr Duration kLongest = microseconds(6000);
-// Once passes are long, a small part of one is worth the larger batches.
+// Once passes are long, a small part of one is worth the larger batches. Twice that is, where the CPU that
+// they save goes to the scan.
 constexpr Duration kLongestForPasses = microseconds(1500);
 // Frames must take over neither the gateway's lanes, nor the cores that replicas share.
 constexpr Duration kFrameOnALane = microseconds(60);
-constexpr Duration kFrameOnAPooledCore = microseconds(2000);
+constexpr Duration kFrameOnAPooledCore = microseconds(3000);
 // On a virtual network, a frame and its reply take up to 200 microseconds of the gateway's machine. This
 // keeps that to a quarter of it.
 constexpr Duration kFrameOnAGatewayCore = microseconds(800);
@@ -27,10 +28,12 @@ Duration GapBetweenBatches(const BatchCosts& costs) {
     const double share = over > 0 ? static_cast<double>(costs.frames) / static_cast<double>(over) : 0;
     return std::chrono::duration_cast<Duration>(each * share);
   };
-  return std::min(
-      kLongest, std::max({kShortest, std::min(costs.patience / 8, kLongestForPasses),
-                          spread(kFrameOnALane, costs.lanes), spread(kFrameOnAPooledCore, costs.pooled_cores),
-                          std::min(costs.patience / 2, spread(kFrameOnAGatewayCore, costs.cores))}));
+  const Duration for_passes =
+      std::min(costs.patience / 8, kLongestForPasses) * (costs.pooled_cores > 0 ? 2 : 1);
+  return std::min(kLongest,
+                  std::max({kShortest, for_passes, spread(kFrameOnALane, costs.lanes),
+                            spread(kFrameOnAPooledCore, costs.pooled_cores),
+                            std::min(costs.patience / 2, spread(kFrameOnAGatewayCore, costs.cores))}));
 }
 
 }  // namespace genpin
