@@ -51,7 +51,8 @@ def test_local_replicas_divide_the_cores(start_cluster):
     cluster = start_cluster(4, 1, "--hosts", 3)
     replicas = [node["args"] for node in cluster.description()["nodes"] if node["role"] == "replica"]
     cores = [int(args[args.index("--cores") + 1]) for args in replicas]
-    assert len(set(cores)) == 1 and 3 <= sum(cores) < len(os.sched_getaffinity(0)) + 3
+    machine = len(os.sched_getaffinity(0))
+    assert len(set(cores)) == 1 and 3 <= sum(cores) <= max(machine + 2, 1.25 * machine)
 
 
 def test_too_few_hosts_are_refused(tmp_path):

@@ -28,8 +28,9 @@ void AddEtcdTls(const std::string& side, const Path& tls, pb::LocalNode& member)
                    side + "trusted-ca-file", tls / "ca.pem", side + "client-cert-auth"});
 }
 
-// The first replicas divide the machine's cores. Later ones get as many, so that all stay alike. Gateways are
-// less evenly busy, but start a process for each core. So they divide several times the cores.
+// The first replicas divide the machine's cores, with up to a quarter more for when one of them is lost.
+// Later ones get as many, so that all stay alike. Gateways are less evenly busy, but start a process for each
+// core. So they divide several times the cores.
 std::optional<std::string> CoresOf(const pb::LocalCluster& cluster, std::string_view role,
                                    uint32_t new_nodes) {
   constexpr uint32_t kGatewaysWithAllCores = 8;
@@ -37,7 +38,9 @@ std::optional<std::string> CoresOf(const pb::LocalCluster& cluster, std::string_
   if (first == cluster.nodes().end()) {
     if (role != kReplicaRole && new_nodes <= kGatewaysWithAllCores) return std::nullopt;
     const size_t cores = CoreCount() * (role == kReplicaRole ? 1 : kGatewaysWithAllCores);
-    return absl::StrCat(1 + ((cores - 1) / std::max(1U, new_nodes)));
+    const size_t nodes = std::max(1U, new_nodes);
+    const size_t with_spares = role == kReplicaRole ? std::min(cores, cores * 5 / 4 / nodes) : 0;
+    return absl::StrCat(std::max(1 + ((cores - 1) / nodes), with_spares));
   }
   const auto flag = std::ranges::find(first->args(), "--cores");
   return first->args().end() - flag > 1 ? std::optional(flag[1]) : std::nullopt;
