@@ -1,7 +1,6 @@
 #include "search/codes/messages.h"
 
-#include "hwy/contrib/sort/vqsort.h"
-#include "search/math/kernels.h"
+#include "search/math/ranking.h"
 
 namespace genpin {
 namespace {
@@ -39,20 +38,12 @@ T Take(const char*& at) {
 }  // namespace
 
 void KeepBest(std::vector<Hit>& hits, size_t count) {
-  thread_local std::vector<hwy::K32V32> order;
-  thread_local std::vector<Hit> best;
-  order.resize(hits.size());
-  for (uint32_t i = 0; i < hits.size(); ++i) order[i] = {.value = i, .key = OrderedBits(hits[i].score + 0.F)};
-  hwy::VQSort(order.data(), order.size(), hwy::SortDescending());
-  best.clear();
-  for (size_t first = 0, end = 0; first < std::min(count, order.size()); first = end) {
-    for (; end < order.size() && order[end].key == order[first].key; ++end)
-      best.push_back(hits[order[end].value]);
-    if (end - first > 1)
-      std::ranges::sort(std::span(best).subspan(first), {}, [](const Hit& hit) { return hit.id; });
-  }
-  best.resize(std::min(count, best.size()));
-  hits = best;
+  thread_local Ranking ranking;
+  thread_local std::vector<Hit> all;
+  all = hits;
+  const std::span order = ranking.Of(all, &Hit::score, &Hit::id);
+  hits.resize(std::min(count, all.size()));
+  for (size_t i = 0; i < hits.size(); ++i) hits[i] = all[order[i]];
 }
 
 void AppendHits(std::string& reply, std::span<const Hit> hits, const Extent& extent) {

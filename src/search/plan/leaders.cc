@@ -1,8 +1,5 @@
 #include "search/plan/leaders.h"
 
-#include "hwy/contrib/sort/vqsort.h"
-#include "search/math/kernels.h"
-
 namespace genpin {
 namespace {
 
@@ -34,12 +31,9 @@ float Leaders::Finish() {
 
 void Leaders::Sort() {
   unsorted_ = 0;
-  order_.resize(entries_.size());
-  for (uint32_t i = 0; i < order_.size(); ++i)
-    order_[i] = {.value = i, .key = OrderedBits(entries_[i].score)};
-  hwy::VQSort(order_.data(), order_.size(), hwy::SortDescending());
-  sorted_.resize(order_.size());
-  for (size_t i = 0; i < order_.size(); ++i) sorted_[i] = entries_[order_[i].value];
+  const std::span order = ranking_.Of(entries_, &Entry::score);
+  sorted_.resize(order.size());
+  for (size_t i = 0; i < order.size(); ++i) sorted_[i] = entries_[order[i]];
   std::swap(entries_, sorted_);
   if (const Entry* last = LastFor(goal_)) {
     least_ = last->score;

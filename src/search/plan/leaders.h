@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "hwy/base.h"
 #include "search/codes/messages.h"
+#include "search/math/ranking.h"
 #include "search/plan/head_count.h"
 
 namespace genpin {
@@ -46,7 +46,7 @@ class Leaders {
   double unsorted_ = 0;  // the weight of the entries that have come since the last sort
   std::vector<Entry> entries_;
   std::vector<Entry> sorted_;
-  std::vector<hwy::K32V32> order_;
+  Ranking ranking_;
 };
 
 }  // namespace genpin
