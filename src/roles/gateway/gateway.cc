@@ -105,7 +105,8 @@ class Pipeline final : public CandidateSource {
     const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
     if (serving == nullptr) return;
     const double tower = static_cast<const GatewayGeneration&>(*serving).tower->usual_seconds();
-    live_.intake.ExpectPlanning(absl::ToChronoNanoseconds(absl::Seconds(tower) + kForThreshold));
+    live_.intake.ExpectPlanning(absl::ToChronoNanoseconds(absl::Seconds(tower) + kForThreshold),
+                                scatter_.pooled());
   }
 
   // For the requests in flight. Thread-safe.

@@ -11,8 +11,7 @@ namespace {
 // A smaller group costs more in waking its worker than it saves, and a larger one holds that for too long.
 constexpr std::chrono::microseconds kGroupTime{1500};
 constexpr size_t kSmallestGroup = 6;
-constexpr size_t kFullGroup = 16;
-constexpr size_t kLargestGroup = 32;  // for a quick tower
+constexpr size_t kLargestGroup = 16;
 
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
@@ -44,7 +43,7 @@ Instant Batcher::Due(size_t in_flight) const {
   constexpr std::chrono::microseconds kForEachInFlight(250);
   constexpr size_t kMostCounted = 4;
   if (in_flight == 0) return Instant::min();
-  if (!only_singles_ || work_ >= kFullGroup) return next_batch_;
+  if (!only_singles_ || work_ >= kLargestGroup) return next_batch_;
   const auto counted = static_cast<int>(std::min(in_flight, kMostCounted));
   return std::max(next_batch_, last_batch_ + (counted * kForEachInFlight));
 }
@@ -63,7 +62,7 @@ std::vector<Tickets> Batcher::Take(Instant now, Duration gap) {
 // Equal ones, so that they are planned by the same time.
 void Batcher::CutIntoGroups(Alike whole, std::vector<Tickets>& groups) const {
   const size_t count = std::max(std::min(DivideUp(whole.work, usual_group_), workers_),
-                                DivideUp(whole.work, std::max(usual_group_, kFullGroup)));
+                                DivideUp(whole.work, std::max(usual_group_, kLargestGroup)));
   if (count == 1) return groups.push_back(std::move(whole.tickets));
   const size_t share = DivideUp(whole.work, count);
   for (size_t work = share; Ticket& ticket : whole.tickets) {
@@ -76,8 +75,8 @@ void Batcher::CutIntoGroups(Alike whole, std::vector<Tickets>& groups) const {
   }
 }
 
-void Batcher::ExpectPlanning(Duration each) {
-  usual_group_ = std::clamp<size_t>(kGroupTime / each, kSmallestGroup, kLargestGroup);
+void Batcher::ExpectPlanning(Duration each, bool pooled) {
+  usual_group_ = std::clamp<size_t>(kGroupTime / each, kSmallestGroup, kLargestGroup * (pooled ? 2 : 1));
 }
 
 }  // namespace genpin

@@ -22,8 +22,9 @@ class Batcher {
   // Each group is of one class. The next batch is due a `gap` from `now` at the earliest.
   std::vector<Tickets> Take(Instant now, Duration gap);
 
-  // How long a worker takes to embed and plan a typical request. It must be positive.
-  void ExpectPlanning(Duration each);
+  // How long a worker takes to embed and plan a typical request. It must be positive. Where cores are
+  // `pooled`, the CPU that larger groups save is worth their time.
+  void ExpectPlanning(Duration each, bool pooled);
 
  private:
   // Of one class, and with deadlines that agree.

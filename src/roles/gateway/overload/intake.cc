@@ -121,9 +121,9 @@ bool Intake::Underpriced(const Ticket& ticket) {
   return queue_.Find(ticket.call->sender).Price(ticket) >= Ticket::kCostlyWork;
 }
 
-void Intake::ExpectPlanning(Duration each) {
+void Intake::ExpectPlanning(Duration each, bool pooled) {
   const absl::MutexLock lock(mutex_);
-  batcher_.ExpectPlanning(each);
+  batcher_.ExpectPlanning(each, pooled);
 }
 
 void Intake::Step() {

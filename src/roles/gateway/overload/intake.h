@@ -62,7 +62,7 @@ class Intake {
   // To the work that there is memory for.
   void LimitWindow(size_t work) { most_in_flight_ = work; }
   // See Batcher.
-  void ExpectPlanning(Duration each);
+  void ExpectPlanning(Duration each, bool pooled = false);
 
  private:
   bool overloaded() const { return overloaded_.load(std::memory_order_relaxed); }

@@ -48,7 +48,7 @@ class Intakes : public testing::Test {
     for (const Ticket& ticket : tickets) ++shed[ticket.call->sender.connection];
   }
 
-  const v1::CandidatesRequest request;
+  v1::CandidatesRequest request;
   Tickets latest;  // group
   size_t in_flight = 0;
   size_t groups_started = 0;
@@ -90,6 +90,22 @@ TEST_F(Intakes, SingleRequestsFormGroupsButALoneCallerNeverWaits) {
   EXPECT_LT(groups_started, 800);
   EXPECT_GT(started[kGreedy.connection], 1600 - 16) << "a full group waits for no timer";
   while (started[kGreedy.connection] < 1600) clock.run_one();
+}
+
+TEST_F(Intakes, GroupsGoByTheTimeThatPlanningTakes) {
+  const auto groups_for = [&](size_t requests, Duration each, bool pooled) {
+    intake.ExpectPlanning(each, pooled);
+    Send(kModest, requests);
+    EXPECT_EQ(in_flight, requests);
+    intake.Finish(std::exchange(in_flight, 0) * latest.front().work, latest.front().costly);
+    return std::exchange(groups_started, 0);
+  };
+  constexpr std::chrono::microseconds kQuick(40);
+  EXPECT_EQ(groups_for(30, kQuick, false), 2);
+  EXPECT_EQ(groups_for(30, kQuick, true), 1);
+  EXPECT_EQ(groups_for(30, 100 * kQuick, true), 2);
+  request.mutable_exclude_item_ids()->Resize(3000, 0);
+  EXPECT_EQ(groups_for(2, kQuick, false), 1);
 }
 
 TEST_F(Intakes, OnlyWhatTakesFarLongerThanUsualRaisesASendersPrice) {

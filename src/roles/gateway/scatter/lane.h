@@ -49,6 +49,8 @@ class Lane {
   size_t Unreachable(uint64_t generation) const;
   // The least time between batches, on a gateway of so many lanes. Any thread may call this.
   Duration BatchGap(size_t lanes) const;
+  // As the latest Routes were. Any thread may call this.
+  bool pooled() const { return pooled_cores_ > 0; }
   // Whether other rounds would hardly notice if this thread merged so many queries.
   bool HasTimeFor(size_t queries) const;
   // Whether rounds wait for a few shards whose copies are all silent. That is no sign of load, as it would be

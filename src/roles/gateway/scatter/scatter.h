@@ -27,6 +27,8 @@ class Scatter {
 
   // The least time between batches.
   Duration BatchGap() const { return lanes_.front().lane.BatchGap(lanes_.size()); }
+  // Whether all replicas compete for the same cores.
+  bool pooled() const { return lanes_.front().lane.pooled(); }
 
   void Submit(Round round) {
     LaneThread& thread = lanes_[(round.batch ? round.batch->lane : turns_++) % lanes_.size()];

@@ -11,7 +11,6 @@
 #include "io/frames/channel.h"
 #include "io/net/event_loop.h"
 #include "io/sections/position.h"
-#include "roles/gateway/scatter/batch_gap.h"
 
 namespace genpin {
 namespace {
@@ -765,7 +764,7 @@ TEST_F(OneHostTest, FewCopiesInALargePoolCountAsPooled) {
   const std::array replicas = {FakeReplica(InPool(1, 4)), FakeReplica(InPool(1, 4)),
                                FakeReplica(InPool(1, 4))};
   EXPECT_TRUE(ComesTo(replicas, [](int least, int) { return least >= 100; }));
-  EXPECT_GE(scatter_->BatchGap(), GapBetweenBatches({.frames = 3, .pooled_cores = 4}));
+  EXPECT_TRUE(scatter_->pooled());
 }
 
 TEST_F(OneHostTest, CopiesStandByOnlyIfTheReadersCanUseTheirCores) {
