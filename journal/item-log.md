@@ -81,8 +81,8 @@ Each began with an empty log, and the worst acknowledgement took 0.71 s, so the 
 
 ## What was checked
 
-- `tools/chaos_items.py` checks a record through cutovers, rollbacks, kills, pauses, wiped disks, cut links and outages of the store. Seeds 1 and 2 had 746 uploads, 26 changes and 10,836 answers held against brute force, with no fault found.
-- `item_log_simulation_test.cc` runs the real clients, two writers at once, the packer and the trimmer, with late calls and restores of etcd. It finds a store that overwrites, and a queue without its gate. Its readers are a model, and not the replicas' code.
+- `tools/chaos_items.py` checks a record through cutovers, rollbacks, kills, pauses, wiped disks, cut links and outages of the store. Seeds 1 to 3 had 1,196 uploads, 43 changes and 15,639 answers held against brute force, with no fault found.
+- `item_log_simulation_test.cc` runs the real clients, two writers at once, the packer and the trimmer, with late calls and restores of etcd. 1,000 seeds passed. It finds a store that overwrites, and a queue without its gate. Its readers are a model, and not the replicas' code.
 - An independent check found [B1420](bugs/B1420-a-change-of-several-columns-was-torn.md) and [B1421](bugs/B1421-a-value-was-lost-under-another-type.md).
 
 ## Wrong guesses
