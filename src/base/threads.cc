@@ -19,9 +19,13 @@
 #include <utility>
 #include <vector>
 
+#include "absl/cleanup/cleanup.h"
+
 namespace genpin {
 
 namespace {
+
+std::atomic<int> in_the_background = 0;
 
 double given_cores = 0;
 thread_local std::optional<Background> background_here;
@@ -148,6 +152,8 @@ void EnterBackground(Background background) {
 }
 
 void InTheBackground(Background background, absl::FunctionRef<void()> body) {
+  ++in_the_background;
+  const absl::Cleanup done = [] { --in_the_background; };
   std::jthread yielding_thread;
   try {
     Foreground();
@@ -169,6 +175,8 @@ void AtOwnPriority(Background work, absl::FunctionRef<void()> body) {
 void InForeground(absl::FunctionRef<void()> body) { yielding ? Foreground().Do(body) : body(); }
 
 bool InBackground() { return yielding; }
+
+bool AnyWorkInTheBackground() { return in_the_background > 0; }
 
 bool BackgroundCancelled() { return background_here && background_here->cancelled(); }
 

@@ -53,6 +53,8 @@ void AtOwnPriority(Background work, absl::FunctionRef<void()> body);
 // priority of serving.
 void InForeground(absl::FunctionRef<void()> body);
 bool InBackground();
+// Whether any thread is within InTheBackground.
+bool AnyWorkInTheBackground();
 // ParallelTry asks before each piece. Never true outside those two kinds of work.
 bool BackgroundCancelled();
 

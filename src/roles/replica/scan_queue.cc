@@ -171,7 +171,7 @@ void ScanQueue::Work() {
     mutex_.unlock();
     const Instant left = BootClock::now();
     sched_yield();
-    const Duration away = loading_() ? BootClock::now() - left : Duration();
+    const Duration away = loading_() || AnyWorkInTheBackground() ? BootClock::now() - left : Duration();
     mutex_.lock();
     before_yield = turns_.ScanAfterYield(away);
   }

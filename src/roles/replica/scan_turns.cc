@@ -23,9 +23,12 @@ std::optional<size_t> ScanTurns::Next(const Waiting& waiting) const {
   return next;
 }
 
-// A loader has the share of costly frames.
+// A loader has half of the time while passes take no longer than usual, then a quarter, and at last the share
+// of costly frames.
 Duration ScanTurns::ScanAfterYield(Duration away) const {
-  return std::min(away, kLongestSlice) * (queued_ < kHarmless ? 1 : kOnePartIn[1]);
+  return std::min(away, kLongestSlice) * (queued_ == Duration() ? 1
+                                          : queued_ < kHarmless ? 3
+                                                                : kOnePartIn[1]);
 }
 
 // Time that nobody else wanted is free.

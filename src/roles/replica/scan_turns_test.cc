@@ -32,6 +32,8 @@ TEST(ScanTurns, CostlyFramesGetHalfOfTheTimeUnlessOrdinaryOnesQueue) {
 TEST(ScanTurns, YieldsGiveALoaderHalfOfTheTimeAtMostAndLessOnceFramesQueue) {
   ScanTurns turns;
   EXPECT_EQ(turns.ScanAfterYield(milliseconds(3)), milliseconds(3));
+  turns.NoteQueueing(milliseconds(1));
+  EXPECT_EQ(turns.ScanAfterYield(milliseconds(3)), milliseconds(9));
   turns.NoteQueueing(milliseconds(10));
   EXPECT_EQ(turns.ScanAfterYield(milliseconds(3)), milliseconds(24));
   EXPECT_LT(turns.ScanAfterYield(std::chrono::seconds(8)), std::chrono::seconds(1));
