@@ -107,11 +107,17 @@ def test_a_required_filter_and_an_attribute_in_use_outlast_a_careless_publish(cl
     assert (status["serving"], status["held_for"]) == (1, ["attributes", "required-filter"])
 
 
-def test_a_client_whose_bloom_filter_scores_every_item_waits_behind_the_others(start_cluster, attributed):
+# Neither is large enough to count as costly by its size.
+@pytest.mark.parametrize(
+    "costly",
+    [Request([1], exclude_bloom=b"\xff" * 32), Request([1], count=500, cap=Cap("creator", 1))],
+    ids=["bloom", "cap"],
+)
+def test_a_client_who_has_most_items_scored_waits_behind_the_others(start_cluster, attributed, costly):
     cluster = start_cluster(1, 1, "--gateways", 1)
     cluster.publish(attributed[0])
     (gateway,) = cluster.nodes("gateway")
-    greedy = [Request([1], exclude_bloom=b"\xff" * 32)] * 256
+    greedy = [costly] * 256
     with Client(gateway.grpc) as client, ThreadPoolExecutor(1) as sender:
         sent = sender.submit(client.get_many, greedy)
 

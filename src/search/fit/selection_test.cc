@@ -110,25 +110,55 @@ class Selecting : public testing::TestWithParam<Dealing> {
     return ids;
   }
 
+  // Makes the bars of loose rounds so much more forgiving, and changes nothing else.
+  static void Deepen(std::string& request, uint8_t depths) {
+    for (size_t at = 0; at < request.size(); at += sizeof(QueryHeader) + (kDim * sizeof(float))) {
+      QueryHeader header;
+      std::memcpy(&header, &request[at], sizeof header);
+      header.extra_depth += header.caution == Caution::kLoose ? depths : 0;
+      std::memcpy(&request[at], &header, sizeof header);
+    }
+  }
+
+  // Fails unless each answer is the truth but for items that a loose round has lost, and counts those.
+  size_t Lost(const std::shared_ptr<const IdSet>& taken_down, uint8_t deeper) {
+    size_t lost = 0;
+    const auto judge = [&](size_t query, const Answer& answer) {
+      const IdSet got(answer.item_ids);
+      std::vector<int64_t> lacking = Truth(query, *taken_down);
+      EXPECT_EQ(answer.item_ids.size(), lacking.size()) << query;
+      const bool loose = std::ranges::any_of(answer.hits, [](Hit hit) { return hit.chance != kNoChance; });
+      std::erase_if(lacking, [&](int64_t id) { return !loose || got.contains(id); });
+      lost += lacking.size();
+      EXPECT_THAT(answer.item_ids,
+                  testing::UnorderedElementsAreArray(Truth(query, taken_down->With({.added = lacking}))))
+          << query;
+    };
+    SearchCost& cost = index().cost = {};
+    for (SearchBatch batch(*index().search.searcher, queries_, taken_down); !batch.finished();) {
+      cost.queries += batch.open();
+      std::string request = batch.Plan();
+      if (const std::optional<ScanPrice> price = batch.PriceOf(0)) {
+        price_ += price->seconds;
+        EXPECT_FALSE(selections_[0].empty());
+        EXPECT_GT(batch.PlanningSecondsOf(0), 0);
+      }
+      Deepen(request, deeper);
+      const std::string reply = index().search.Scan(request, cost.scanned, batch.sections());
+      batch.Merge({{ScanReply{{{0, 1, 2, 3}}, reply}}}, judge);
+    }
+    return lost;
+  }
+
   // All share one pass. The replicas know nothing of the takedowns. Returns the rounds that a query took.
   double ExpectTheTruth(const std::vector<int64_t>& taken_down = {}) {
     const auto list = std::make_shared<const IdSet>(taken_down);
-    index().cost = {};
-    const std::vector<TestIndex::Result> results = index().Search(queries_, list);
-    size_t lost = 0;
-    for (size_t query = 0; query < queries_.size(); ++query) {
-      const std::vector<int64_t>& ids = results[query].ids;
-      const IdSet got(ids);
-      std::vector<int64_t> lacking = Truth(query, *list);
-      EXPECT_EQ(ids.size(), lacking.size()) << query;
-      std::erase_if(lacking, [&](int64_t id) { return got.contains(id); });
-      lost += lacking.size();
-      // But for what it has lost, it is the truth.
-      EXPECT_THAT(ids, testing::UnorderedElementsAreArray(Truth(query, list->With({.added = lacking}))))
-          << query;
+    // Only bars may lose an item. A fault of a mask, a cap or a tier would lose it under these too.
+    if (GetParam() == Dealing::kAtRandom) {
+      EXPECT_EQ(Lost(list, 12), 0);
     }
-    // Loose looks lose an item of one answer in hundreds.
-    EXPECT_LE(lost, GetParam() == Dealing::kAtRandom ? 3 : 0);
+    // The true ones lose an item of one answer in hundreds. The promise allows ten of each.
+    EXPECT_LE(Lost(list, 0), GetParam() == Dealing::kAtRandom ? 1 + (queries_.size() / 100) : 0);
     return static_cast<double>(index().cost.queries) / static_cast<double>(queries_.size());
   }
   double ScoredEach() const {
@@ -137,6 +167,7 @@ class Selecting : public testing::TestWithParam<Dealing> {
 
   Catalog* catalog_ = nullptr;  // in place of the one that tests share
   std::array<std::vector<int64_t>, kUsers> rankings_;
+  double price_ = 0;  // of the first query, in all rounds so far
   std::vector<size_t> users_;
   std::vector<Query> queries_;
   std::deque<Selection> selections_;
@@ -238,19 +269,28 @@ TEST_P(Selecting, ABloomFilterMayHideAnyPartOfTheRanking) {
 }
 
 TEST_P(Selecting, ThePriceFollowsTheItemsThatAreScored) {
-  const std::vector<int64_t>& best = Ranking(0);
-  Ask(0, {{{.attribute = kDraw, .max = FloatValue(0.1)}}});
-  Ask(0, {.cap = Cap{kLanguage, 4000}}, {}, 2000);
-  Ask(0, {.seen = Bloom(std::span(best).first(30'000), BloomFilter::kMostBytes)});
-  Ask(0, {});
-  SearchBatch batch(*index().search.searcher, queries_, nullptr);
-  batch.Plan();
-  const auto seconds = [&](size_t query) { return batch.PriceOf(query).value_or(ScanPrice()).seconds; };
-  EXPECT_GT(seconds(0), 0);
-  EXPECT_GT(seconds(1), 4 * seconds(0));
-  EXPECT_GT(seconds(2), 30 * seconds(0));
-  EXPECT_FALSE(batch.PriceOf(3));
-  EXPECT_GT(batch.PlanningSecondsOf(2), 0);
+  const auto price = [&](Selection selection, uint32_t count = 200) {
+    queries_.clear();
+    selections_.clear();
+    Ask(0, std::move(selection), {}, count);
+    price_ = 0;
+    Lost(std::make_shared<const IdSet>(), 0);
+    return price_;
+  };
+  EXPECT_EQ(price({}), 0);
+  const double cheap = price({{{.attribute = kDraw, .max = FloatValue(0.1)}}});
+  const double each = cheap / ScoredEach();
+  ASSERT_GT(each, 0);
+  const auto times = [&](Selection selection, uint32_t count = 200) {
+    const double own = price(std::move(selection), count);
+    EXPECT_THAT(own / ScoredEach() / each, testing::AllOf(testing::Gt(0.5), testing::Lt(2))) << ScoredEach();
+    return own / cheap;
+  };
+  EXPECT_LT(times({.cap = Cap{kLanguage, 4}}), 10);  // which its tiers make cheap
+  EXPECT_GT(times({.cap = Cap{kLanguage, 4000}}, 2000), 4);
+  EXPECT_GT(times({.cap = Cap{kTopic, 39}}, 2000), 30);
+  EXPECT_GT(times({.cap = Cap{kCreator, 1}}, 2000), 30);
+  EXPECT_GT(times({.seen = Bloom(std::span(Ranking(0)).first(30'000), BloomFilter::kMostBytes)}), 30);
 }
 
 }  // namespace
