@@ -79,7 +79,7 @@ uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
   for (const pb::Attribute& attribute : index.attributes()) {
     const auto values = static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
     const uint64_t distinct = std::min(values, attribute.distinct());
-    const uint64_t for_lists = std::min(16 * values, distinct * items / 8) + (4 * distinct);
+    const uint64_t for_lists = std::min(16 * values, distinct * items / 8) + (32 * distinct);
     bytes += (4 * items) + (16 * distinct) + (attribute.type() == pb::Attribute::FLOAT ? 0 : for_lists);
     most_values = std::max(most_values, values);
   }

@@ -8,7 +8,7 @@
 #include "search/codes/rotation.h"
 #include "search/filter/filter.h"
 #include "search/filter/sorted_values.h"
-#include "search/filter/tiled/mask_program.h"
+#include "search/filter/tiled/value_places.h"
 
 namespace genpin {
 
@@ -25,17 +25,11 @@ class ColumnIndex {
 
  private:
   void CompileRange(const Condition& condition, MaskProgram& program) const;
-  // Adds steps of that kind for the items that have one of `values`.
-  void CompileList(std::span<const Value> values, MaskProgram::Step::Kind kind, MaskProgram& program) const;
 
-  size_t tiles_;
   std::vector<Bits> present_;
   std::vector<Bits> absent_;  // empty if every item has a value
-  SortedValues values_;
-  // By rank, where each value's items begin in places_. A common value has kCommon and its number there.
-  std::vector<uint32_t> starts_;
-  std::vector<uint32_t> places_;  // ascending for each value
-  std::vector<Bits> masks_;       // [common values, tiles]
+  ValuePlaces places_{0, 0};  // for lists
+  SortedValues values_;       // for ranges
   uint8_t digits_ = 0;
   std::vector<Bits> ranks_;  // [tiles, digits]
 };

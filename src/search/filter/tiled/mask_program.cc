@@ -32,7 +32,7 @@ HWY_INLINE void ForEachTile(const Body& body) {
 HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidden, Words* listed) {
   const auto items = [&](size_t i) HWY_ATTR { return hn::Load(kWords, &step.items[tile + i].words[word]); };
   // Other queries run, and the tiles are scanned, before the next ones are wanted.
-  ForEachTile([&](size_t i) HWY_ATTR { __builtin_prefetch(step.items + tile + kTogether + i, 0, 2); });
+  ForEachTile([&](size_t i) HWY_ATTR { __builtin_prefetch(step.items + tile + kTogether + i); });
   if (step.kind == Step::Kind::kHide)
     return ForEachTile([&](size_t i) HWY_ATTR { hidden[i] = hn::Or(hidden[i], items(i)); });
   if (step.kind == Step::Kind::kList)

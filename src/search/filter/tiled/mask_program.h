@@ -37,7 +37,7 @@ class MaskProgram {
   size_t tiles() const { return tiles_; }
 
   void Add(const Step& step) {
-    for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(step.items + i, 0, 2);
+    for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(step.items + i);
     steps_.push_back(step);
   }
   // Empty masks for its tiles and the spare ones, which a step may point to.
