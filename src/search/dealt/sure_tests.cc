@@ -22,6 +22,12 @@ void SureTests::Start(const DealtShard& shard, std::span<const ScanReader> reade
   needs_list_ = SIZE_MAX;
   found_.resize(std::max(found_.size(), readers.size()));
   sweeper_.Forget();
+  for (size_t i = 0; i < crowds_.size; ++i) {
+    const BloomFilter own = readers[crowds_.members[i].reader].job->seen(crowds_.members[i].query);
+    if (own.empty()) continue;
+    seen_.resize(crowds_.size);
+    seen_[i].filter = own;
+  }
 }
 
 RowTest SureTests::RowTestOf(size_t number) {
@@ -115,7 +121,31 @@ void SureTests::TestRows(std::span<const Candidate> some) {
 
 void SureTests::AddContender(size_t place, uint32_t query) {
   contenders_.emplace_back(place, query);
-  if (contenders_.size() == kBurst) ScoreContenders();
+  if (contenders_.size() < kBurst) return;
+  DropSeen();
+  if (contenders_.size() > kBurst / 4) ScoreContenders();
+}
+
+// A few of them would have missed the threshold, so the count is on the cautious side.
+void SureTests::DropSeen() {
+  if (seen_.empty()) return;
+  const std::span some = std::span(contenders_).subspan(unseen_);
+  std::array<const int64_t*, kBurst> ids;
+  std::array<uint64_t, kBurst> hashes;
+  for (size_t i = 0; i < some.size(); ++i)
+    __builtin_prefetch(ids[i] = &shard_->items().ids[tiles_->places().items()[some[i].place]]);
+  for (size_t i = 0; i < some.size(); ++i) {
+    const BloomFilter& filter = seen_[some[i].query].filter;
+    if (!filter.empty()) filter.Fetch(hashes[i] = BloomFilter::HashOf(*ids[i]));
+  }
+  for (size_t i = 0; i < some.size(); ++i) {
+    Seen& own = seen_[some[i].query];
+    const uint32_t seen = !own.filter.empty() && own.filter.Probe(hashes[i]) ? 1 : 0;
+    own.dropped += seen;
+    contenders_[unseen_] = some[i];
+    unseen_ += 1 - seen;
+  }
+  contenders_.resize(unseen_);
 }
 
 void SureTests::ScoreContenders() {
@@ -140,6 +170,7 @@ void SureTests::ScoreContenders() {
   for (const size_t i : std::span(hits).first(count)) AddHit(some[i], numbers[i], scores[i]);
   stats_.exact += some.size();
   contenders_.clear();
+  unseen_ = 0;
   if (found_count_ < kMostFoundEach * crowds_.size) return;
   Deliver();
   crowds_.ReadThresholds();
@@ -169,8 +200,12 @@ void SureTests::Deliver() {
 }
 
 void SureTests::Finish() {
+  DropSeen();
   ScoreContenders();
   Deliver();
+  for (size_t i = 0; i < seen_.size(); ++i)
+    readers_[crowds_.members[i].reader].job->PassOver(crowds_.members[i].query, seen_[i].dropped);
+  seen_.clear();
 }
 
 }  // namespace genpin

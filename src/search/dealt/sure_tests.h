@@ -39,6 +39,7 @@ class SureTests {
   RowTest RowTestOf(size_t tile);
   void TestRows(std::span<const Candidate> some);
   void AddContender(size_t place, uint32_t query);
+  void DropSeen();
   void ScoreContenders();
   void AddHit(Candidate candidate, uint32_t item, float score);
   void Deliver();
@@ -64,6 +65,12 @@ class SureTests {
   std::vector<Candidate> contenders_;               // and for their vectors
   std::vector<std::vector<ScanJob::Found>> found_;  // by reader
   size_t found_count_ = 0;
+  struct Seen {
+    BloomFilter filter;
+    uint32_t dropped = 0;
+  };
+  std::vector<Seen> seen_;  // by query, or empty if none has a Bloom filter
+  size_t unseen_ = 0;       // so many of the first contenders have passed it
 };
 
 }  // namespace genpin

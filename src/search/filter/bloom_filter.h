@@ -24,10 +24,22 @@ class BloomFilter {
 
   bool empty() const { return bitset_.empty(); }
   std::string_view bitset() const { return bitset_; }
-  bool contains(int64_t id) const { return !empty() && Probe(id); }
+  bool contains(int64_t id) const { return !empty() && Probe(HashOf(id)); }
+  // Asks for all of its memory.
+  void Fetch() const;
+
+  // The steps of `contains`, for many ids whose trips to memory should overlap. It must not be empty.
+  static uint64_t HashOf(int64_t id);
+  void Fetch(uint64_t hash) const {
+    __builtin_prefetch(&bitset_[OffsetOf(hash)]);
+    __builtin_prefetch(&bitset_[OffsetOf(hash) + kBlockBytes - 1]);
+  }
+  bool Probe(uint64_t hash) const;
 
  private:
-  bool Probe(int64_t id) const;
+  size_t OffsetOf(uint64_t hash) const {
+    return (((hash >> 32) * (bitset_.size() / kBlockBytes)) >> 32) * kBlockBytes;
+  }
 
   std::string_view bitset_;
 };

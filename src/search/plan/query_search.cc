@@ -126,6 +126,7 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
 }
 
 bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
+  if (selection_) selection_->FetchSeen();
   KeepBest(hits, hits.size());
   std::optional<SelectionPlan::Capping> capping;
   if (selection_ && selection_->capped()) capping.emplace(*selection_);

@@ -119,6 +119,7 @@ Eligibility SelectionPlan::Without(std::span<const Value> full, const Sample& sa
 Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Directions& directions,
                                  Sample::IdCheck check, const Eligibility* eligible, bool after_seen) {
   if (eligible == nullptr) eligible = &sample.tiles().every_item();
+  FetchSeen();
   Eligibility filtered;
   unmasked_share_ = 1;
   if (!selection_.filter.empty()) eligible = &(filtered = Filtered(sample, *eligible));

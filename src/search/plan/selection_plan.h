@@ -27,6 +27,7 @@ class SelectionPlan {
   uint32_t cap() const { return capped() ? selection_.cap->most : 0; }
   bool any_seen() const { return !selection_.seen.empty(); }
   bool Seen(int64_t id) const { return selection_.seen.contains(id); }
+  void FetchSeen() const { selection_.seen.Fetch(); }
 
   // As Sample::CutAt, for a goal that counts only what the filter and the cap leave, and if `after_seen`, the
   // Bloom filter.

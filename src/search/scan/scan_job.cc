@@ -102,7 +102,7 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, st
   for (int step = 0; selects_ && step < kFetchSteps; ++step) {
     for (const auto& [query, hit, item] : found) {
       if (const auto& selection = selections_[WholeOf(query)])
-        FetchToJudge(*selection, attributes, item, step);
+        FetchToJudge(*selection, attributes, item, hit.id, step);
     }
   }
   const absl::MutexLock lock(mutex_);

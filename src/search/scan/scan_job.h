@@ -56,6 +56,11 @@ class ScanJob {
     if (i >= asked_) return parts_[i - asked_].masked;
     return selections_[i] == nullptr ? no_filter_ : selections_[i]->masked;
   }
+  // Add tests this too. A back end may spare itself the scores of those items, if it passes them over.
+  BloomFilter seen(size_t i) const {
+    const ScanSelection* const own = selections_[WholeOf(i)].get();
+    return own == nullptr ? BloomFilter() : BloomFilter(own->seen);
+  }
   // It rises once there are more hits than the limit.
   float threshold(size_t i) const { return thresholds_[i].load(std::memory_order_relaxed); }
 
@@ -67,7 +72,7 @@ class ScanJob {
   void Add(std::span<const Found> found, const Attributes& attributes, std::span<const float> rows);
   // Adds to Extent::passed_over.
   void PassOver(size_t query, uint64_t items) {
-    passed_over_[query].fetch_add(items, std::memory_order_relaxed);
+    passed_over_[WholeOf(query)].fetch_add(items, std::memory_order_relaxed);
   }
 
   // For the runs that have been scanned.

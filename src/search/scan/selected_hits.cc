@@ -4,7 +4,8 @@
 
 namespace genpin {
 
-void FetchToJudge(const ScanSelection& selection, const Attributes& attributes, size_t item, int step) {
+void FetchToJudge(const ScanSelection& selection, const Attributes& attributes, size_t item, int64_t id,
+                  int step) {
   const auto fetch = [&](uint32_t attribute) {
     const Column& column = attributes.columns[attribute];
     __builtin_prefetch(step == 0 ? column.AddressOf(item) : column[item].data());
@@ -18,6 +19,7 @@ void FetchToJudge(const ScanSelection& selection, const Attributes& attributes, 
       step == 2 ? list.values.FetchBucket(value) : list.values.FetchValues(value);
   }
   if (selection.cap && step < 2) fetch(selection.cap->attribute);
+  if (!selection.seen.empty() && step == 0) BloomFilter(selection.seen).Fetch(BloomFilter::HashOf(id));
 }
 
 HitVerdict Judge(const ScanSelection& selection, const Attributes& attributes, size_t item, Hit& hit) {

@@ -13,7 +13,8 @@ enum class HitVerdict : uint8_t { kKept, kFilteredOut, kSeen };
 
 // Asks for the memory that Judge will read. Each step reads what the one before has asked for.
 inline constexpr int kFetchSteps = 4;
-void FetchToJudge(const ScanSelection& selection, const Attributes& attributes, size_t item, int step);
+void FetchToJudge(const ScanSelection& selection, const Attributes& attributes, size_t item, int64_t id,
+                  int step);
 // For an item that has passed the masked conditions. Gives a hit that is kept its value for the cap.
 HitVerdict Judge(const ScanSelection& selection, const Attributes& attributes, size_t item, Hit& hit);
 
