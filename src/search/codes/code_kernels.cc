@@ -269,18 +269,20 @@ class Visiting {
       } else {
         constexpr genpin::Look kLook = kLooks[kNumber];
         const Key first_key = tile_.key + (plan_.first_level(kNumber) << kLevelBits);
-        const Words classes = hn::Load(kWords, &tile_.classes->words[word]);
+        const auto classes = [word, all = tile_.classes, used = tile_.own_classes ? -1 : 0](Key of)
+                                 HWY_ATTR { return hn::Load(kWords, &all[QueryOf(of & used)].words[word]); };
         const uint64_t* codes = &tile_.codes->high.words[word];
         Ahead::Stream stream = ahead_.stream;
         // Each look waits for its query and its starts, so those are found during the look before it.
         const CodedQuery* query = queries[QueryOf(*visitor)];
-        auto starts = StartsOf(query->starts[kNumber], LevelOf(*visitor, first_key), classes);
+        auto starts = StartsOf(query->starts[kNumber], LevelOf(*visitor, first_key), classes(*visitor));
         do {
           const Key next = *std::min(visitor + 1, end - 1);
           const CodedQuery* const next_query = queries[QueryOf(next)];
           for (int pick = 0; pick < 2 * kLook.ranks[0]; pick += 32)
             __builtin_prefetch(&next_query->picks[pick]);
-          const auto next_starts = StartsOf(next_query->starts[kNumber], LevelOf(next, first_key), classes);
+          const auto next_starts =
+              StartsOf(next_query->starts[kNumber], LevelOf(next, first_key), classes(next));
           stream.Fetch<(kLook.Lines() / kLinesASpan) + 1>();
           ahead_.Fetch<(kLook.Lines() / kLinesASpan) + 1>();
           // Or GCC works out addresses before the loop, and keeps them on the stack.

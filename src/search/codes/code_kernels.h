@@ -42,6 +42,8 @@ struct CodedTile {
   int usual_class = 0;
   // If not null, each query has a mask of its own here, in place of `hidden`.
   const Bits* own = nullptr;
+  // Whether `classes` has a line for each query. Those may be negative, and the least passes every item.
+  bool own_classes = false;
 };
 
 struct Passed {

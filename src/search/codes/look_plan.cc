@@ -32,14 +32,14 @@ float CosineSpread(const pb::SearchSettings& settings, size_t dim) {
                                       : std::sqrt(2 / static_cast<float>(dim + 1));
 }
 
-LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices)
+LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices, size_t stride)
     : miss_chance_(miss_chance) {
   const size_t rotated_dim = RotatedDim(dim);
   std::array<std::array<double, kLevels>, kNoLook + 1> costs;
   for (auto& of_look : costs) of_look.fill(HUGE_VAL);
   costs[kNoLook].fill(prices.row * kTileItems);
   std::vector<std::array<Tilt, kLevels + kBarLevels>> tilts(kLooks.size());
-  for (size_t look = 0; look < kLooks.size(); ++look) {
+  for (size_t look = 0; look < kLooks.size(); look += stride) {
     if (!kLooks[look].Fits(CodeAxes(dim))) continue;
     const boost::math::normal ordinary(kLooks[look].MeanShortfall(),
                                        ShortfallSpread(rotated_dim, kLooks[look], cosine_spread));

@@ -36,7 +36,9 @@ class LookPlan {
   static constexpr size_t kNoLook = kLooks.size();
 
   // The bound is some times too cautious, so a `miss_chance` over 1 makes sense where nothing is promised.
-  LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices);
+  // Each query works out bars for every look of the plan. If it visits few tiles, a `stride` of 2 pays, which
+  // leaves out every other one.
+  LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices, size_t stride = 1);
 
   double miss_chance() const { return miss_chance_; }
   // Where nothing is promised, a typical query's bars serve for all. Working out a query's own takes longer

@@ -74,7 +74,8 @@ std::vector<CodeSums> Rotation::Encode(const RowMajor<double>& directions, std::
 }
 
 Rotation::Rotated Rotation::Rotate(MatrixView queries) const {
-  const RowMajor<double> exact = queries.cast<double>();
+  // Eigen's cast goes through the stack, and takes as long as the product.
+  const RowMajor<double> exact = queries.unaryExpr([](float value) { return double{value}; });
   Rotated rotated{Times(exact, query_axes_).leftCols(axes())};
   // All axes together keep a length. Where some are left out, there is no map.
   rotated.lengths = dim() > axes() ? Eigen::VectorXd(exact.rowwise().norm())

@@ -16,8 +16,6 @@ constexpr size_t kLine = 64;
 constexpr size_t kLeastSievedUnfetched = 48;
 // Likewise for the strict sieve, which turns the tile first.
 constexpr size_t kLeastSifted = 32;
-// A smaller crowd would leave most of a sweep's block empty.
-constexpr size_t kLeastStrictSwept = 16;
 constexpr size_t kPage = 4096;
 // The pages of so many tiles are touched at once, for the reason that sure_tests.h gives.
 constexpr size_t kTouchedTiles = 8;
@@ -167,18 +165,11 @@ class DealtScanner::Pass {
         first += 64;
       }
     }
-    const LaneTile& tile = tiles_->At(number);
-    const Rulebook& rules = shard_->rules();
     const size_t unseen = pair_count_;
-    for (const uint8_t i : std::span(plan.order).first(plan.firsts[kBlind])) {
-      if (crowd.size >= kLeastStrictSwept &&
-          StrictLooks::Cost(tile, rules.strict_plan(), crowd, i) > rules.dearest_strict_look()) {
-        swept_.push_back(static_cast<Key>(crowd.first + i));
-        continue;
-      }
-      pair_count_ += strict_.Take(tile, masks_.Hidden(crowd.first + i, number), rules.strict_plan(), crowd, i,
-                                  fetching, &pairs_[pair_count_]);
-    }
+    if (plan.firsts[kBlind] == 0) return;
+    pair_count_ +=
+        strict_.Take(tiles_->At(number), masks_.HiddenFromAll(number), shard_->rules(), crowd,
+                     std::span(plan.order).first(plan.firsts[kBlind]), fetching, &pairs_[unseen], swept_);
     const std::span passed(&pairs_[unseen], pair_count_ - unseen);
     if (passed.size() >= (Streams() ? kLeastSifted : 3 * kLeastSifted))
       pair_count_ = unseen + strict_.Sift(*tiles_, number, passed);

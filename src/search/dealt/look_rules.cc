@@ -17,6 +17,8 @@ constexpr double kSweptCosine = 0.2;
 constexpr uint8_t kStrictBlindFours = 2;
 // And a sweep. The rare filters that are scored exactly seldom fill its blocks.
 constexpr uint8_t kExactBlindFours = 32;
+// In a group of fewer items, the bars of all strict looks take longer than the choice among them saves.
+constexpr uint64_t kSmallGroup = 100'000;
 
 // Likewise. A row comes from memory.
 float RowPrice(size_t dim) { return 8 + (8 * static_cast<float>(ByteWidth(dim)) / 64); }
@@ -24,10 +26,10 @@ float RowPrice(size_t dim) { return 8 + (8 * static_cast<float>(ByteWidth(dim)) 
 // The sieve takes a third of that for a pair.
 Prices StrictPrices(size_t dim) { return {RowPrice(dim) / 3, RowPrice(dim), RowPrice(dim) / 3}; }
 
-// Each query sets up its own strict look, which makes that about twice as dear as its lines.
-float DearestStrictLook(size_t dim) {
-  return RowKernelsHere().sweep_cost * static_cast<float>(ByteWidth(dim)) / 64 / 2;
-}
+// For each query of a full block.
+float SweepPrice(size_t dim) { return RowKernelsHere().sweep_cost * static_cast<float>(ByteWidth(dim)) / 64; }
+// Fetching a tile's rows takes as long as sweeping it for so many queries.
+constexpr float kSweepStart = 8;
 
 LookRules StrictRules() {
   LookRules rules{};
@@ -74,22 +76,40 @@ int SparedDepthFor(float mean_recall) {
 absl::StatusOr<std::shared_ptr<const Rulebook>> Rulebook::For(const pb::IndexDescription& index,
                                                               const pb::SearchSettings& settings) {
   const float spread = CosineSpread(settings, index.dim());
-  return Shared<Rulebook>(std::tuple(index.loss_table(), index.dim(), spread, settings.mean_recall()),
+  const bool small = index.items() < kSmallGroup * index.groups();
+  return Shared<Rulebook>(std::tuple(index.loss_table(), index.dim(), spread, settings.mean_recall(), small),
                           [&]() -> absl::StatusOr<std::shared_ptr<const Rulebook>> {
                             ASSIGN_OR_RETURN(const LossTable losses, LossTable::Parse(index.loss_table()));
                             return std::make_shared<const Rulebook>(losses, index.dim(), spread,
-                                                                    settings.mean_recall());
+                                                                    settings.mean_recall(), small);
                           });
 }
 
-Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall)
+Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall,
+                   bool small_groups)
     : lossy_(mean_recall > 0),
       spared_depth_(lossy_ ? SparedDepthFor(mean_recall) : 0),
-      strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, StrictPrices(dim)),
-      dearest_strict_look_(DearestStrictLook(dim)),
+      strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, StrictPrices(dim),
+                   small_groups ? 2 : 1),
+      sweep_block_(RowKernelsHere().block_size),
+      sweep_price_(SweepPrice(dim)),
       loose_(LooseRules(losses, dim, cosine_spread, lossy_ ? RowPrice(dim) / 2 : kPairPrice)),
       strict_(StrictRules()),
       exact_(ExactRules()) {}
+
+size_t Rulebook::StrictSweepers(std::span<const Key> visitors) const {
+  float gain = -kSweepStart * sweep_price_;
+  size_t count = 0;
+  while (count < visitors.size()) {
+    const std::span block = visitors.subspan(count, std::min(sweep_block_, visitors.size() - count));
+    float own = -static_cast<float>(sweep_block_) * sweep_price_;
+    for (const Key visitor : block) own += strict_plan_.Cost(LevelOf(visitor, 0));
+    if (own <= 0) break;
+    gain += own;
+    count += block.size();
+  }
+  return gain > 0 ? count : 0;
+}
 
 int Rulebook::ExtraDepthOf(const QueryHeader& header) const {
   if (header.caution == Caution::kLoose) return header.extra_depth;

@@ -15,7 +15,7 @@ class Rulebook {
  public:
   static absl::StatusOr<std::shared_ptr<const Rulebook>> For(const pb::IndexDescription& index,
                                                              const pb::SearchSettings& settings);
-  Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall);
+  Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall, bool small_groups);
 
   const LookRules& Of(Caution caution) const {
     if (caution == Caution::kExact) return exact_;
@@ -31,14 +31,15 @@ class Rulebook {
   // These only say who visits a tile. They take the looks of that plan, by strict_looks.h.
   const LookRules& strict() const { return strict_; }
   const LookPlan& strict_plan() const { return strict_plan_; }
-  // In reads of a line. A crowd had better sweep a tile than take a dearer one.
-  float dearest_strict_look() const { return dearest_strict_look_; }
+  // So many of the first had better sweep the tile. They ascend, and its key is 0.
+  size_t StrictSweepers(std::span<const Key> visitors) const;
 
  private:
   bool lossy_;
   int spared_depth_;
   LookPlan strict_plan_;
-  float dearest_strict_look_;
+  size_t sweep_block_;
+  float sweep_price_;
   LookRules loose_;
   LookRules strict_;
   LookRules exact_;
