@@ -268,6 +268,18 @@ TEST_P(Selecting, ABloomFilterMayHideAnyPartOfTheRanking) {
   ExpectTheTruth();
 }
 
+// The certificate needs to know how deep the answer lies.
+TEST_P(Selecting, AReplicaCountsAllTheSeenItemsThatItLeavesOut) {
+  Ask(0, {.seen = Bloom(std::span(Ranking(0)).first(10'000), 16 << 10)});
+  SearchBatch batch(*index().search.searcher, queries_, nullptr);
+  const std::string request = batch.Plan();
+  const std::string reply = index().search.Scan(request, index().cost.scanned, batch.sections());
+  std::string_view rest = reply;
+  std::vector<Hit> hits;
+  EXPECT_THAT(ConsumeHits(rest, hits).passed_over, testing::AllOf(testing::Ge(10'000), testing::Lt(15'000)));
+  EXPECT_LT(hits.size(), 1000);
+}
+
 TEST_P(Selecting, ThePriceFollowsTheItemsThatAreScored) {
   const auto price = [&](Selection selection, uint32_t count = 200) {
     queries_.clear();
@@ -290,7 +302,8 @@ TEST_P(Selecting, ThePriceFollowsTheItemsThatAreScored) {
   EXPECT_GT(times({.cap = Cap{kLanguage, 4000}}, 2000), 4);
   EXPECT_GT(times({.cap = Cap{kTopic, 39}}, 2000), 30);
   EXPECT_GT(times({.cap = Cap{kCreator, 1}}, 2000), 30);
-  EXPECT_GT(times({.seen = Bloom(std::span(Ranking(0)).first(30'000), BloomFilter::kMostBytes)}), 30);
+  // A dealt shard finds these, but need not score them.
+  EXPECT_GT(price({.seen = Bloom(std::span(Ranking(0)).first(30'000), BloomFilter::kMostBytes)}), 30 * cheap);
 }
 
 }  // namespace
