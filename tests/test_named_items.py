@@ -30,7 +30,13 @@ def explain(tmp_path):
     def run(cluster, request, item):
         (tmp_path / "request").write_text(json.dumps(request, indent=2))
         printed = cluster.run("explain", "--request", tmp_path / "request", f"--item={item}", "--json")
-        return json.loads(printed.stdout)["explanation"]
+        answer = json.loads(printed.stdout)
+        sent = request | {"explain_item_id": item, "require_complete": False}
+        check_answers(cluster, [(sent, answer)]).require_pass()
+        with pytest.raises(AssertionError, match="is untrue"):
+            other = "UNKNOWN" if "rank" in answer["explanation"] else "OUTSCORED"
+            check_answers(cluster, [(sent, answer | {"explanation": {"reason": other}})]).require_pass()
+        return answer["explanation"]
 
     return run
 

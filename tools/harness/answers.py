@@ -49,6 +49,7 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
             rules, cap = rules_of(reference, exchange, down), cap_of(reference, exchange)
             _check_eligibility(rows, rules, cap)
             _check_length(reference, rows, exchange.request.count, rules, cap)
+            _check_explanation(reference, exchange, user, rules)
         except _BrokenError as error:
             verdict.fail(error.promise, f"line {exchange.line}: {error.how}")
             continue
@@ -170,6 +171,27 @@ def _check_eligibility(rows: np.ndarray, rules: list[Rule], cap: RowCap | None) 
     for rule in rules:
         _require(not rule.bars(rows).any(), rule.promise, rule.fault)
     _require(cap is None or cap.keeps(rows).all(), "eligibility", "a value has more items than the cap")
+
+
+def _check_explanation(reference: Reference, exchange: Exchange, user: np.ndarray, rules: list[Rule]) -> None:
+    item, told = exchange.request.explained, exchange.response.explanation
+    _require((item is None) == (told is None), "form", "an explanation is lacking, or was not asked for")
+    if item is None or told is None:
+        return
+    row = reference.known_rows(np.array([item]))
+    reasons = set()
+    if item in exchange.response.item_ids:
+        reasons = {"RETURNED"}
+    elif len(row) and not any(rule.bars(row).any() for rule in rules):
+        reasons = {"OUTSCORED", "CAPPED", "MISSED"}
+    if "RETURNED" not in reasons and not owed(rules, row).any():
+        reasons |= {"UNKNOWN", "TAKEN_DOWN", "EXCLUDED", "FILTERED_OUT", "MISSING_SHARD"}
+    _require(told["reason"] in reasons, "eligibility", f"the explanation {told['reason']} is untrue")
+    if len(row) and "score" in told:
+        (vector,) = reference.vectors(row)
+        limit = _SCORE_TOLERANCE * np.linalg.norm(user, axis=1).max() * np.linalg.norm(vector)
+        error = abs(told["score"] - (user @ vector).max())
+        _require(error <= limit, "one generation", "a wrong score is explained")
 
 
 def _check_length(

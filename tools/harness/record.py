@@ -14,10 +14,10 @@ import numpy as np
 DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
     return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position
-    query_vectors min_per_vector routing_key like_item_ids return_item_vectors"""
+    query_vectors min_per_vector routing_key like_item_ids return_item_vectors explain_item_id"""
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
-    applied_fields position vector_index item_vectors"""
+    applied_fields position vector_index item_vectors explanation"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
 _CONFIRMED_FIELDS = {
     "filter": 12,
@@ -29,6 +29,7 @@ _CONFIRMED_FIELDS = {
     "like_item_ids": 14,
     "return_item_vectors": 21,
 }
+_EXPLAIN_FIELD = 22  # which may be set to 0
 
 EVENT = np.dtype(
     [
@@ -117,12 +118,14 @@ class Request:
     min_per_vector: int
     liked: np.ndarray
     return_item_vectors: bool
+    explained: int | None
     to_confirm: set[int]  # the numbers of fields that an older gateway would pass over
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Request":
         get = _fields(message, _REQUEST_FIELDS).get
         item_ids = _ids(get("item_ids", []))
+        explained = get("explain_item_id")
         return Request(
             item_ids=item_ids,
             weights=np.array(get("weights") or np.ones(len(item_ids)), np.float32),
@@ -142,7 +145,9 @@ class Request:
             liked=_ids(get("like_item_ids", [])),
             return_item_vectors=get("return_item_vectors", False),
             routing_key=base64.urlsafe_b64decode(get("routing_key", "") + "=="),
-            to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET},
+            explained=None if explained is None else int(explained),
+            to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET}
+            | (set() if explained is None else {_EXPLAIN_FIELD}),
         )
 
 
@@ -158,6 +163,7 @@ class Response:
     training_run: str  # A gateway before 0.6 does not tell.
     applied_fields: set[int]
     position: int = 0
+    explanation: dict[str, Any] | None = None
     vector_index: list[int] = field(default_factory=list)
     item_vectors: np.ndarray = field(default_factory=lambda: np.zeros(0))
 
@@ -176,6 +182,7 @@ class Response:
             applied_fields=set(get("applied_fields", [])),
             position=int(get("position", 0)),
             item_vectors=np.array(get("item_vectors", []), np.float32),
+            explanation=get("explanation"),
             vector_index=get("vector_index", []),
         )
 

@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     from harness.attributes import Column
 
 # A block of queries against a chunk of items gives at most 4 MB of scores, which stay in cache.
-_MOST_QUERIES = 512
+_MOST_VECTORS = 512
 _ITEMS = 2048
 # Items above the bar are cut back to each query's best once a block has gathered this many.
 _MOST_HITS = 4_000_000
@@ -167,7 +167,8 @@ class Reference:
 
     def best(self, queries: list[Query]) -> list[Best]:
         cores = len(os.sched_getaffinity(0))
-        size = int(np.clip(len(queries) / cores, 64, _MOST_QUERIES))
+        vectors = sum(len(query.vectors) for query in queries)
+        size = max(1, int(np.clip(vectors / cores, 64, _MOST_VECTORS)) * len(queries) // max(1, vectors))
         blocks = [queries[first : first + size] for first in range(0, len(queries), size)]
         with threadpool_limits(1), ThreadPoolExecutor(cores) as pool:
             return [
@@ -185,15 +186,13 @@ class _Scan:
 
     def run(self) -> list[Best]:
         users = np.concatenate([query.vectors for query in self._queries])
-        starts = np.cumsum([0, *(len(query.vectors) for query in self._queries)])[:-1]
+        owners = np.repeat(np.arange(len(self._queries)), [len(query.vectors) for query in self._queries])
         gathered = 0
         for first in range(0, len(self._reference.shard_of_row), _ITEMS):
             scores = users @ self._reference.vectors(slice(first, first + _ITEMS)).T
-            if len(users) > len(starts):
-                scores = np.maximum.reduceat(scores, starts)
-            places = np.flatnonzero(scores > self._bars[:, None])
-            query, column = np.divmod(places, scores.shape[1])
-            self._hits.append((query, first + column, scores.ravel()[places]))
+            places = np.flatnonzero(scores > self._bars[owners, None])
+            vector, column = np.divmod(places, scores.shape[1])
+            self._hits.append((owners[vector], first + column, scores.ravel()[places]))
             gathered += len(places)
             if gathered > _MOST_HITS:
                 self._raise_bars()
@@ -209,6 +208,7 @@ class _Scan:
         for number, (query, hits) in enumerate(zip(self._queries, groups)):
             hits = hits[query.eligible(rows[hits])]
             hits = hits[np.argsort(-scores[hits])]
+            hits = hits[np.sort(np.unique(rows[hits], return_index=True)[1])]
             hits = (hits[query.cap.keeps(rows[hits])] if query.cap else hits)[: query.count]
             if len(hits) == query.count:
                 self._bars[number] = scores[hits[-1]]

@@ -1,1 +1,2 @@
 genpin_library(gateway genpin_filter genpin_frames genpin_node genpin_plan genpin_tower genpin_gateway_api genpin_lookup)
+target_link_libraries(gateway_test PRIVATE genpin_build genpin_fit)

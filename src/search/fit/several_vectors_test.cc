@@ -158,6 +158,36 @@ TEST_P(SeveralVectors, PagesAndTakedownsAreLeftOut) {
   }
 }
 
+TEST_P(SeveralVectors, AShardThatIsLostBetweenRoundsIsMissingForEveryVector) {
+  const Matrix interests = Interests(4, 6);
+  LocalSearch& search = index().search;
+  std::vector<int64_t> lost_ids;
+  for (int64_t row = 0; row < kItems; ++row) {
+    if (index().shard_of[row] == 3) lost_ids.push_back(TestIndex::IdOf(row));
+  }
+  for (const uint32_t each : {0, 30}) {
+    const Query query{.vector = Flat(interests), .min_per_vector = each};
+    std::set<int64_t> lacking = Truth(query, index().items() * interests.transpose(), IdSet(lost_ids));
+    const auto check = [&](size_t, const Answer& answer) {
+      EXPECT_THAT(answer.missing_shards, testing::ElementsAre(3));
+      for (const int64_t id : answer.item_ids) {
+        EXPECT_NE(index().shard_of[TestIndex::RowOfId(id)], 3);
+        lacking.erase(id);
+      }
+    };
+    // Only that shard answers the first round, which is too few, and then only the others do.
+    LocalSearch lost{std::move(search.searcher)};
+    lost.shards.push_back(std::move(search.shards.back()));
+    search.shards.pop_back();
+    SearchBatch batch(*lost.searcher, {&query, 1}, nullptr);
+    lost.RunRound(batch, check, index().cost);
+    search.searcher = std::move(lost.searcher);
+    while (!batch.finished()) search.RunRound(batch, check, index().cost);
+    search.shards.push_back(std::move(lost.shards[0]));
+    EXPECT_LE(lacking.size(), 10);
+  }
+}
+
 TEST_P(SeveralVectors, FiltersAndCapsApplyToTheWholeAnswer) {
   for (Eigen::Index user = 0; user < 3; ++user) {
     const Matrix interests = Interests(4, user);
