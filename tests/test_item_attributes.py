@@ -102,3 +102,22 @@ def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_clu
         assert plain["complete"] == plain["sent"] and filtered.summary()["complete"] == 0
     program.wait_until(lambda: cluster.query(MARKED)[0] == 200, "the replica to catch up")
     assert len(marked(cluster)) == 5
+
+
+def test_a_value_that_a_rollback_cannot_read_passes_no_condition_or_cap(start_cluster, attributed, tmp_path):
+    named = attributed[0].unsealed_copy(tmp_path / "named")
+    named.attributes.unlink(missing_ok=True)
+    pq.write_table(pa.table({"item_id": np.load(named.ids)[:1], "creator": ["ann"]}), named.attributes)
+    cluster = start_cluster(2, 1)
+    first = cluster.publish(named)
+    request = attributed[0].first_requests(1)[0] | {"filter": []}
+    best = [int(item) for item in cluster.query(request)[1]["itemIds"][:4]]
+    cluster.publish(attributed[1])
+    set_creators(cluster, best, [7, 8, 9, None])
+    cluster.rollback(first)
+
+    assert marked(cluster, **request) >= set(best)
+    blocks = {"filter": [{"attribute": "creator", "none_of": ["7"], "allow_missing": True}]}
+    for fields in blocks, {"cap": {"attribute": "creator", "most": 5}}:
+        assert marked(cluster, **request | fields) & set(best) == {best[3]}
+        assert "cannot hold" in str(cluster.query(request | fields | {"explain_item_id": best[0]}))

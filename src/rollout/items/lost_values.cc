@@ -6,6 +6,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "rollout/items/batch_columns.h"
+#include "search/filter/unreadable.h"
 
 namespace genpin {
 
@@ -17,12 +18,11 @@ absl::StatusOr<std::string> DescribeLostValues(const ItemLog& log, const pb::Ite
       if (PositionOf(segment, batch) <= index.position()) continue;
       ASSIGN_OR_RETURN(const Attributes given, ColumnsOf(batch));
       const Attributes kept = given.Under(index.attributes(), batch.ids_size());
-      for (size_t number = 0; const pb::Attribute& attribute : given.schema) {
-        const Column& column = given.columns[number++];
+      for (const pb::Attribute& attribute : given.schema) {
         const std::optional<uint32_t> own = FindAttribute(index.attributes(), attribute.name());
         for (int row = 0; own && row < batch.ids_size(); ++row) {
           lost[*own].erase(batch.ids(row));
-          if (!column[row].empty() && kept.columns[*own][row].empty()) lost[*own].insert(batch.ids(row));
+          if (IsUnreadable(kept.columns[*own][row])) lost[*own].insert(batch.ids(row));
         }
       }
     }
@@ -38,8 +38,7 @@ absl::StatusOr<std::string> DescribeLostValues(const ItemLog& log, const pb::Ite
     const pb::Attribute& attribute = index.attributes(static_cast<int>(number));
     return absl::StrFormat(
         "has \"%s\" as %s, which cannot hold what `items set` or `items add` gave %d items, so they would "
-        "have "
-        "no value. Keep the earlier type, or publish an export that has those values, with `index build "
+        "fail every filter on it. Keep the earlier type, or publish an export that has those values, with `index build "
         "--position`",
         attribute.name(), TypeName(attribute), ids.size());
   }

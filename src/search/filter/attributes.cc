@@ -15,6 +15,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "hwy/contrib/sort/vqsort.h"
+#include "search/filter/unreadable.h"
 
 namespace genpin {
 namespace {
@@ -48,8 +49,8 @@ Column Converted(const Column& column, const pb::Attribute& from, const pb::Attr
     for (const Value value : column[item]) {
       if (const std::optional<Value> same = Converted(value, from.type(), to.type())) values.push_back(*same);
     }
-    if (!to.list() && values.size() > 1) values.clear();
-    converted.Add(values);
+    const bool fits = values.size() == column[item].size() && (to.list() || values.size() <= 1);
+    converted.Add(fits ? std::span<const Value>(values) : kUnreadable);
   }
   return std::move(converted).Build();
 }

@@ -96,7 +96,7 @@ struct Attributes {
   // All of them, in memory that keeps nothing else alive.
   Attributes Copied() const;
   // These `size` items under another schema. A value stays wherever the other type can hold it: an int64
-  // as a float, a whole float as an int64, and one value as a list or the reverse. Elsewhere they have none.
+  // as a float, a whole float as an int64, and one value as a list or the reverse. Others become kUnreadable.
   Attributes Under(const Schema& other, size_t size) const;
   // The same, but that `items[i]` has the values of item i of `changes`, or none where that has none. Only
   // the columns that both have, by name and type, change. Of an item that is named twice the last counts.

@@ -1,9 +1,12 @@
 #include "search/filter/filter.h"
 
+#include "search/filter/unreadable.h"
+
 namespace genpin {
 
 bool Condition::Admits(std::span<const Value> values) const {
   if (values.empty()) return allow_missing;
+  if (IsUnreadable(values)) return false;
   const auto any_in = [&](std::span<const Value> listed) {
     return std::ranges::any_of(values,
                                [&](Value value) { return std::ranges::binary_search(listed, value); });

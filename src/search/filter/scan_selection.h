@@ -8,6 +8,7 @@
 
 #include "search/filter/selection.h"
 #include "search/filter/sorted_values.h"
+#include "search/filter/unreadable.h"
 
 namespace genpin {
 
@@ -35,8 +36,8 @@ static_assert(kMostConditions <= 64);
 // A condition that has only `none_of`.
 struct BlockList {
   bool Admits(std::span<const Value> own) const {
-    return own.empty() ? allow_missing
-                       : std::ranges::none_of(own, [&](Value value) { return values.contains(value); });
+    if (own.empty()) return allow_missing;
+    return !IsUnreadable(own) && std::ranges::none_of(own, [&](Value value) { return values.contains(value); });
   }
 
   uint32_t attribute;

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "search/filter/test_attributes.h"
+#include "search/filter/unreadable.h"
 
 namespace genpin {
 namespace {
@@ -104,8 +105,8 @@ TEST(Attributes, ChangesGoByNameAndType) {
   EXPECT_THAT(changed.columns[0][0], ElementsAre(StringValue("en")));
 
   const Attributes under = changes.Under(Videos().schema, 3);
-  EXPECT_TRUE(under.Check(3).ok());
-  EXPECT_THAT(under.columns[0][2], IsEmpty());
+  EXPECT_TRUE(IsUnreadable(under.columns[0][2]));
+  EXPECT_THAT(under.columns[2][2], IsEmpty());
   EXPECT_THAT(under.columns[1][2], ElementsAre(6));
 }
 

@@ -21,8 +21,7 @@ class AttributeChanges {
 
   size_t size() const;
 
-  // Call in the log's order. A value that the schema's type cannot hold counts as none, so that no filter
-  // goes by the one that it was meant to replace.
+  // Call in the log's order. A value that the schema's type cannot hold becomes kUnreadable.
   void Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes);
   // Takes later ones.
   void Absorb(AttributeChanges later);

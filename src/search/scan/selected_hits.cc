@@ -29,6 +29,7 @@ HitVerdict Judge(const ScanSelection& selection, const Attributes& attributes, s
   if (BloomFilter(selection.seen).contains(hit.id)) return HitVerdict::kSeen;
   if (selection.cap) {
     const std::span values = attributes.columns[selection.cap->attribute][item];
+    if (IsUnreadable(values)) return HitVerdict::kFilteredOut;
     hit.has_value = !values.empty();
     hit.value = values.empty() ? 0 : values[0];
   }

@@ -5,9 +5,15 @@
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "search/filter/unreadable.h"
 
 namespace genpin {
 namespace {
+
+std::string_view DescribeLack(std::span<const Value> values) {
+  if (IsUnreadable(values)) return ", for which it has a value that this generation's type cannot hold";
+  return values.empty() ? ", for which it has no value" : "";
+}
 
 using v1::Explanation;
 
@@ -78,7 +84,11 @@ class Explainer {
       if (condition.Admits(values)) continue;
       it_.add_failed_conditions(i);
       Say(Explanation::FILTERED_OUT, "It fails filter[%d], on \"%s\"%s.", i, NameOf(condition.attribute),
-          values.empty() ? ", for which it has no value" : "");
+          DescribeLack(values));
+    }
+    if (const std::optional<Cap> cap = query_.selection == nullptr ? std::nullopt : query_.selection->cap;
+        cap && IsUnreadable(item.values[cap->attribute])) {
+      Say(Explanation::CAPPED, "The cap is on \"%s\"%s.", NameOf(cap->attribute), DescribeLack(kUnreadable));
     }
     if (std::ranges::binary_search(answer_.missing_shards, item.shard))
       Say(Explanation::MISSING_SHARD, "Its shard, %d, is missing from the answer.", item.shard);

@@ -17,6 +17,7 @@
 #include "rollout/items/item_writer.h"
 #include "rollout/items/lost_values.h"
 #include "search/build/build.h"
+#include "search/filter/unreadable.h"
 #include "search/format/description.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
@@ -297,8 +298,8 @@ TEST(AttributeChangesTest, AValueHoldsUnderEveryTypeThatCanHoldIt) {
   EXPECT_THAT(under(18, Type::INT64, Type::FLOAT), testing::ElementsAre(FloatValue(18)));
   EXPECT_THAT(under(FloatValue(-3), Type::FLOAT, Type::INT64), testing::ElementsAre(-3));
   EXPECT_THAT(under(5, Type::STRING, Type::STRING, /*list=*/true), testing::ElementsAre(5));
-  EXPECT_THAT(under(FloatValue(2.5), Type::FLOAT, Type::INT64), testing::IsEmpty());
-  EXPECT_THAT(under(18, Type::INT64, Type::STRING), testing::IsEmpty());
+  EXPECT_THAT(under(FloatValue(2.5), Type::FLOAT, Type::INT64), testing::ElementsAreArray(kUnreadable));
+  EXPECT_THAT(under(18, Type::INT64, Type::STRING), testing::ElementsAreArray(kUnreadable));
 }
 
 TEST_F(AddedShardsTest, ValuesThatAGenerationCannotHoldAreCounted) {

@@ -121,6 +121,26 @@ TEST_F(Masks, FollowAChangeWhileEarlierScansKeepTheirs) {
   ExpectTheDefinition(*before, attributes_);
 }
 
+TEST_F(Masks, HideAnItemWhoseValueTheTypeCannotHold) {
+  ShardAttributes shard({attributes_, items_, every_item_}, ids_);
+  constexpr size_t kChanged = kItems / 3;
+  Attributes changes;
+  for (const pb::Attribute& own : attributes_.schema) {
+    const auto other = own.type() == pb::Attribute::STRING ? pb::Attribute::INT64 : pb::Attribute::STRING;
+    AddColumn(changes, own.name(), other, Draw(0, 1, 50, kChanged));
+  }
+  shard.Change(std::span(ids_).first(kChanged), changes.Under(attributes_.schema, kChanged));
+  const Attributes& now = shard.Current()->attributes();
+  for (size_t number = 0; number < now.columns.size(); ++number) {
+    for (size_t item = 0; item < kChanged; ++item) {
+      const bool cleared = changes.columns[number][item].empty();
+      ASSERT_EQ(Condition{.allow_missing = true}.Admits(now.columns[number][item]), cleared);
+      ASSERT_EQ((BlockList{0, true, SortedValues({-9})}.Admits(now.columns[number][item])), cleared);
+    }
+  }
+  ExpectTheDefinition(*shard.Current(), now);
+}
+
 TEST_F(Masks, AReplicaGetsTheGatewaysSelectionOrRefusesIt) {
   const std::string seen(64, 'x');
   const Selection selection{{{.attribute = 1, .min = -1, .any_of = {2, 3}},

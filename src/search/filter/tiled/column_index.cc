@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "hwy/contrib/sort/vqsort.h"
+#include "search/filter/unreadable.h"
 
 namespace genpin {
 namespace {
@@ -24,6 +25,11 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
   held.reserve(column.values().size());
   for (size_t item = 0; const uint32_t place : places) {
     const std::span values = column[item++];
+    if (IsUnreadable(values)) {
+      unreadable_.resize(tiles + kSpare);
+      Mark(unreadable_[place / kTileItems], place);
+      continue;
+    }
     if (values.empty()) absent_.resize(tiles + kSpare);
     Mark((values.empty() ? absent_ : present_)[place / kTileItems], place);
     for (const Value value : values)
@@ -65,6 +71,7 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
 
 void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) const {
   const size_t tile = program.first_tile();
+  if (!unreadable_.empty()) program.Add({.kind = Kind::kHide, .items = &unreadable_[tile]});
   if (!condition.allow_missing && !absent_.empty())
     program.Add({.kind = Kind::kHide, .items = &absent_[tile]});
   if (condition.has_range()) CompileRange(condition, program);

@@ -27,9 +27,10 @@ class ColumnIndex {
   void CompileRange(const Condition& condition, MaskProgram& program) const;
 
   std::vector<Bits> present_;
-  std::vector<Bits> absent_;  // empty if every item has a value
-  ValuePlaces places_{0, 0};  // for lists
-  SortedValues values_;       // for ranges
+  std::vector<Bits> absent_;      // empty if every item has a value
+  std::vector<Bits> unreadable_;  // empty if no value is
+  ValuePlaces places_{0, 0};      // for lists
+  SortedValues values_;           // for ranges
   uint8_t digits_ = 0;
   std::vector<Bits> ranks_;  // [tiles, digits]
 };
