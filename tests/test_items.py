@@ -96,12 +96,18 @@ def test_added_items_are_served_once_and_outlast_every_process(
     cluster.wait_until_ready()
     wait_for_missing(cluster, [])
     assert_right(cluster, exports[0], 0)
-    assert add_items(cluster, known) > position
+    latest = add_items(cluster, known)
+    assert latest > position
+    assert_right(cluster, exports[0], latest)
 
     segment = max(
         (cluster.directory / "store/default/items/segments").glob("*/*"), key=lambda path: path.name
     )
     faults.flip_byte(segment)
+    cluster.kill(*cluster.nodes("replica"))
+    cluster.restart(*cluster.nodes("replica"))
+    wait_for_missing(cluster, [])
+    assert_right(cluster, exports[0], position)
     cluster.kill(*cluster.nodes("replica"))
     for node in cluster.nodes("replica"):
         faults.wipe_disk(node)

@@ -38,7 +38,8 @@ absl::StatusOr<std::string> DescribeLostValues(const ItemLog& log, const pb::Ite
     const pb::Attribute& attribute = index.attributes(static_cast<int>(number));
     return absl::StrFormat(
         "has \"%s\" as %s, which cannot hold what `items set` or `items add` gave %d items, so they would "
-        "fail every filter on it. Keep the earlier type, or publish an export that has those values, with `index build "
+        "fail every filter on it. Keep the earlier type, or publish an export that has those values, with "
+        "`index build "
         "--position`",
         attribute.name(), TypeName(attribute), ids.size());
   }

@@ -37,7 +37,8 @@ static_assert(kMostConditions <= 64);
 struct BlockList {
   bool Admits(std::span<const Value> own) const {
     if (own.empty()) return allow_missing;
-    return !IsUnreadable(own) && std::ranges::none_of(own, [&](Value value) { return values.contains(value); });
+    return !IsUnreadable(own) &&
+           std::ranges::none_of(own, [&](Value value) { return values.contains(value); });
   }
 
   uint32_t attribute;
