@@ -21,4 +21,4 @@ The costs are counts of operations, for a tile and 128 queries at 40M items: abo
 | | **That, and one trade of bits, so that a byte has four whole codes** | 1,000, and 5.5 a pair. The trade runs on the units that shuffles leave idle. |
 | Listing | **A table of each byte's bits, for words and then for the plan** | No branch on the data |
 
-The circuit is that of Demenkov, Kojevnikov, Kulikov and Yaroslavtsev (2010). With under 16 pairs the sieve is left out.
+The circuit is that of Demenkov, Kojevnikov, Kulikov and Yaroslavtsev (2010). [B1300](bugs/B1300-an-answer-depended-on-its-crowd.md) has since replaced the 32 depths by 48 that are fixed for each shape, and [scan-limits.md](scan-limits.md) has what binds these kernels.

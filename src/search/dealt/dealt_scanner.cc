@@ -16,6 +16,8 @@ constexpr size_t kLine = 64;
 constexpr size_t kLeastSievedUnfetched = 48;
 // Likewise for the strict sieve, which turns the tile first.
 constexpr size_t kLeastSifted = 32;
+// For each query and tile. A pass begins with this guess.
+constexpr size_t kUsualWork = 36;
 constexpr size_t kPage = 4096;
 // The pages of so many tiles are touched at once, for the reason that sure_tests.h gives.
 constexpr size_t kTouchedTiles = 8;
@@ -35,6 +37,7 @@ class DealtScanner::Pass {
     attributes_ = shard.attributes().Current();
     crowds_.Gather(shard, readers);
     usual_lines_ = std::min(tile_lines(), 32 * crowds_.size);
+    usual_work_ = (shard.rules().lossy() ? kUsualWork / 4 : kUsualWork) * crowds_.size;
     plans_.resize(crowds_.all().size());
     singles_.Start(*tiles_);
     sure_.Start(shard, readers, attributes_->attributes());
@@ -67,7 +70,6 @@ class DealtScanner::Pass {
       masks_.Add(reader.eligible, reader.job->masked(crowds_.members[i].query));
     }
     Fetching fetching{{tiles_->Address(first), tiles_->Address(first)}};
-    fetching.density = (crowds_.size <= 80 ? 1 : 0) + (crowds_.size <= 40 ? 1 : 0);
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
       FetchAhead(tile, end, fetching.stream);
       if (window != tiles_->At(tile).first_list) crowds_.MoveWindows(window = tiles_->At(tile).first_list);
@@ -82,7 +84,7 @@ class DealtScanner::Pass {
 
   size_t tile_lines() const { return tiles_->stride() / kLine; }
   // Where looks read few lines of each tile, it is cheaper to wait for those than to fetch all.
-  bool Streams() const { return usual_lines_ * 2 >= tile_lines(); }
+  bool Streams() const { return usual_lines_ * 4 >= tile_lines(); }
 
   // Fetches what is left of this tile, and leaves the next to the kernels that visit this.
   void FetchAhead(size_t tile, size_t end, Ahead::Stream& stream) const {
@@ -115,9 +117,11 @@ class DealtScanner::Pass {
       kernels_->plan(tile, crowd, *plan);
       work += plan++->work;
     }
+    usual_work_ = ((15 * usual_work_) + work) / 16;
+    fetching.density = (usual_work_ <= 11 * tile_lines() ? 1 : 0) + (2 * usual_work_ <= 11 * tile_lines() ? 1 : 0);
     // The sieve fetches the last eighth.
     const size_t bytes = std::max<ptrdiff_t>(0, fetching.stream.end - fetching.stream.next) * 7 / 8;
-    const size_t in_looks = std::min(bytes, work * kLine * 5 / 4 / kWorkPerFetch[fetching.density]);
+    const size_t in_looks = std::min(bytes * 13 / 16, work * kLine * 5 / 4 / kWorkPerFetch[fetching.density]);
     fetching.pace = in_looks * 256 / work;
     burst_ = (bytes - in_looks) / 4;
     Burst(fetching.stream);
@@ -190,6 +194,7 @@ class DealtScanner::Pass {
   const DealtKernels* kernels_ = nullptr;
   ScanStats stats_;
   size_t burst_ = 0;
+  size_t usual_work_ = 0;
   size_t usual_lines_ = 0;  // that the last few tiles have had read
 
   std::shared_ptr<const AttributeIndex> attributes_;

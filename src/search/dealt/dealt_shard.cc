@@ -15,7 +15,7 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
                                                              uint32_t number, const Path& path) {
   ASSIGN_OR_RETURN(Items items, LoadShardItems(index, number, path));
   ASSIGN_OR_RETURN(std::shared_ptr<const Rulebook> rules, Rulebook::For(index, settings));
-  const uint32_t groups = index.groups() / index.shards_size();
+  const uint32_t groups = rules->lossy() ? 1 : index.groups() / index.shards_size();
   std::vector<std::optional<Rotation>> made(groups);
   RETURN_IF_ERROR(ParallelTry(groups, [&](size_t group) -> absl::Status {
     const uint64_t seed = GroupSeed(index.seed(), rules->lossy() ? 0 : (number * groups) + group);

@@ -120,7 +120,7 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
   std::vector<std::vector<uint32_t>> members(rotations.size());
   for (uint32_t item = 0; const Residual& residual : residuals) {
     tiles.list_sizes_[residual.list] = std::max(tiles.list_sizes_[residual.list], residual.size);
-    members[items.groups[item]].push_back(item);
+    members[items.groups[item] % members.size()].push_back(item);
     ++item;
   }
   std::vector<uint32_t> places;
