@@ -118,7 +118,8 @@ class DealtScanner::Pass {
       work += plan++->work;
     }
     usual_work_ = ((15 * usual_work_) + work) / 16;
-    fetching.density = (usual_work_ <= 11 * tile_lines() ? 1 : 0) + (2 * usual_work_ <= 11 * tile_lines() ? 1 : 0);
+    fetching.density =
+        (usual_work_ <= 11 * tile_lines() ? 1 : 0) + (2 * usual_work_ <= 11 * tile_lines() ? 1 : 0);
     // The sieve fetches the last eighth.
     const size_t bytes = std::max<ptrdiff_t>(0, fetching.stream.end - fetching.stream.next) * 7 / 8;
     const size_t in_looks = std::min(bytes * 13 / 16, work * kLine * 5 / 4 / kWorkPerFetch[fetching.density]);

@@ -29,7 +29,8 @@ struct Residual {
 // Immutable and thread-safe.
 class LaneTiles {
  public:
-  // There is a rotation for each of the shard's groups, or one that joins them all. `block_lists` divides half a window. Uses all cores.
+  // There is a rotation for each of the shard's groups, or one that joins them all. `block_lists` divides
+  // half a window. Uses all cores.
   static absl::StatusOr<LaneTiles> Build(const Items& items, std::span<const Rotation> rotations,
                                          size_t block_lists);
 

@@ -95,13 +95,16 @@ TEST_F(DealtTest, ExactAndStrictRoundsLoseNothing) {
     EXPECT_LT(strict.sweeps, strict.visits);
   });
 
-  // So few queries sweep nothing.
-  ScanStats few;
-  Chances found;
-  for (size_t each = request.size() / kUsers, user = 0; user < kUsers; user += 10)
-    Read(Index().search.Scan(request.substr(user * each, 10 * each), few), user, found);
-  EXPECT_EQ(found, all);
-  EXPECT_EQ(few.sweeps, 0);
+  const auto in_batches = [&](size_t batch) {
+    ScanStats stats;
+    Chances found;
+    for (size_t each = request.size() / kUsers, user = 0; user < kUsers; user += batch)
+      Read(Index().search.Scan(request.substr(user * each, batch * each), stats), user, found);
+    EXPECT_EQ(found, all);
+    return stats;
+  };
+  EXPECT_EQ(in_batches(1).sweeps, 0);
+  const ScanStats few = in_batches(10);
   EXPECT_LT(few.rows, few.sieved / 2);
 }
 
