@@ -17,4 +17,5 @@ genpin_library(tower genpin_base genpin_math genpin_proto ONNX::onnx ${onnxrunti
 target_include_directories(genpin_tower SYSTEM PUBLIC ${ONNXRUNTIME_INCLUDE})
 find_package(re2 CONFIG REQUIRED)
 target_link_libraries(genpin_tower PRIVATE re2::re2)
-set_source_files_properties(direct/kernels.cc direct/operators.cc PROPERTIES COMPILE_OPTIONS -O3)
+set_source_files_properties(direct/kernels.cc direct/operators.cc PROPERTIES COMPILE_OPTIONS -O3
+                            SKIP_PRECOMPILE_HEADERS ON)
