@@ -66,3 +66,8 @@ Quiet windows had 0.1% late. 39% of the late answers came in bursts of 50 to 350
 Stolen time was no higher then. The unstolen replicas ran at 6 to 7 of their 8 cores, and a loader takes two.
 
 That `publish` took 118 s. Replicas were ready 35 s after staging, and the gateways after 70: their files pass down a tree, and each gateway rested between one file and the next.
+
+## The second series
+
+Since the first, hedges are budgeted by set, the scan yields less to a loader, batches are spaced by a round's width, and small passes are cheaper. The first two were tried only in simulation and on one machine.
+**Is the 2M run now sustained?** That takes the same 32 replicas and about 28 gateways. We repeat the slice only if the machines are faster or quieter than before.
