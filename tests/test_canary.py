@@ -135,5 +135,4 @@ def test_the_controller_ends_a_bake_as_the_judge_says(start_cluster, exports, ju
         judge.code = 409
         assert "its judge objected (HTTP 409: watch time fell)" in rollout.result().stderr
         assert cluster.status()["acknowledged"] == 4
-        cluster.wait_for_retreat(3)
     assert_all_complete(load)

@@ -58,7 +58,10 @@ def cut(cable: Cable, directions: list[Direction], store: Path | None) -> Iterat
 class Chaos:
     """One gateway and one zone's replicas lie behind the cable, and suffer its cuts instead of kills."""
 
-    def __init__(self, cluster: Cluster, cable: Cable, exports: list[Export], seed: int) -> None:
+    def __init__(
+        self, cluster: Cluster, cable: Cable, exports: list[Export], seed: int, canaries: bool
+    ) -> None:
+        self._canaries = canaries
         self._cluster, self._cable, self._exports, self._draw = cluster, cable, exports, random.Random(seed)
         self._store = cluster.directory / "remote-store"
         self._remote = {faults.put_behind(cable, cluster, cluster.nodes("gateway")[0], self._store).name}
@@ -104,7 +107,20 @@ class Chaos:
         time.sleep(self._draw.uniform(0.2, 4))
 
     def _next_rollout(self) -> Rollout:
-        return self._cluster.start_publish(self._exports[len(self._rollouts) % 2], "--allow-older")
+        if not self._canaries:
+            return self._cluster.start_publish(self._exports[len(self._rollouts) % 2], "--allow-older")
+        if self._rollouts and self._rollouts[-1].publication.outcome == "canary":
+            return self._end_canary()
+        # A model that has retreated would be held.
+        export = reference_export(
+            self._cluster.directory.parent / "data", 20_000, 3 + len(self._rollouts), requests=5_000
+        )
+        bake = self._draw.choice([[], ["--bake", "4"]])
+        return self._cluster.start_publish(export, "--allow-older", "--canary", 30, *bake)
+
+    def _end_canary(self) -> Rollout:
+        stable = self._cluster.timeline.stable_beside(self._rollouts[-1].generation())
+        return self._cluster.start_rollback(stable.generation or 0)
 
     def _heal_one(self) -> None:
         names, undo = self._active.pop(0)
@@ -118,7 +134,10 @@ class Chaos:
             # A publisher that lost etcd cannot know whether it staged its generation, and says so.
             if rollout.result().returncode != 0:
                 print(f"a publish failed: {rollout.result().stderr.splitlines()[-1]}")
-                rollout.publication.outcome = "unknown"
+                if rollout.publication.outcome != "retreated":
+                    rollout.publication.outcome = "unknown"
+        if self._rollouts[-1].publication.outcome == "canary":
+            self._end_canary().generation()
 
 
 def main() -> int:
@@ -127,6 +146,9 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--shards", type=int, default=4)
     parser.add_argument("--rate", type=int, default=300)
+    parser.add_argument(
+        "--canaries", action="store_true", help="publish canaries, which bake or are rolled back"
+    )
     parser.add_argument("--out", type=Path, default=ROOT / "out")
     args = parser.parse_args()
     exports = [reference_export(args.out.resolve() / "data", 20_000, n, requests=5_000) for n in (2, 1)]
@@ -135,9 +157,9 @@ def main() -> int:
 
     with Cable() as cable, local_cluster(directory, args.shards, 3, "--gateways", 2) as cluster:
         cluster.publish(exports[1])
-        chaos = Chaos(cluster, cable, exports, args.seed)
+        chaos = Chaos(cluster, cable, exports, args.seed, args.canaries)
         cluster.wait_until_ready()
-        load = cluster.start_load(exports[0], args.rate, args.seconds + 3600)
+        load = cluster.start_load(exports[0], args.rate, args.seconds + 3600, "--routing-keys", 1000)
         end = time.monotonic() + args.seconds
         while time.monotonic() < end:
             chaos.step()

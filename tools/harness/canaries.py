@@ -20,7 +20,7 @@ def _judge_one(
     canary: Publication, generation: int, exchanges: list[Exchange], timeline: Timeline, verdict: Verdict
 ) -> None:
     served = [one for one in timeline.publications if one.outcome != "refused"]
-    stable = max(one.generation for one in served if one.generation and one.generation < generation)
+    stable = timeline.stable_beside(generation).generation or 0
     later = served[served.index(canary) + 1 :]
     promoted = min((one.started_ns for one in later if one.generation == generation), default=math.inf)
     if canary.bake_seconds and canary.outcome != "retreated":

@@ -38,9 +38,10 @@ class Rollout:
         publication: Publication,
         waits: bool,
         waiting_for: Callable[[], str],
+        timeline: Timeline,
     ) -> None:
         self.process, self.publication, self._waits = process, publication, waits
-        self._waiting_for = waiting_for
+        self._waiting_for, self._timeline = waiting_for, timeline
         watcher = ThreadPoolExecutor(1)
         self._result: Future[subprocess.CompletedProcess[str]] = watcher.submit(self._watch)
         watcher.shutdown(wait=False)
@@ -53,8 +54,9 @@ class Rollout:
             self.publication.outcome = "acknowledged" if self._waits else "staged"
             if self._waits and self.publication.canary_percent and not self.publication.bake_seconds:
                 self.publication.outcome = "canary"
-        elif retreated := re.search(r"generation (\d+) was a canary, and has retreated", result.stderr):
+        elif retreated := re.search(r"(\d+) was a canary, and has retreated.* (\d+) serves", result.stderr):
             self.publication.generation, self.publication.outcome = int(retreated[1]), "retreated"
+            self._timeline.add_retreat(int(retreated[1]), int(retreated[2]), self.publication.ended_ns)
         elif result.returncode > 0:
             self.publication.outcome = "refused"
         return result
@@ -252,7 +254,7 @@ class Cluster:
         self.timeline.publications.append(publication)
         limit = [] if "--timeout" in args else ["--timeout", ROLLOUT_TIMEOUT_S]
         process = self.start(command, *args, *limit)
-        return Rollout(process, publication, "--no-wait" not in args, self.waiting_for)
+        return Rollout(process, publication, "--no-wait" not in args, self.waiting_for, self.timeline)
 
     def publish(self, export: Export, *flags: object) -> int:
         return self.start_publish(export, *flags).generation()
@@ -263,21 +265,16 @@ class Cluster:
     def promote(self, generation: int) -> None:
         started_ns = time.time_ns()
         self.run("promote", generation)
-        self._acknowledged(generation, generation, started_ns)
+        canary = next(one for one in self.timeline.publications if one.generation == generation)
+        self.timeline.publications.append(
+            Publication(canary.export, canary.index, started_ns, time.time_ns(), "acknowledged", generation)
+        )
 
     def wait_for_retreat(self, canary: int) -> str:
         """Returns the controller's reason, once the generation that ends the canary is acknowledged."""
         status = self.wait_for_status("the retreat", lambda now: now["acknowledged"] > canary)
-        history = {entry["id"]: entry for entry in status["history"]}
-        began = min(one.started_ns for one in self.timeline.publications if one.generation == canary)
-        self._acknowledged(status["serving"], history[status["serving"]]["rollback_of"], began)
-        return str(history[canary]["retreat_reason"])
-
-    def _acknowledged(self, generation: int, files_of: int, started_ns: int) -> None:
-        source = next(one for one in self.timeline.publications if one.generation == files_of)
-        self.timeline.publications.append(
-            Publication(source.export, source.index, started_ns, time.time_ns(), "acknowledged", generation)
-        )
+        self.timeline.add_retreat(canary, status["acknowledged"], time.time_ns())
+        return str(next(entry for entry in status["history"] if entry["id"] == canary)["retreat_reason"])
 
     def takedown(self, action: Literal["add", "remove"], ids: Iterable[int]) -> None:
         listed = [int(item) for item in ids]

@@ -80,5 +80,19 @@ class Timeline:
             [AttributeChange(**entry) for entry in data.get("changes", [])],
         )
 
+    def stable_beside(self, canary: int) -> Publication:
+        earlier = (one for one in self.publications if one.outcome in ("acknowledged", "staged"))
+        return max(
+            (one for one in earlier if (one.generation or 0) < canary), key=lambda one: one.generation or 0
+        )
+
+    def add_retreat(self, canary: int, generation: int, acknowledged_ns: int) -> None:
+        """One that the controller has made by itself."""
+        stable = self.stable_beside(canary)
+        began = min(one.started_ns for one in self.publications if one.generation == canary)
+        self.publications.append(
+            Publication(stable.export, stable.index, began, acknowledged_ns, "acknowledged", generation)
+        )
+
     def publication(self, generation: int) -> Publication | None:
         return next((entry for entry in self.publications if entry.generation == generation), None)
