@@ -1,9 +1,9 @@
-# What belongs to a model
+# Several models on one cluster
 
 ## The problem
 
-A/B arms need several models in one cluster, each with its own floor, on the same nodes. Every key in etcd and the store was a constant under `default`. This step separates the two kinds of key,
-and changes no stored name. `src/rollout/record/model_name.h` states the result. Nothing was timed, as a cluster with one model makes the same calls as before.
+A/B arms need several models in one cluster, each with its own floor, on the same nodes. Every key in etcd and the store was a constant under `default`. The first step separates the two kinds of key,
+and changes no stored name. `src/rollout/record/model_name.h` states the result.
 
 ## Choices
 
@@ -17,10 +17,28 @@ and changes no stored name. `src/rollout/record/model_name.h` states the result.
 
 `models_test.cc` runs two models through the real commands, driver and clean-up.
 
-## What a second model still needs
+## Nodes, controllers and routes
 
-- Nodes and controllers follow one record. Controllers must watch `/genpin/` whole, run a driver for each model, and let one roll out at a time.
-- A node's status has one floor. Another model's driver takes it for a stray one, and logs a warning.
-- A permit's renewal must read every floor, and through the store that is one listing for each model.
-- `recover` must rebuild every record. The history that it restores comes from the last 16 ids of all models.
-- The holds for cost must add up all models' traffic.
+Each model is one more instance of the cutover protocol, with its own record, markers, driver and permit. So the simulation's result holds for each, and it has no run with two.
+A pin for another model also needs the permit of `default`, whose fence has the takedowns.
+
+| Question | Chosen | The other option, and why not |
+|---|---|---|
+| Where are the models and routes listed? | Versions in the store, copied into the record of `default` | In etcd alone, a wipe would send every key back to one arm, and the item log would be trimmed without the other models' runs. |
+| How does a route divide keys? | It stores who has each of 10,000 places, and a change hands over only those of arms that shrink | With consecutive intervals, growing the first of three arms moves keys of the second. Weighted rendezvous hashing keeps no state, but an arm that grows can lose keys to one that grows more. |
+| How is "one rollout at a time" kept? | Each node loads staged generations in one order, and passes over one that has failed | With a turn given by the leader, a held experiment or a week's canary would stop the main model's publishes. The price: several canaries take more memory than placement plans for, and the later one then waits. |
+| How do replicas hear of other records? | They watch one stamp, and read all records in their heartbeat's transaction | A watch on `/genpin/` would send each of them every node's status. |
+| Which floor does a replica's reply name? | That of the asked generation's model, or 0 if it cannot tell | The floor of `default` would make every older id of another model look retired. A model's name in each frame would cost clusters that have one. |
+| Can a deleted name be used again? | No | Its markers would bring back a floor whose files are gone, and deleting them needs a fence of its own. |
+| What rebuilds a record after a wipe? | The leader, from the store, just as it makes a new model's | `recover` is needed only where another etcd might be alive, and the record of `default` settles that. |
+
+Clients shun a gateway that says `UNAVAILABLE` without a reason, so a broken arm's refusals carry the reason `MODEL`.
+A cluster with one model pays one more listing in a round through the store, and one by the leader every 5 s.
+
+## What remains
+
+- The holds for cost give each model its present share of the day's peak, and all of the cores. They do not add up the models, and a first generation or a larger share meets no hold.
+- Gateways size their groups by the tower of `default`, and are ready only if that serves. A rollback of another model always loads at normal priority.
+- `route set` waits for the gateways that etcd lists. One that goes by the store follows within a renewal.
+- While two models have a generation staged, the older one is held for `fresh-gap` by later additions too.
+- The status page lists all models, but has the rollout, the canary's figures and the history only of `default`. `status --model` has the others'.

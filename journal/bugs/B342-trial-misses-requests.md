@@ -1,4 +1,4 @@
-# B342: requests that a trial does not meet escape it (open)
+# B342: requests that a trial does not meet escape it (open without a canary)
 
 **Found by** a model reading the project's records, which had it as a limit.
 
@@ -22,3 +22,7 @@ length. These count only as refusals, and not in a rollback, which is too urgent
 - Only running every request through both towers finds a rare value. That doubles the gateways' work, and still misses a value that comes a second later.
 
 **In 0.6.0.** `publish` tries long histories and new values of features itself ([B809](B809-tower-fails-on-unseen-requests.md)). Other rare values remain.
+
+**With `--canary`** the rest is closed for every request that its share meets, for as long as it bakes. A request that the canary's tower refuses goes to the serving tower, so the caller
+is answered, and one such request ends the canary ([canary-commit-rule.md](../canary-commit-rule.md)). `test_a_tower_that_fails_on_a_rare_value_retreats_and_fails_no_request` shows it, with a tower
+that passes `publish` and the trial. A plain publish is as before, so both expected failures stand.

@@ -13,13 +13,14 @@ STANDARD_ERRORS = 6
 def judge(exchanges: list[Exchange], timeline: Timeline, verdict: Verdict) -> None:
     for canary in timeline.publications:
         if canary.canary_percent and canary.generation:
-            _judge_one(canary, canary.generation, exchanges, timeline, verdict)
+            own = [one for one in exchanges if one.response.model == canary.model]
+            _judge_one(canary, canary.generation, own, timeline, verdict)
 
 
 def _judge_one(
     canary: Publication, generation: int, exchanges: list[Exchange], timeline: Timeline, verdict: Verdict
 ) -> None:
-    served = [one for one in timeline.publications if one.outcome != "refused"]
+    served = [one for one in timeline.of(canary.model) if one.outcome != "refused"]
     stable = timeline.stable_beside(generation).generation or 0
     later = served[served.index(canary) + 1 :]
     promoted = min((one.started_ns for one in later if one.generation == generation), default=math.inf)

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from harness import answers, canaries
+from harness import answers, canaries, routes
 from harness.cluster import Cluster, Load
 from harness.eligibility import TakenDown
 from harness.export import Export
@@ -62,6 +62,7 @@ def check(exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, sha
     _check_cutovers(answered, timeline, verdict)
     _check_flags(answered, shards, verdict)
     canaries.judge(exchanges, timeline, verdict)
+    routes.judge(exchanges, timeline, verdict)
 
     @lru_cache(maxsize=4)  # Rollbacks name the same few exports again and again.
     def references(export: str, index: str) -> Reference:
@@ -88,7 +89,9 @@ def check(exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, sha
 def _check_cutovers(answered: np.ndarray, timeline: Timeline, verdict: Verdict) -> None:
     for entry in timeline.publications:
         if entry.outcome == "acknowledged":
-            older = answered["received_ns"][answered["generation"] < entry.generation]
+            others = [one.generation or 0 for one in timeline.publications if one.model != entry.model]
+            own = answered[~np.isin(answered["generation"], others)] if others else answered
+            older = own["received_ns"][own["generation"] < entry.generation]
             if stale := int(np.count_nonzero(older > entry.ended_ns)):
                 late = f"up to {(older.max() - entry.ended_ns) / 1e6:.1f} ms after"
                 verdict.fail("cutover", f"older than {entry.generation}, {late} its acknowledgement", stale)

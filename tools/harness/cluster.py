@@ -22,11 +22,19 @@ from harness import program
 from harness.export import Export
 from harness.process import Node
 from harness.record import read_events
-from harness.timeline import Publication, Takedown, Timeline
+from harness.timeline import Publication, Route, Takedown, Timeline
 
 ROLLOUT_TIMEOUT_S = 840
 BLOCK_PORTS = 128  # As in src/commands/local_cluster/ports.cc.
 SILENCE_S = 20  # A longer wait says what it is for.
+
+
+def _model_in(flags: tuple[object, ...]) -> str:
+    return str(flags[flags.index("--model") + 1]) if "--model" in flags else "default"
+
+
+def _flag_for(model: str) -> list[str]:
+    return [] if model == "default" else ["--model", model]
 
 
 class Rollout:
@@ -234,7 +242,7 @@ class Cluster:
         """Going back to an index that has served and was replaced is taken as meant."""
         index = self.index(export)
         files = ["--tower", export.tower, "--index", index, "--histories", export.histories, *export.flags]
-        served = [one.index for one in self.timeline.publications if one.outcome == "acknowledged"]
+        served = [one.index for one in self.timeline.of(_model_in(flags)) if one.outcome == "acknowledged"]
         goes_back = str(index) in served and str(index) != served[-1]
         if (goes_back or self.any_order) and "--allow-older" not in flags:
             files.append("--allow-older")
@@ -244,13 +252,16 @@ class Cluster:
         earlier = self.timeline.publication(generation)
         if earlier is None:
             raise ValueError(f"generation {generation} was not published through this Cluster")
-        return self._start_rollout(earlier.export, earlier.index, "rollback", "--to", generation, *flags)
+        return self._start_rollout(
+            earlier.export, earlier.index, "rollback", "--to", generation, *_flag_for(earlier.model), *flags
+        )
 
     def _start_rollout(self, export: str, index: str, command: str, *args: object) -> Rollout:
         publication = Publication(export, index, time.time_ns(), 0, "unknown")
         publication.canary_percent, publication.bake_seconds = (
             float(str(args[args.index(flag) + 1])) if flag in args else 0 for flag in ("--canary", "--bake")
         )
+        publication.model = _model_in(args)
         self.timeline.publications.append(publication)
         limit = [] if "--timeout" in args else ["--timeout", ROLLOUT_TIMEOUT_S]
         process = self.start(command, *args, *limit)
@@ -264,10 +275,18 @@ class Cluster:
 
     def promote(self, generation: int) -> None:
         started_ns = time.time_ns()
-        self.run("promote", generation)
         canary = next(one for one in self.timeline.publications if one.generation == generation)
+        self.run("promote", generation, *_flag_for(canary.model))
         self.timeline.publications.append(
-            Publication(canary.export, canary.index, started_ns, time.time_ns(), "acknowledged", generation)
+            Publication(
+                canary.export,
+                canary.index,
+                started_ns,
+                time.time_ns(),
+                "acknowledged",
+                generation,
+                model=canary.model,
+            )
         )
 
     def wait_for_retreat(self, canary: int) -> str:
@@ -275,6 +294,11 @@ class Cluster:
         status = self.wait_for_status("the retreat", lambda now: now["acknowledged"] > canary)
         self.timeline.add_retreat(canary, status["acknowledged"], time.time_ns())
         return str(next(entry for entry in status["history"] if entry["id"] == canary)["retreat_reason"])
+
+    def route(self, name: str, **percent: float) -> None:
+        started_ns = time.time_ns()
+        self.run("route set", name, *(f"{model}={share}" for model, share in percent.items()))
+        self.timeline.routes.append(Route(name, percent, started_ns, time.time_ns()))
 
     def takedown(self, action: Literal["add", "remove"], ids: Iterable[int]) -> None:
         listed = [int(item) for item in ids]

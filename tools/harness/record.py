@@ -17,7 +17,7 @@ _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation requ
     query_vectors min_per_vector routing_key like_item_ids return_item_vectors explain_item_id"""
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
-    applied_fields position vector_index item_vectors explanation"""
+    model applied_fields position vector_index item_vectors explanation"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
 _CONFIRMED_FIELDS = {
     "filter": 12,
@@ -114,6 +114,7 @@ class Request:
     cap: Cap | None
     exclude_bloom: bytes
     routing_key: bytes
+    model: str  # or a route
     query_vectors: list[Vector]
     min_per_vector: int
     liked: np.ndarray
@@ -144,6 +145,7 @@ class Request:
             min_per_vector=int(get("min_per_vector", 0)),
             liked=_ids(get("like_item_ids", [])),
             return_item_vectors=get("return_item_vectors", False),
+            model=get("model") or "default",
             routing_key=base64.urlsafe_b64decode(get("routing_key", "") + "=="),
             explained=None if explained is None else int(explained),
             to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET}
@@ -164,6 +166,7 @@ class Response:
     applied_fields: set[int]
     position: int = 0
     explanation: dict[str, Any] | None = None
+    model: str = "default"
     vector_index: list[int] = field(default_factory=list)
     item_vectors: np.ndarray = field(default_factory=lambda: np.zeros(0))
 
@@ -181,6 +184,7 @@ class Response:
             training_run=get("training_run", ""),
             applied_fields=set(get("applied_fields", [])),
             position=int(get("position", 0)),
+            model=get("model") or "default",
             item_vectors=np.array(get("item_vectors", []), np.float32),
             explanation=get("explanation"),
             vector_index=get("vector_index", []),

@@ -26,6 +26,7 @@ class Publication:
     generation: int | None = None
     canary_percent: float = 0
     bake_seconds: float = 0
+    model: str = "default"
 
 
 @dataclass
@@ -61,11 +62,22 @@ class AttributeChange:
 
 
 @dataclass
+class Route:
+    """One successful run of `route set`."""
+
+    name: str
+    percent: dict[str, float]
+    started_ns: int
+    ended_ns: int
+
+
+@dataclass
 class Timeline:
     publications: list[Publication] = field(default_factory=list)
     takedowns: list[Takedown] = field(default_factory=list)
     additions: list[Addition] = field(default_factory=list)
     changes: list[AttributeChange] = field(default_factory=list)
+    routes: list[Route] = field(default_factory=list)
 
     def write(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self), indent=1))
@@ -78,10 +90,15 @@ class Timeline:
             [Takedown(**entry) for entry in data.get("takedowns", [])],
             [Addition(**entry) for entry in data.get("additions", [])],
             [AttributeChange(**entry) for entry in data.get("changes", [])],
+            [Route(**entry) for entry in data.get("routes", [])],
         )
 
+    def of(self, model: str) -> list[Publication]:
+        return [one for one in self.publications if one.model == model]
+
     def stable_beside(self, canary: int) -> Publication:
-        earlier = (one for one in self.publications if one.outcome in ("acknowledged", "staged"))
+        model = next(one.model for one in self.publications if one.generation == canary)
+        earlier = (one for one in self.of(model) if one.outcome in ("acknowledged", "staged"))
         return max(
             (one for one in earlier if (one.generation or 0) < canary), key=lambda one: one.generation or 0
         )
@@ -91,7 +108,15 @@ class Timeline:
         stable = self.stable_beside(canary)
         began = min(one.started_ns for one in self.publications if one.generation == canary)
         self.publications.append(
-            Publication(stable.export, stable.index, began, acknowledged_ns, "acknowledged", generation)
+            Publication(
+                stable.export,
+                stable.index,
+                began,
+                acknowledged_ns,
+                "acknowledged",
+                generation,
+                model=stable.model,
+            )
         )
 
     def publication(self, generation: int) -> Publication | None:

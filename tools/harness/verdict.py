@@ -7,7 +7,7 @@ from typing import Any, Literal
 import numpy as np
 
 Promise = Literal[
-    "one generation", "cutover", "canary", "coverage", "eligibility", "length", "form", "recall"
+    "one generation", "cutover", "canary", "model", "coverage", "eligibility", "length", "form", "recall"
 ]
 
 _MOST_EXAMPLES = 3

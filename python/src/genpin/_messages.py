@@ -67,6 +67,7 @@ class Candidates:
     vector_index: list[int] = field(default_factory=list)  # of several, which gave each item its score
     item_vectors: list[list[float]] = field(default_factory=list)  # empty unless asked for
     explanation: "Explanation | None" = None  # if asked for
+    model: str = "default"  # whose generation it is, also if the request named a route
 
 
 @dataclass(frozen=True)
@@ -231,6 +232,7 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         response.vector_index[:],
         _rows(response.item_vectors[:], len(response.item_ids)) if response.item_vectors else [],
         _decode_explanation(response.explanation) if response.HasField("explanation") else None,
+        response.model or "default",
     )
 
 

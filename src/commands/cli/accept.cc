@@ -16,7 +16,7 @@ const Command kAccept(33, [](CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   const CLI::Option* no_wait = command.add_flag("--no-wait", "Return without waiting for the cutover");
-  OnCluster(command, [acceptance, no_wait](Operator& cluster) -> absl::Status {
+  OnCluster(AboutOneModel(command), [acceptance, no_wait](Operator& cluster) -> absl::Status {
     ASSIGN_OR_RETURN(const pb::Claim claim, cluster.Accept(*acceptance));
     return FollowRollout(cluster, claim, {.no_wait = !no_wait->empty()});
   });

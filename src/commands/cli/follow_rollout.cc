@@ -116,7 +116,7 @@ void RolloutCommand::Define(CLI::App& command,
                   "Fail, and withdraw the generation, unless it is committed within this many seconds")
       ->check(CLI::Range(0.001, 1e9));
   command.add_flag("--json", flags->json, "Print the outcome as one JSON object, in place of the id");
-  OnRun(command, [flags, target = AddOperatorFlags(command), action = std::move(action)] {
+  OnRun(command, [flags, target = AddOperatorFlags(AboutOneModel(command)), action = std::move(action)] {
     RolloutCommand rollout(*flags);
     const absl::Status status =
         MoveShards(target, [&](Operator& cluster) { return action(cluster, rollout); });
@@ -180,17 +180,19 @@ absl::Status RolloutCommand::StageAndFollow(Operator& cluster,
   }
   std::cerr << "Generation " << id << (earlier ? " is this one, and serves already.\n" : " is staged.\n");
   if (flags_.no_wait) {
-    if (!earlier) std::cerr << kGoesOn;
+    if (!earlier) std::cerr << NamingModel(kGoesOn, cluster.catalog().model());
     return absl::OkStatus();
   }
   const absl::Status status = Await(cluster, claim);
   retreated_ = HasRetreated(status);
   if (open_percent_) {
     report_.set_outcome("canary");
-    std::cerr << absl::StrFormat(
-        "Generation %d is a canary, and answers %g%% of routing keys. `genpin promote %d` gives it all "
-        "requests, and `genpin rollback` ends it.\n",
-        id, *open_percent_, id);
+    std::cerr << NamingModel(
+        absl::StrFormat(
+            "Generation %d is a canary, and answers %g%% of routing keys. `genpin promote %d` gives it all "
+            "requests, and `genpin rollback` ends it.\n",
+            id, *open_percent_, id),
+        cluster.catalog().model());
     return absl::OkStatus();
   }
   RETURN_IF_ERROR(status);

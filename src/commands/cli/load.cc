@@ -20,6 +20,7 @@ struct LoadFlags {
   Path requests;
   uint32_t timeout_ms = 0;
   uint64_t min_position = 0;
+  std::string model;
   bool unary = false;
   bool http = false;
   bool json = false;
@@ -44,6 +45,7 @@ absl::Status Load(LoadFlags& flags) {
   ASSIGN_OR_RETURN(auto requests, ReadRequests(flags.requests));
   for (v1::CandidatesRequest& request : requests) {
     if (flags.timeout_ms != 0) request.set_timeout_ms(flags.timeout_ms);
+    if (!flags.model.empty()) request.set_model(flags.model);
     request.set_min_position(std::max(request.min_position(), flags.min_position));
   }
   LoadOptions& options = flags.options;
@@ -80,6 +82,7 @@ void AddLoad(CLI::App& app) {
   command
       .add_option("--routing-keys", options.users, "Give each request without a routing key one of so many")
       ->check(CLI::PositiveNumber);
+  command.add_option("--model", flags->model, "Every request's model or route, in place of its own");
   CLI::Option* unary =
       command.add_flag("--unary", flags->unary, "Make unary gRPC calls instead of streaming");
   command.add_flag("--http", flags->http, "Post JSON instead of streaming")->excludes(unary);

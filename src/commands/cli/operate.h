@@ -14,8 +14,9 @@ namespace genpin {
 inline absl::Status WithCluster(const Flags<OperatorTarget>& target,
                                 absl::FunctionRef<absl::Status(Operator&)> action) {
   ASSIGN_OR_RETURN(const OperatorTarget where, target());
-  ASSIGN_OR_RETURN(Operator cluster, Operator::Open(where.etcd, where.store, where.security));
-  return action(cluster);
+  ASSIGN_OR_RETURN(Operator cluster, Operator::Open(where.etcd, where.store, where.security, where.model));
+  const absl::Status status = action(cluster);
+  return {status.code(), NamingModel(status.message(), where.model)};
 }
 
 // For an action after which shards may lie elsewhere, which a local cluster's description is to show.

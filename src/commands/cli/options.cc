@@ -108,7 +108,13 @@ absl::Status CompleteListen(const NodeOptions& options, int offset, std::string&
 
 }  // namespace
 
+CLI::App& AboutOneModel(CLI::App& command) {
+  command.add_option("--model", "The model, if it is not `default`")->type_name("NAME");
+  return command;
+}
+
 Flags<OperatorTarget> AddOperatorFlags(CLI::App& command) {
+  const CLI::Option* const model = command.get_option_no_throw("--model");
   auto given = std::make_shared<OperatorTarget>();
   auto directory = std::make_shared<std::string>();
   AddCluster(command, *directory);
@@ -118,6 +124,11 @@ Flags<OperatorTarget> AddOperatorFlags(CLI::App& command) {
   return [=]() -> absl::StatusOr<OperatorTarget> {
     OperatorTarget target = *given;
     target.directory = *directory;
+    if (model != nullptr && !model->empty()) {
+      // A script's unset variable must not publish an experiment to everyone.
+      if (model->as<std::string>().empty()) return absl::InvalidArgumentError("--model is empty");
+      ASSIGN_OR_RETURN(target.model, ModelName::Parse(model->as<std::string>()));
+    }
     if (!directory->empty()) {
       ASSIGN_OR_RETURN(const pb::LocalCluster cluster, ReadClusterFile(*directory));
       if (target.etcd.empty()) target.etcd = GrpcAddresses(cluster, kEtcdRole);

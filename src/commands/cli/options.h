@@ -22,10 +22,13 @@ struct OperatorTarget {
   std::string store;
   Security security;
   std::string directory;  // of a local cluster
+  ModelName model;
 };
 
 // --cluster DIR, or --etcd and --store, with --tls-dir.
 Flags<OperatorTarget> AddOperatorFlags(CLI::App& command);
+// For a command that acts on one model. Call it before AddOperatorFlags, and that also takes --model.
+CLI::App& AboutOneModel(CLI::App& command);
 
 // How a client reaches a cluster. With --gateway, both lists hold the addresses as given.
 struct ClientTarget {

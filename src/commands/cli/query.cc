@@ -32,6 +32,7 @@ struct QueryFlags {
   uint64_t min_generation = 0;
   uint64_t min_position = 0;
   std::string routing_key;
+  std::string model;
   bool require_complete = false;
   bool return_item_vectors = false;
   bool json = false;
@@ -85,6 +86,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   request.set_min_per_vector(flags.min_per_vector);
   request.set_min_generation(flags.min_generation);
   request.set_min_position(flags.min_position);
+  request.set_model(flags.model);
   request.set_routing_key(flags.routing_key);
   request.set_require_complete(flags.require_complete);
   request.set_return_item_vectors(flags.return_item_vectors);
@@ -146,7 +148,8 @@ void AddQuery(CLI::App& app) {
   command.add_option("--min-position", flags->min_position,
                      "Wait for this position of the item log, or fail");
   command.add_option("--routing-key", flags->routing_key,
-                     "Stands for the user, and decides whether a canary answers");
+                     "Stands for the user, and decides the arm of a route or a canary");
+  command.add_option("--model", flags->model, "A model or a route; `default` if not given");
   command.add_flag("--require-complete", flags->require_complete, "Fail rather than answer in part");
   CLI::Option* const json = command.add_flag("--json", flags->json, "Print the response as JSON");
   command.add_flag("--return-item-vectors", flags->return_item_vectors, "Include the items' vectors")

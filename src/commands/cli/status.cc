@@ -9,7 +9,7 @@ namespace {
 const Command kStatus(30, [](CLI::App& app) {
   CLI::App& command = *app.add_subcommand("status", "Show what serves, and what a rollout waits for");
   const CLI::Option* json = command.add_flag("--json", "Print everything, as JSON");
-  OnCluster(command, [json](Operator& cluster) -> absl::Status {
+  OnCluster(AboutOneModel(command), [json](Operator& cluster) -> absl::Status {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
     std::cout << (*json ? StatusJson(status) + "\n" : StatusText(status));
     return absl::OkStatus();

@@ -136,7 +136,8 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
                                    const S3Copies& copies, const Progress& progress) {
   RETURN_IF_ERROR(cluster.ReadConfig().status());
   ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
-  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, ReadKeptGenerations(cluster.catalog(), record));
+  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept,
+                   ReadKeptGenerations(cluster.etcd(), cluster.catalog(), record));
   ASSIGN_OR_RETURN(const KeptGeneration* const generation, FindRun(kept, options.training_run));
   ASSIGN_OR_RETURN(const ItemFiles files, FetchItemFiles(options.files, copies, progress));
   ASSIGN_OR_RETURN(const auto items, CheckedItems::Open(files, scratch / "vectors"));

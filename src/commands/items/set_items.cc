@@ -38,7 +38,8 @@ absl::StatusOr<uint64_t> SetItems(Operator& cluster, const SetItemsOptions& opti
                                   const std::function<void(const std::string&)>& say) {
   RETURN_IF_ERROR(cluster.ReadConfig().status());
   ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
-  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, ReadKeptGenerations(cluster.catalog(), record));
+  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept,
+                   ReadKeptGenerations(cluster.etcd(), cluster.catalog(), record));
   ASSIGN_OR_RETURN(const AttributeFile file, Read(options, AttributesOf(kept), progress));
   const std::span ids = file.ids();
   if (ids.empty() || file.attributes().columns.empty())

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -29,6 +30,7 @@
 #include "roles/controller/status_page/page.h"
 #include "roles/controller/upkeep/founding.h"
 #include "roles/controller/upkeep/mend_history.h"
+#include "roles/controller/upkeep/model_records.h"
 #include "roles/controller/upkeep/sweep.h"
 #include "roles/controller/upkeep/takedown_writer.h"
 #include "rollout/record/fleet/roster.h"
@@ -67,6 +69,19 @@ constexpr Duration kMemberPatience = 10s;
 constexpr Duration kEtcdTimeout = 3s;
 constexpr int kSecondsBetweenWarnings = 10;
 
+// As much of the cluster's peak as the model has of the present traffic. Without any, `default` has all.
+pb::Traffic ShareOfPeak(const ClusterState& state, const ModelName& model, pb::Traffic peak) {
+  double own = 0;
+  double all = 0;
+  for (const pb::NodeStatus& node : std::views::values(state.nodes) | std::views::filter(IsGateway)) {
+    own += RateOf(model, node);
+    all += node.requests_per_second();
+  }
+  if (all == 0) return model.is_default() ? peak : pb::Traffic();
+  peak.set_requests_per_second(peak.requests_per_second() * own / all);
+  return peak;
+}
+
 // Each job has a thread of its own, so that a slow store holds up neither the lease nor placement.
 class RunningController final : public Controller {
  public:
@@ -77,8 +92,7 @@ class RunningController final : public Controller {
         store_(std::move(store)),
         catalog_(*store_),
         leadership_(*etcd_, options.name),
-        driver_(*etcd_, StoreLayout(rollout_store_), RealEnvironment(), std::move(prober),
-                [this](const pb::Record& record) { return items_.gap().Objection(record); }),
+        prober_(std::move(prober)),
         metrics_([this] { return Shown(); }, [this] { return leadership_.term() != nullptr; }),
         view_(*etcd_) {}
 
@@ -98,7 +112,8 @@ class RunningController final : public Controller {
     for (const auto job :
          {&RunningController::Lead, &RunningController::KeepReporting, &RunningController::Plan,
           &RunningController::Roll, &RunningController::Sweep, &RunningController::KeepTakedowns,
-          &RunningController::ListReplicas, &RunningController::CheckStore, &RunningController::CheckEtcd}) {
+          &RunningController::ListReplicas, &RunningController::CheckStore, &RunningController::CheckEtcd,
+          &RunningController::KeepModels}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
@@ -266,37 +281,77 @@ class RunningController final : public Controller {
                             &pb::Traffic::requests_per_second);
   }
 
+  RolloutDriver& DriverOf(const ModelName& model) {
+    const auto find_gap = [this, model](const pb::Record& record) {
+      return items_.gap(model).Objection(record);
+    };
+    return drivers_
+        .try_emplace(model, *etcd_, StoreLayout(rollout_store_, model), RealEnvironment(), prober_, find_gap)
+        .first->second;
+  }
+
+  // `state` is as if the cluster had only its model.
+  step::Wait RollModel(const ClusterState& state, const pb::Traffic& peak, ViewDate date) {
+    date.epoch = state.record->epoch();
+    const absl::StatusOr<step::Wait> advanced = DriverOf(state.model).Advance(state.nodes, peak, date);
+    step::Wait wait = advanced.value_or(
+        step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
+    if (wait.for_view) return wait;
+    wait.text = NamingModel(wait.text, state.model);
+    LOG_IF_EVERY_N_SEC(INFO, !wait.text.empty(), kSecondsBetweenWarnings) << "waiting for " << wait.text;
+    if (wait.text != state.waiting_for || wait.reason != state.wait_reason) {
+      WriteAsLeader({{keys::WaitingFor(state.model), wait.text},
+                     {keys::WaitReason(state.model), pb::WaitReason_Name(wait.reason)}})
+          .IgnoreError();
+    }
+    return wait;
+  }
+
+  // Nodes watch only the record of `default`.
+  void AnnounceOtherRecords(const ClusterState& state, std::string& announced) {
+    std::string records;
+    for (const ModelName& model : state.Models() | std::views::drop(1))
+      records += state.Of(model).record->SerializeAsString();
+    if (records != announced && WriteAsLeader({{keys::kModelsStamp, Sha256Of(records)}}).ok())
+      announced = std::move(records);
+  }
+
   void Roll(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
+      std::string announced;
       During(*term, stop, kTick, [&](const ClusterState& state, Instant as_of) {
         const StoreDeadline cancellation(stop);
-        const bool in_doubt =
-            as_of < view_.went_back() + kDoubtAfterRestore || NodesMayBeReturning(state, as_of - term->began);
-        const absl::StatusOr<step::Wait> advanced =
-            driver_.Advance(state.nodes, FollowTraffic(state), {as_of, state.record->epoch(), in_doubt});
-        if (advanced.ok() && advanced->for_view) return true;
-        const step::Wait wait = advanced.value_or(
-            step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
-        LOG_IF_EVERY_N_SEC(INFO, !wait.text.empty(), kSecondsBetweenWarnings) << "waiting for " << wait.text;
-        if (wait.text != state.waiting_for || wait.reason != state.wait_reason) {
-          WriteAsLeader({{keys::WaitingFor(catalog_.model()), wait.text},
-                         {keys::WaitReason(catalog_.model()), pb::WaitReason_Name(wait.reason)}})
-              .IgnoreError();
+        const ViewDate date{.as_of = as_of,
+                            .in_doubt = as_of < view_.went_back() + kDoubtAfterRestore ||
+                                        NodesMayBeReturning(state, as_of - term->began)};
+        AnnounceOtherRecords(state, announced);
+        const pb::Traffic peak = FollowTraffic(state);
+        std::vector<ModelName> models = state.Models();
+        // The view ages while one model's probe waits, so they take turns to go first.
+        std::ranges::rotate(models, models.begin() + static_cast<ptrdiff_t>(++turns_ % models.size()));
+        absl::Status duty;
+        bool soon = false;
+        for (const ModelName& model : models) {
+          const step::Wait wait = models.size() == 1
+                                      ? RollModel(state, peak, date)
+                                      : RollModel(state.For(model), ShareOfPeak(state, model, peak), date);
+          if (wait.for_view) return true;
+          if (wait.reason == pb::WAIT_FAULT || wait.reason == pb::WAIT_PROBE)
+            duty.Update(absl::UnavailableError("waiting for " + wait.text));
+          // A publisher is waiting for the moment that the acknowledgement is due.
+          const pb::Record& record = *state.Of(model).record;
+          soon = soon || (wait.reason != pb::WAIT_FAULT && !IsAcknowledged(record, FenceOf(record)));
         }
-        const bool stuck = wait.reason == pb::WAIT_FAULT || wait.reason == pb::WAIT_PROBE;
-        fitness_.Note(Fitness::Duty::kRollout,
-                      stuck ? absl::UnavailableError("waiting for " + wait.text) : absl::OkStatus(),
-                      BootClock::now());
-        // A publisher is waiting for the moment that the acknowledgement is due.
-        return advanced.ok() && !IsAcknowledged(*state.record, FenceOf(*state.record));
+        fitness_.Note(Fitness::Duty::kRollout, duty, BootClock::now());
+        return soon;
       });
     }
   }
 
   // For `status`, which needs etcd alone.
-  absl::Status ListRollbackTargets() {
-    ASSIGN_OR_RETURN(const pb::GenerationIds ids, DescribeRollbackTargets(catalog_));
-    return WriteAsLeader({{keys::RollbackTargets(catalog_.model()), ids.SerializeAsString()}});
+  absl::Status ListRollbackTargets(const StoreLayout& catalog) {
+    ASSIGN_OR_RETURN(const pb::GenerationIds ids, DescribeRollbackTargets(catalog));
+    return WriteAsLeader({{keys::RollbackTargets(catalog.model()), ids.SerializeAsString()}});
   }
 
   void SetSweepProblem(std::string problem) {
@@ -305,7 +360,7 @@ class RunningController final : public Controller {
   }
 
   void Sweep(const std::stop_token& stop) {
-    std::pair<uint64_t, uint64_t> swept_after;
+    std::vector<uint64_t> swept_after;
     SweepMemory memory;
     Instant next_mending;
     for (Instant due; Pause(stop, kIdleInterval);) {
@@ -316,18 +371,25 @@ class RunningController final : public Controller {
         continue;
       }
       const StoreDeadline cancellation(stop);
-      if (LacksHistory(*state->record) && BootClock::now() >= next_mending) {
+      const bool may_mend = BootClock::now() >= next_mending;
+      std::vector<uint64_t> occasion;
+      for (const ModelName& model : state->Models()) {
+        const pb::Record& record = *state->Of(model).record;
+        occasion.insert(occasion.end(), {record.acknowledged(), record.sweep_call()});
+        if (!LacksHistory(record) || !may_mend) continue;
         // It is only shown to people, so a failure just waits for the next time.
-        MendHistory(*etcd_, catalog_, *state->record).IgnoreError();
+        MendHistory(*etcd_, StoreLayout(*store_, model), record).IgnoreError();
         next_mending = BootClock::now() + kMendingInterval;
       }
-      const std::pair occasion(state->record->acknowledged(), state->record->sweep_call());
       if (std::exchange(swept_after, occasion) == occasion && BootClock::now() < due) continue;
       absl::Status status = CheckCurrentStore(catalog_, *state->record);
       absl::Status announced;
       if (status.ok()) {
-        announced = AnnounceForgotten(*etcd_, catalog_, *state->record);
-        announced.Update(ListRollbackTargets());
+        for (const ModelName& model : state->Models()) {
+          const StoreLayout own(*store_, model);
+          announced.Update(AnnounceForgotten(*etcd_, own, *state->Of(model).record));
+          announced.Update(ListRollbackTargets(own));
+        }
         status = SweepStore(catalog_, RealEnvironment(), memory);
       }
       // An outage, or any fault of etcd, shows in other ways, and may be over long before the next attempt.
@@ -420,6 +482,23 @@ class RunningController final : public Controller {
     } while (Pause(stop, kStoreCheckInterval));
   }
 
+  void KeepModels(const std::stop_token& stop) {
+    while (const auto term = NextTerm(stop)) {
+      Instant next_look;
+      During(*term, stop, kIdleInterval, [&](const ClusterState& state, Instant /*as_of*/) {
+        const StoreDeadline deadline(kStoreTimeout, stop);
+        absl::Status status = KeepModelRecords(*etcd_, catalog_, state);
+        if (BootClock::now() >= next_look) {
+          next_look = BootClock::now() + kMendingInterval;
+          status.Update(MendLineup(*etcd_, catalog_, *state.record));
+        }
+        LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
+            << "cannot follow the models: " << status.message();
+        return false;
+      });
+    }
+  }
+
   void CheckEtcd(const std::stop_token& stop) {
     for (std::map<std::string, Instant> absent_since; Pause(stop, kEtcdCheckInterval);) {
       absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
@@ -450,8 +529,10 @@ class RunningController final : public Controller {
   Leadership leadership_;
   std::atomic<bool> on_probation_ = false;  // it has given way, and has not found the roster in order since
   bool joined_ = false;                     // Lead's
-  RolloutDriver driver_;                    // Roll's
-  RecentTraffic recent_traffic_;            // Roll's
+  const Prober prober_;
+  std::map<ModelName, RolloutDriver> drivers_;  // Roll's
+  size_t turns_ = 0;                            // Roll's
+  RecentTraffic recent_traffic_;                // Roll's
   const ControllerMetrics metrics_;
 
   absl::Mutex mutex_;

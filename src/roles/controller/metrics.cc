@@ -18,6 +18,13 @@ double AgeOf(const pb::Record& record, uint64_t id) {
   return entry == nullptr ? 0 : absl::ToUnixSeconds(absl::Now()) - entry->claim().time().seconds();
 }
 
+double RolloutAge(const pb::Record& record) {
+  const uint64_t unacknowledged = record.acknowledged() < record.floor().id() ? record.floor().id() : 0;
+  // A canary may be meant to stay open for days.
+  const bool settled = record.has_canary() && record.canary().course() == pb::Canary::UNDECIDED;
+  return std::max(AgeOf(record, unacknowledged), settled ? 0 : AgeOf(record, record.staged().id()));
+}
+
 bool ServesARetreat(const pb::Record& record) {
   return std::ranges::any_of(record.history(), [&](const pb::HistoryEntry& entry) {
     return entry.outcome() == pb::HistoryEntry::RETREATED &&
@@ -44,19 +51,25 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   generation.Add({{"state", "canary"}}).Set(record.canary().generation().id());
   Gauge(registry, "genpin_canary_percent", "The canary's share of routing keys; 0 unless one is open.")
       .Set(OpenPercent(record));
-  Gauge(registry, "genpin_canary_retreated", "1 while the serving generation is the retreat from a canary.")
-      .Set(ServesARetreat(record) ? 1 : 0);
   Gauge(registry, "genpin_generation_age_seconds", "Time since the serving generation was published.")
       .Set(AgeOf(record, record.floor().id()));
-  const uint64_t unacknowledged = record.acknowledged() < record.floor().id() ? record.floor().id() : 0;
-  // A canary may be meant to stay open for days.
-  const bool settled = record.has_canary() && record.canary().course() == pb::Canary::UNDECIDED;
-  const uint64_t rolling = settled ? 0 : record.staged().id();
-  Gauge(registry, "genpin_rollout_age_seconds", "Time since the rollout under way began; 0 if there is none.")
-      .Set(std::max(AgeOf(record, unacknowledged), AgeOf(record, rolling)));
-
-  Gauge(registry, "genpin_rollout_held", "1 while the staged generation waits for an operator.")
-      .Set(status.held() ? 1 : 0);
+  double rollout_age = 0;
+  bool held = false;
+  bool retreated = false;
+  for (const ModelName& model : state->Models()) {
+    const ModelState& one = state->Of(model);
+    rollout_age = std::max(rollout_age, RolloutAge(*one.record));
+    held = held || (!state->leader.empty() && one.wait_reason == pb::WAIT_OPERATOR &&
+                    !one.record->objections().empty());
+    retreated = retreated || ServesARetreat(*one.record);
+  }
+  Gauge(registry, "genpin_rollout_age_seconds",
+        "Time since the oldest rollout under way began; 0 if there is none.")
+      .Set(rollout_age);
+  Gauge(registry, "genpin_rollout_held", "1 while a staged generation waits for an operator.")
+      .Set(held || status.held() ? 1 : 0);
+  Gauge(registry, "genpin_canary_retreated", "1 while a serving generation is the retreat from a canary.")
+      .Set(retreated ? 1 : 0);
   Gauge(registry, "genpin_rollback_generations", "Earlier generations that can be rolled back to.")
       .Set(status.rollback_targets_size());
   Gauge(registry, "genpin_catalog_items", "Items in the serving generation.").Set(status.items());
@@ -71,6 +84,20 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   ready.Add({{"generation", "serving"}}).Set(CountCovered(groups, record.floor()));
   ready.Add({{"generation", "staged"}})
       .Set(CountCovered(GroupsOf(state->nodes, record.config(), record.staged()), record.staged()));
+  auto& serving =
+      GaugeFamily(registry, "genpin_model_generation", "Each model's serving generation; 0 means none.");
+  auto& missing =
+      GaugeFamily(registry, "genpin_model_missing_shards", "Shards of that without a ready replica.");
+  for (const pb::ClusterStatus::Model& model : status.models()) {
+    serving.Add({{"model", model.name()}}).Set(model.serving());
+    missing.Add({{"model", model.name()}})
+        .Set(model.serving() == 0 ? 0 : model.shards() - model.shards_ready());
+  }
+  auto& arms = GaugeFamily(registry, "genpin_route_percent", "Each model's share of a route's keys.");
+  for (const pb::ClusterStatus::Route& route : status.routes()) {
+    for (const auto& [model, percent] : route.percent())
+      arms.Add({{"route", route.name()}, {"model", model}}).Set(percent);
+  }
   auto& nodes = GaugeFamily(registry, "genpin_nodes",
                             "Nodes that are live, or were lost in the last hour and not replaced.");
   for (const char* role : {"gateway", "replica"}) {

@@ -104,9 +104,10 @@ class Pipeline final : public CandidateSource {
     constexpr absl::Duration kForThreshold = absl::Microseconds(30);
     const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
     if (serving == nullptr) return;
-    const double tower = static_cast<const GatewayGeneration&>(*serving).tower->usual_seconds();
-    live_.intake.ExpectPlanning(absl::ToChronoNanoseconds(absl::Seconds(tower) + kForThreshold),
-                                scatter_.pooled());
+    const Tower& tower = *static_cast<const GatewayGeneration&>(*serving).tower;
+    live_.intake.ExpectPlanning(
+        absl::ToChronoNanoseconds(absl::Seconds(tower.usual_seconds()) + (tower.vectors() * kForThreshold)),
+        scatter_.pooled());
   }
 
   // For the requests in flight. Thread-safe.
@@ -114,20 +115,23 @@ class Pipeline final : public CandidateSource {
     const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
     if (serving == nullptr) return;
     // A typical request's hits and answer, and a few copies of its vector.
-    const uint64_t each = (4 << 10) + (16 * static_cast<const GatewayGeneration&>(*serving).searcher->dim());
+    const Tower& tower = *static_cast<const GatewayGeneration&>(*serving).tower;
+    const uint64_t each = (4 << 10) + (16 * tower.dim() * tower.vectors());
     live_.intake.LimitWindow(bytes / each);
   }
 
  private:
   RequestPath LivePath(Priority priority, Intake& intake) {
-    return {node_,   [this] { return node_.PinFloor(); }, intake, priority, scatter_, &audit_, metrics_,
-            workers_};
+    return {node_,    [this](const ModelName& model) { return node_.PinFloor(model); },
+            intake,   priority,
+            scatter_, &audit_,
+            metrics_, workers_};
   }
 
   // Mirrored requests share only the way to the replicas, and wait behind live ones there. They take no
   // worker from them, and show in none of their figures.
   RequestPath TrialPath(Intake& intake) {
-    return {node_,          [this] { return trial_.Pinned(); },
+    return {node_,          [this](const ModelName&) { return trial_.Pinned(); },
             intake,         Priority::kCostly,
             scatter_,       nullptr,
             trial_metrics_, trial_worker_};

@@ -38,9 +38,10 @@ void LatencyTally::Add(Duration latency, size_t requests) {
   total_seconds_ += seconds * static_cast<double>(requests);
 }
 
-LatencyMetric::LatencyMetric(prometheus::Registry& registry, const std::string& name, const std::string& help)
+LatencyMetric::LatencyMetric(prometheus::Registry& registry, const std::string& name, const std::string& help,
+                             const prometheus::Labels& labels)
     : histogram_(
-          prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add({}, LatencyBounds())),
+          prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add(labels, LatencyBounds())),
       reported_counts_(kBounds.size() + 1) {}
 
 void LatencyMetric::Add(const LatencyTally& tally) {

@@ -30,7 +30,8 @@ class LatencyTally {
 // A role's latency histogram, which also gives the rate and p99 for its heartbeat. Thread-safe.
 class LatencyMetric {
  public:
-  LatencyMetric(prometheus::Registry& registry, const std::string& name, const std::string& help);
+  LatencyMetric(prometheus::Registry& registry, const std::string& name, const std::string& help,
+                const prometheus::Labels& labels = {});
 
   void Add(const LatencyTally& tally);
 

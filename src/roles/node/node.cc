@@ -120,36 +120,44 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
 Node::~Node() = default;
 
-absl::StatusOr<Pin> Node::PinFloor() const { return parts_->context->serving.PinFloor(); }
+absl::StatusOr<Pin> Node::PinFloor(const ModelName& model) const {
+  return parts_->context->serving.PinFloor(model);
+}
+
+std::shared_ptr<const pb::Lineup> Node::lineup() const {
+  return parts_->context->serving.Get(&Serving::Terms::lineup);
+}
 
 Duration Node::request_life() const { return parts_->context->serving.Get(&Serving::Terms::request_life); }
 
 void Node::HintFloor(uint64_t floor) {
-  if (floor <= this->floor()) return;
+  if (floor <= FloorBeside(floor)) return;
   parts_->heartbeat->LookAgain();
   parts_->store_reader->LookAgain();
 }
 
 bool Node::ReloadIfLost(const Resident& generation) {
-  if (generation.key.id != floor() || generation.Health().ok()) return false;
+  if (!parts_->context->serving.IsFloor(generation.key.id) || generation.Health().ok()) return false;
   parts_->context->wakeups.keeper.Notify();
   return true;
 }
 
 bool Node::reloading() const { return BootClock::now() < parts_->context->reload_expected.load(); }
 
-std::optional<Pin> Node::PinTrial() const {
-  const ClusterView::Snapshot heard = parts_->context->view.Read();
+std::optional<Pin> Node::PinTrial(const ModelName& model) const {
+  const ClusterView::Snapshot heard = parts_->context->view.Read(model);
   if (!absl::c_linear_search(heard.trial_gateways, parts_->context->status.incarnation()))
     return std::nullopt;
-  absl::StatusOr<Pin> pin = PinFloor();
+  absl::StatusOr<Pin> pin = PinFloor(model);
   if (!pin.ok()) return std::nullopt;
   pin->generation = Find(heard.ids.staged, 0);
   pin->canary = nullptr;
   return pin->generation && pin->generation->Health().ok() ? std::optional(*std::move(pin)) : std::nullopt;
 }
 
-bool Node::staged_is_rollback() const { return parts_->context->view.Read().staged_is_rollback; }
+bool Node::staged_is_rollback(const ModelName& model) const {
+  return parts_->context->view.Read(model).staged_is_rollback;
+}
 
 void Node::ReportTrial(pb::TrialReport report) { parts_->context->status.SetTrial(std::move(report)); }
 
@@ -176,6 +184,10 @@ MemoryRoom Node::room() const { return parts_->keeper->room(); }
 
 uint64_t Node::floor() const { return parts_->context->serving.floor(); }
 
+uint64_t Node::FloorBeside(uint64_t generation) const {
+  return parts_->context->serving.FloorBeside(generation);
+}
+
 std::string Node::cluster_id() const { return parts_->context->serving.Get(&Serving::Terms::cluster_id); }
 
 absl::Status Node::Ready() const {
@@ -185,6 +197,8 @@ absl::Status Node::Ready() const {
   if (member.cluster_id().empty()) {
     return absl::UnavailableError(absl::StrCat("this node has not joined a cluster yet. ", status.problem()));
   }
+  if (!status.models().empty() && floor() != 0 && parts_->context->serving.starting())
+    return absl::UnavailableError("this node has not loaded every model yet; see genpin status");
   if (parts_->context->gateway()) {
     ASSIGN_OR_RETURN(const Pin pin, PinFloor());
     RETURN_IF_ERROR(pin.generation->Health());

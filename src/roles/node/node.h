@@ -39,6 +39,7 @@ struct Resident {
   virtual std::unique_ptr<Resident> Share() const { return nullptr; }
 
   GenerationKey key;   // set by the node
+  ModelName model;     // likewise
   uint32_t shard = 0;  // set by the node; replicas only
   uint64_t bytes = 0;  // that it keeps; set by the node to what the load took, unless the loader has set it
 };
@@ -107,6 +108,13 @@ using ReplicaList = std::vector<std::shared_ptr<const ReplicaEntry>>;
 // How long clients take to find a gateway that has begun to serve, or serves again.
 inline constexpr std::chrono::seconds kClientsReturnWithin{6};
 
+// What a gateway counts for each model by itself.
+struct ModelLoad {
+  double requests_per_second = 0;
+  std::vector<std::string> attributes_in_use;
+  pb::CanaryReport canary;
+};
+
 // Recent figures from a role, for heartbeats, status and the capacity check at publish.
 struct LoadReport {
   double requests_per_second = 0;  // answered
@@ -117,8 +125,7 @@ struct LoadReport {
   uint64_t answers_under_floor = 0;  // audited answers under the recall floor, since the node started
   bool refusing = false;             // these two are set by the node, as in its status
   bool just_ready = false;
-  std::vector<std::string> attributes_in_use;
-  pb::CanaryReport canary;
+  std::map<ModelName, ModelLoad> models;
 };
 
 struct MemoryRoom {
@@ -173,7 +180,9 @@ class Node {
 
   // Gateways. Call after the requests to be pinned have arrived. UNAVAILABLE without a permit, or
   // while the floor is not resident. The response must leave within request_life() of this call.
-  absl::StatusOr<Pin> PinFloor() const;
+  absl::StatusOr<Pin> PinFloor(const ModelName& model = {}) const;
+  // Never null. A new pointer means a new version.
+  std::shared_ptr<const pb::Lineup> lineup() const;
   Duration request_life() const;
   // Gateways: a replica has said that the floor is at least `floor`, so look again now.
   void HintFloor(uint64_t floor);
@@ -183,8 +192,8 @@ class Node {
   bool reloading() const;
   // Gateways: the staged generation, while the controller asks this one to try it. Nothing that comes
   // from it may reach a client.
-  std::optional<Pin> PinTrial() const;
-  bool staged_is_rollback() const;
+  std::optional<Pin> PinTrial(const ModelName& model) const;
+  bool staged_is_rollback(const ModelName& model) const;
   void ReportTrial(pb::TrialReport report);
   // Gateways: the last known replicas. A new pointer means that something changed.
   std::shared_ptr<const ReplicaList> replicas() const;
@@ -200,8 +209,10 @@ class Node {
   // Replicas: the bytes that waiting scans may take. What its shards leave, up to a quarter of its limit.
   uint64_t scan_memory() const;
   MemoryRoom room() const;
-  // The highest floor that this node has heard of.
+  // The highest floor of `default` that this node has heard of.
   uint64_t floor() const;
+  // The same for the model of that generation, or 0 if the node cannot tell whose it is.
+  uint64_t FloorBeside(uint64_t generation) const;
   // Empty until the node has joined.
   std::string cluster_id() const;
 

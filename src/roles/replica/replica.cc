@@ -40,7 +40,7 @@ class RunningReplica final : public Replica {
     absl::ReleasableMutexLock lock(mutex_);
     service_.emplace(
         ScanServiceOptions{.find = [this](uint64_t id, uint32_t shard) { return node_->Find(id, shard); },
-                           .floor = [this] { return node_->floor(); },
+                           .floor = [this](uint64_t id) { return node_->FloorBeside(id); },
                            .cluster_id = [this] { return node_->cluster_id(); },
                            .takedowns = [this] { return node_->takedowns(); },
                            .tls = tls_.get(),

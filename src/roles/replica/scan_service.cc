@@ -214,7 +214,7 @@ void ScanService::Answer(Channel& channel, Frame reply, QueuedScan& scan) {
 }
 
 void ScanService::Send(Channel& channel, Frame reply) {
-  reply.report.floor = options_.floor();
+  reply.report.floor = options_.floor(reply.header.name.generation);
   reply.report.draining = draining_ ? 1 : 0;
   channel.Send(std::move(reply));
 }

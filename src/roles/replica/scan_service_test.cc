@@ -126,7 +126,7 @@ class ScanServiceTest : public testing::Test {
   ScanService service_{
       {.find = [this](uint64_t id,
                       uint32_t shard) { return id == kKey.id && shard < kShards ? held_[shard] : nullptr; },
-       .floor = [] { return kKey.id; },
+       .floor = [](uint64_t) { return kKey.id; },
        .cluster_id = [] { return "ours"; },
        .takedowns = [this] { return takedowns_; },
        .cores = 4},

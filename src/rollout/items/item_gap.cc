@@ -89,11 +89,11 @@ absl::StatusOr<std::vector<int64_t>> ListGap(Etcd& etcd, const StoreLayout& cata
 absl::StatusOr<std::vector<int64_t>> ListMissing(Etcd& etcd, const StoreLayout& catalog,
                                                  const pb::Record& record, std::string_view training_run,
                                                  std::string_view from_run) {
-  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, ReadKeptGenerations(catalog, record));
+  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, ReadKeptGenerations(etcd, catalog, record));
   ASSIGN_OR_RETURN(const KeptGeneration* const next, FindRun(kept, training_run));
-  ASSIGN_OR_RETURN(const KeptGeneration* const serving, from_run.empty()
-                                                            ? FindRole(kept, KeptGeneration::Role::kServing)
-                                                            : FindRun(kept, from_run));
+  ASSIGN_OR_RETURN(const KeptGeneration* const serving,
+                   from_run.empty() ? FindRole(kept, KeptGeneration::Role::kServing, next->model)
+                                    : FindRun(kept, from_run));
   if (serving == nullptr) return std::vector<int64_t>();
   return ListGap(etcd, catalog, record, serving->index.training_run(), next->index);
 }

@@ -13,8 +13,8 @@ constexpr std::chrono::seconds kPatience{30};
 // A generation reads its run after its own position. A staged one is compared with the serving run from
 // there.
 uint64_t UnusedThrough(std::string_view run, uint64_t end, const std::vector<KeptGeneration>& kept) {
-  const KeptGeneration* const serving = FindRole(kept, KeptGeneration::Role::kServing);
   for (const KeptGeneration& one : kept) {
+    const KeptGeneration* const serving = FindRole(kept, KeptGeneration::Role::kServing, one.model);
     const bool compared = one.role == KeptGeneration::Role::kStaged && serving != nullptr &&
                           serving->index.training_run() == run;
     if (compared || one.index.training_run() == run) end = std::min(end, one.index.position());

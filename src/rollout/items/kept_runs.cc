@@ -5,18 +5,20 @@
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "base/status.h"
+#include "rollout/record/cluster_state.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/store/rollback_targets.h"
 
 namespace genpin {
+namespace {
 
-absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(const StoreLayout& catalog,
-                                                                const pb::Record& record) {
+absl::Status AddKept(const StoreLayout& catalog, const pb::Record& record,
+                     std::vector<KeptGeneration>& kept) {
   using enum KeptGeneration::Role;
-  std::vector<KeptGeneration> kept;
   const auto add = [&](const GenerationKey& key, KeptGeneration::Role role) -> absl::Status {
     if (key.id == 0 || std::ranges::count(kept, key.id, &KeptGeneration::id) > 0) return absl::OkStatus();
     const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(key.manifest);
-    if (manifest.ok()) kept.emplace_back(key.id, role, manifest->index());
+    if (manifest.ok()) kept.emplace_back(key.id, role, manifest->index(), catalog.model());
     return role == kRollbackTarget && IsLost(manifest.status()) ? absl::OkStatus() : manifest.status();
   };
   RETURN_IF_ERROR(add(KeyOf(record.staged()), kStaged));
@@ -25,6 +27,20 @@ absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(const StoreLayou
   ASSIGN_OR_RETURN(std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, std::move(markers)));
   for (const RollbackTarget& target : targets) RETURN_IF_ERROR(add(target, kRollbackTarget));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, const StoreLayout& catalog,
+                                                                const pb::Record& record) {
+  std::vector<KeptGeneration> kept;
+  RETURN_IF_ERROR(AddKept(catalog, record, kept));
+  // The store's, since the log is trimmed by these, and a restored etcd may lack a model.
+  ASSIGN_OR_RETURN(const pb::Lineup lineup, catalog.ReadLineup());
+  ASSIGN_OR_RETURN(auto records, ReadOtherRecords(etcd, lineup));
+  for (const ModelName& model : OtherModels(lineup))
+    RETURN_IF_ERROR(AddKept(StoreLayout(catalog.store(), model), records[model], kept));
   return kept;
 }
 
@@ -60,8 +76,10 @@ absl::StatusOr<const pb::Attribute*> FindKnownAttribute(const Schema& known, std
       known.empty() ? "give `index build` --attributes" : "they have " + absl::StrJoin(known, ", ", named)));
 }
 
-const KeptGeneration* FindRole(const std::vector<KeptGeneration>& kept, KeptGeneration::Role role) {
-  const auto found = std::ranges::find(kept, role, &KeptGeneration::role);
+const KeptGeneration* FindRole(const std::vector<KeptGeneration>& kept, KeptGeneration::Role role,
+                               const ModelName& model) {
+  const auto found = std::ranges::find_if(
+      kept, [&](const KeptGeneration& one) { return one.role == role && one.model == model; });
   return found == kept.end() ? nullptr : &*found;
 }
 

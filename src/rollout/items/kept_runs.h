@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "io/etcd/etcd.h"
 #include "rollout/record/store/store_layout.h"
 #include "search/filter/attributes.h"
 
@@ -18,10 +19,12 @@ struct KeptGeneration {
   uint64_t id = 0;
   Role role = Role::kServing;
   pb::IndexDescription index;
+  ModelName model;
 };
 
-// The newest first. It leaves out a rollback target whose manifest is lost.
-absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(const StoreLayout& catalog,
+// Those of `default`, whose catalog and record these are, and then those of each other model. The newest of
+// each come first. It leaves out a rollback target whose manifest is lost.
+absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, const StoreLayout& catalog,
                                                                 const pb::Record& record);
 
 // The newest of that run. FAILED_PRECONDITION names the runs that there are.
@@ -33,6 +36,7 @@ Schema AttributesOf(const std::vector<KeptGeneration>& kept);
 absl::StatusOr<const pb::Attribute*> FindKnownAttribute(const Schema& known, std::string_view name);
 
 // Null if there is none.
-const KeptGeneration* FindRole(const std::vector<KeptGeneration>& kept, KeptGeneration::Role role);
+const KeptGeneration* FindRole(const std::vector<KeptGeneration>& kept, KeptGeneration::Role role,
+                               const ModelName& model);
 
 }  // namespace genpin

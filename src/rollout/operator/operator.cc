@@ -12,6 +12,7 @@
 #include "rollout/record/canary.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/status/status_view.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/past.h"
@@ -71,10 +72,7 @@ absl::Status CheckMayBeCanary(const StageOptions& options, const pb::Record& rec
     return absl::FailedPreconditionError(
         "a canary needs a serving generation for the other requests; publish the first without --canary");
   }
-  if (record.format() >= kRecordFormat) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      "a canary needs every node and controller to run 0.6.0 or later; finish the upgrade, which `genpin "
-      "status` shows, and try again a minute later");
+  return CheckUpgraded(record, "a canary");
 }
 
 absl::Status NothingStagedError() { return absl::FailedPreconditionError("no generation is staged"); }
@@ -91,10 +89,10 @@ absl::Status CanaryError(const pb::Record& record) {
 bool HasRetreated(const absl::Status& status) { return status.GetPayload(kRetreated).has_value(); }
 
 absl::StatusOr<Operator> Operator::Open(const std::vector<std::string>& etcd, const std::string& store,
-                                        const Security& security) {
+                                        const Security& security, ModelName model) {
   ASSIGN_OR_RETURN(std::shared_ptr<Etcd> opened_etcd, OpenEtcd(etcd, security));
   ASSIGN_OR_RETURN(std::shared_ptr<Store> opened_store, OpenStore(store));
-  return Operator(std::move(opened_etcd), std::move(opened_store), RealEnvironment());
+  return Operator(std::move(opened_etcd), std::move(opened_store), RealEnvironment(), model);
 }
 
 Operator::Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment,
@@ -104,7 +102,16 @@ Operator::Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Env
 absl::StatusOr<pb::Record> Operator::ReadRecord() {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = {keys::Record(model_)}}, kEtcdTimeout));
   const std::optional<std::string> value = result.Find(keys::Record(model_));
-  return value ? ParseRecord(*value) : NoRecordError();
+  return value ? ParseRecord(*value) : WhyNoRecord();
+}
+
+absl::Status Operator::WhyNoRecord() {
+  if (model_.is_default()) return NoRecordError();
+  ASSIGN_OR_RETURN(const ClusterState state, ReadState({keys::kRecord}));
+  RETURN_IF_ERROR(state.record.status());
+  if (const absl::Status known = CheckHasModel(state.record->lineup(), model_.text()); !known.ok())
+    return absl::FailedPreconditionError(known.message());
+  return absl::UnavailableError(absl::StrCat("no controller has set up the model ", model_.text(), " yet"));
 }
 
 absl::StatusOr<pb::ClusterConfig> Operator::ReadConfig() {
@@ -136,17 +143,22 @@ absl::Status Operator::CheckNoCopy() {
 
 absl::StatusOr<ClusterState> Operator::ReadState(std::vector<std::string> keys) {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = std::move(keys)}, kEtcdTimeout));
-  ClusterState state{.model = model_};
+  ClusterState state;
   for (const auto& [key, value] : result.values) state.Apply({key, value});
   return state;
 }
 
 absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
   ASSIGN_OR_RETURN(ClusterState state, ReadState());
+  if (!model_.is_default()) RETURN_IF_ERROR(ReadRecord().status());
+  for (const ModelName& other : OtherModels(state.record.value_or(pb::Record()).lineup())) {
+    ASSIGN_OR_RETURN(ClusterState part, ReadState(ModelState::Keys(other)));
+    state.others.merge(part.others);
+  }
   const absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
   state.alarms =
       alarms.value_or(std::vector{absl::StrCat("cannot read etcd's alarms: ", alarms.status().message())});
-  return BuildStatus(state);
+  return BuildStatus(state, model_);
 }
 
 absl::StatusOr<pb::Record> Operator::Swap(
@@ -172,7 +184,7 @@ absl::StatusOr<pb::Record> Operator::Swap(
 
 absl::StatusOr<pb::Record> Operator::Update(absl::FunctionRef<absl::Status(pb::Record&)> change) {
   return Swap([&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
-    if (!value) return NoRecordError();
+    if (!value) return WhyNoRecord();
     ASSIGN_OR_RETURN(pb::Record record, ParseRecord(*value));
     RETURN_IF_ERROR(change(record));
     return record;

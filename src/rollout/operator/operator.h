@@ -62,7 +62,7 @@ bool HasRetreated(const absl::Status& status);
 class Operator {
  public:
   static absl::StatusOr<Operator> Open(const std::vector<std::string>& etcd, const std::string& store,
-                                       const Security& security);
+                                       const Security& security, ModelName model = {});
   Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment,
            ModelName model = {});
 
@@ -136,6 +136,9 @@ class Operator {
   absl::Status AwaitDrained(const std::vector<std::string>& names,
                             absl::FunctionRef<void(size_t, std::string_view)> on_progress);
 
+  // Changes the models or the routes, with a function of lineup.h, and returns once the gateways go by that.
+  absl::Status ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change);
+
   // Rebuilds the record from the store, after etcd was wiped or restored. Harmless at other times.
   // `adopt_store` first brings a store that is behind the record up to it, which else is refused.
   absl::StatusOr<Recovery> Recover(bool adopt_store = false);
@@ -174,7 +177,9 @@ class Operator {
   // A controller raises a record that is behind its own store. So if none does, `stored` is of another.
   absl::Status AwaitCatchUp(const Fence& stored);
   absl::StatusOr<ClusterState> ReadState(std::vector<std::string> keys);
-  absl::StatusOr<ClusterState> ReadState() { return ReadState(ClusterState::Keys(model_)); }
+  absl::StatusOr<ClusterState> ReadState() { return ReadState(ClusterState::Keys()); }
+  // The error for an etcd that lacks this model's record.
+  absl::Status WhyNoRecord();
 
   std::shared_ptr<Etcd> etcd_;
   std::shared_ptr<Store> store_;

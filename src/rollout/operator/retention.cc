@@ -55,7 +55,8 @@ absl::Status Operator::AwaitSweep(absl::FunctionRef<absl::StatusOr<bool>(const p
                         }).status();
   const auto swept = [&](const pb::Record&) -> absl::StatusOr<bool> {
     ASSIGN_OR_RETURN(const ClusterState state, ReadState({keys::RollbackTargets(model_)}));
-    return state.rollback_targets.ids().empty() ? false : done(state.rollback_targets);
+    const pb::GenerationIds& targets = state.Of(model_).rollback_targets;
+    return targets.ids().empty() ? false : done(targets);
   };
   if (status.ok()) status = Await(swept, nullptr, environment_->Now() + kPatienceWithSweep);
   if (status.ok()) return status;

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "absl/base/no_destructor.h"
 #include "absl/strings/strip.h"
+#include "base/status.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/short_status.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/record.h"
 
 namespace genpin {
@@ -17,6 +20,19 @@ void Put(Map& map, std::string_view name, const std::optional<std::string>& valu
   if (!value || !map[key].ParseFromString(*value)) map.erase(key);
 }
 
+void ApplyTo(ModelState& state, const ModelName& model, const Etcd::Entry& entry) {
+  const std::string value = entry.value.value_or("");
+  if (entry.key == keys::Record(model)) {
+    state.record = entry.value ? ParseRecord(value) : NoRecordError();
+  } else if (entry.key == keys::WaitingFor(model)) {
+    state.waiting_for = value;
+  } else if (entry.key == keys::WaitReason(model)) {
+    if (!pb::WaitReason_Parse(value, &state.wait_reason)) state.wait_reason = pb::WAIT_NOTHING;
+  } else if (entry.key == keys::RollbackTargets(model)) {
+    if (!state.rollback_targets.ParseFromString(value)) state.rollback_targets.Clear();
+  }
+}
+
 }  // namespace
 
 absl::Status NoRecordError() {
@@ -25,18 +41,16 @@ absl::Status NoRecordError() {
       "controller");
 }
 
-std::vector<std::string> ClusterState::Keys(const ModelName& model) {
-  return {keys::Record(model),
-          keys::kLeader,
-          keys::WaitingFor(model),
-          keys::WaitReason(model),
-          keys::kPeaks,
-          keys::RollbackTargets(model),
-          keys::kStatuses,
-          keys::kPlans,
-          keys::kControllers,
-          keys::kTakedownObstacle,
-          absl::StrCat(keys::kTakedownQueue, keys::kTickets)};
+std::vector<std::string> ModelState::Keys(const ModelName& model) {
+  return {keys::Record(model), keys::WaitingFor(model), keys::WaitReason(model),
+          keys::RollbackTargets(model)};
+}
+
+std::vector<std::string> ClusterState::Keys() {
+  std::vector<std::string> all = ModelState::Keys({});
+  all.insert(all.end(), {keys::kLeader, keys::kPeaks, keys::kStatuses, keys::kPlans, keys::kControllers,
+                         keys::kTakedownObstacle, absl::StrCat(keys::kTakedownQueue, keys::kTickets)});
+  return all;
 }
 
 void ClusterState::Apply(const Etcd::Entry& entry) {
@@ -50,26 +64,86 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     Put(controllers, key, entry.value);
   } else if (key == keys::kPlansStamp) {
     plans_stamp.value = entry.value;
-  } else if (key == keys::Record(model)) {
-    record_entry.value = entry.value;
-    record = entry.value ? ParseRecord(*entry.value) : NoRecordError();
   } else if (key == keys::kLeader) {
     leader = entry.value.value_or("");
     leader.resize(std::min(leader.size(), leader.rfind('#')));
-  } else if (key == keys::WaitingFor(model)) {
-    waiting_for = entry.value.value_or("");
-  } else if (key == keys::WaitReason(model)) {
-    if (!pb::WaitReason_Parse(entry.value.value_or(""), &wait_reason)) wait_reason = pb::WAIT_NOTHING;
   } else if (key == keys::kPeaks) {
     if (!peaks.ParseFromString(entry.value.value_or(""))) peaks.Clear();
-  } else if (key == keys::RollbackTargets(model)) {
-    if (!rollback_targets.ParseFromString(entry.value.value_or(""))) rollback_targets.Clear();
   } else if (key == keys::kTakedownObstacle) {
     takedown_obstacle = entry.value.value_or("");
   } else if (absl::ConsumePrefix(&key, keys::kTakedownQueue) && absl::ConsumePrefix(&key, keys::kTickets)) {
     const auto ticket = queued_takedowns.emplace(key).first;
     if (!entry.value) queued_takedowns.erase(ticket);
+  } else if (absl::ConsumePrefix(&key, keys::kAll)) {
+    if (entry.key == keys::kRecord) record_entry.value = entry.value;
+    const absl::StatusOr<ModelName> owner = ModelName::Parse(key.substr(0, key.find('/')));
+    if (owner.ok()) ApplyTo(owner->is_default() ? *this : others[*owner], *owner, entry);
   }
+}
+
+const ModelState& ClusterState::Of(const ModelName& one) const {
+  static const absl::NoDestructor<ModelState> kNone;
+  if (one.is_default()) return *this;
+  return others.contains(one) ? others.at(one) : *kNone;
+}
+
+std::vector<ModelName> ClusterState::Models() const {
+  std::vector<ModelName> models(1);
+  if (!record.ok()) return models;
+  for (const ModelName& one : OtherModels(record->lineup())) {
+    if (Of(one).record.ok()) models.push_back(one);
+  }
+  return models;
+}
+
+ClusterState ClusterState::For(const ModelName& one) const {
+  ClusterState narrow = *this;
+  narrow.model = one;
+  static_cast<ModelState&>(narrow) = Of(one);
+  for (auto& [name, node] : narrow.nodes) NarrowTo(one, node);
+  if (!one.is_default() && record.ok() && narrow.record.ok()) {
+    SetTakedownsInForce(*narrow.record, TakedownsInForce(*record));
+    *narrow.record->mutable_drained() = record->drained();
+  }
+  return narrow;
+}
+
+double RateOf(const ModelName& model, const pb::NodeStatus& gateway) {
+  double rest = gateway.requests_per_second();
+  for (const pb::ModelStatus& other : gateway.models()) {
+    if (other.name() == model.text()) return other.requests_per_second();
+    rest -= other.requests_per_second();
+  }
+  // The rates are not taken at one instant.
+  return model.is_default() && (gateway.models().empty() || rest >= 1) ? rest : 0;
+}
+
+void NarrowTo(const ModelName& model, pb::NodeStatus& node) {
+  if (IsGateway(node)) node.set_requests_per_second(RateOf(model, node));
+  if (model.is_default()) return;
+  const auto found = std::ranges::find(node.models(), model.text(), &pb::ModelStatus::name);
+  const pb::ModelStatus& own = found == node.models().end() ? pb::ModelStatus::default_instance() : *found;
+  *node.mutable_floor() = own.floor();
+  *node.mutable_canary() = own.canary();
+  *node.mutable_canary_report() = own.canary_report();
+  *node.mutable_trial() = own.trial();
+  *node.mutable_attributes_in_use() = own.attributes_in_use();
+  node.set_epoch(own.epoch());
+  node.clear_takedowns();
+}
+
+absl::StatusOr<std::map<ModelName, pb::Record>> ReadOtherRecords(Etcd& etcd, const pb::Lineup& lineup) {
+  std::map<ModelName, pb::Record> records;
+  if (lineup.models().empty()) return records;
+  Etcd::Transaction reading;
+  for (const ModelName& model : OtherModels(lineup)) reading.reads.push_back(keys::Record(model));
+  ASSIGN_OR_RETURN(const Etcd::Result found, etcd.Run(reading, std::chrono::seconds(3)));
+  for (const ModelName& model : OtherModels(lineup)) {
+    if (const std::optional<std::string> value = found.Find(keys::Record(model))) {
+      ASSIGN_OR_RETURN(records[model], ParseRecord(*value));
+    }
+  }
+  return records;
 }
 
 std::string TakedownsWaitFor(const ClusterState& state) {

@@ -23,19 +23,35 @@ using Plans = std::map<std::string, pb::NodePlan, std::less<>>;
 // What to tell an operator when etcd has no record.
 absl::Status NoRecordError();
 
-struct ClusterState {
-  // The keys that `status` needs.
-  static std::vector<std::string> Keys(const ModelName& model = {});
+// What each model has for itself.
+struct ModelState {
+  static std::vector<std::string> Keys(const ModelName& model);
+
+  absl::StatusOr<pb::Record> record = NoRecordError();
+  std::string waiting_for;
+  pb::WaitReason wait_reason = pb::WAIT_NOTHING;
+  pb::GenerationIds rollback_targets;
+};
+
+// Its base is the state of `model`.
+struct ClusterState : ModelState {
+  // The keys that `status` needs, but for those of other models.
+  static std::vector<std::string> Keys();
 
   void Apply(const Etcd::Entry& entry);
 
-  ModelName model;  // whose record, wait and rollback targets these are; it must not change
-  absl::StatusOr<pb::Record> record = NoRecordError();
+  // These three need a state that is not itself the result of For.
+  const ModelState& Of(const ModelName& one) const;
+  // `default`, and then the others of the lineup that have a record.
+  std::vector<ModelName> Models() const;
+  // A copy, as if the cluster had only that model. Its record also has the takedowns and the drained names,
+  // and so is not for writing.
+  ClusterState For(const ModelName& one) const;
+
+  ModelName model;
+  std::map<ModelName, ModelState> others;
   std::string leader;  // a controller's name; empty if none leads
-  std::string waiting_for;
-  pb::WaitReason wait_reason = pb::WAIT_NOTHING;
   pb::TrafficPeaks peaks;
-  pb::GenerationIds rollback_targets;
   std::set<std::string> queued_takedowns;  // their digests
   std::string takedown_obstacle;
   std::vector<std::string> alarms;  // etcd's own, which are under no key
@@ -43,9 +59,17 @@ struct ClusterState {
   Plans plans;
   std::map<std::string, pb::ControllerReport, std::less<>> controllers;
   // As etcd holds them, for a write to expect.
-  Etcd::Entry record_entry{keys::Record(model)};
+  Etcd::Entry record_entry{keys::kRecord};
   Etcd::Entry plans_stamp{keys::kPlansStamp};
 };
+
+// Makes a node's status say what it would if the cluster had only that model.
+void NarrowTo(const ModelName& model, pb::NodeStatus& node);
+// The requests of that model that a gateway answers in a second.
+double RateOf(const ModelName& model, const pb::NodeStatus& gateway);
+
+// The records of the lineup's models, as far as etcd has them.
+absl::StatusOr<std::map<ModelName, pb::Record>> ReadOtherRecords(Etcd& etcd, const pb::Lineup& lineup);
 
 // Whether a controller before 0.5.0 leads. What only later leaders write is then the word of one that has
 // gone.

@@ -26,11 +26,13 @@ inline std::string RollbackTargets(const ModelName& model) { return OfModel(mode
 
 // All models share the rest.
 
-// Holds all of the following, and the keys of the model `default`. Controllers watch it whole, so that what
+// Holds all keys. Controllers watch it whole, so that what
 // they see is of one revision.
-inline constexpr char kAll[] = "/genpin/default/";
+inline constexpr char kAll[] = "/genpin/";
 // The Record of the model `default`, for those who read what it says of the whole cluster.
 inline constexpr char kRecord[] = "/genpin/default/record";
+// A text that the leader changes when the record of another model has changed. Nodes watch it in their place.
+inline constexpr char kModelsStamp[] = "/genpin/default/models_stamp";
 // The leading controller, as the text NAME#NONCE, under its lease. Everyone may watch it.
 inline constexpr char kLeader[] = "/genpin/default/leader";
 // The TrafficPeaks, written by the leader.

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_replace.h"
 
 namespace genpin {
 
@@ -20,6 +22,16 @@ absl::StatusOr<ModelName> ModelName::Parse(std::string_view name) {
   }
   std::ranges::copy(name, model.stored_.begin());
   return model;
+}
+
+std::string NamingModel(std::string_view message, const ModelName& model) {
+  std::string text(message);
+  if (model.is_default() || absl::StrContains(text, " --model ")) return text;
+  for (const char* command : {"publish", "rollback", "promote", "accept", "abort", "status", "keep"}) {
+    const std::string advice = absl::StrCat("`genpin ", command);
+    absl::StrReplaceAll({{advice, absl::StrCat(advice, " --model ", model.text())}}, &text);
+  }
+  return text;
 }
 
 }  // namespace genpin

@@ -9,12 +9,14 @@
 // first model, `default`, which therefore always exists. Its record and its markers also carry what is about
 // the whole cluster: the version of the takedown list, and the drained names. Other models leave those empty.
 //
-// StoreLayout, Operator, RolloutDriver and ClusterState each act for one model, which is fixed when they are
+// StoreLayout, Operator and RolloutDriver each act for one model, which is fixed when they are
 // made. Takedowns, drains and recovery need the ones for `default`. The store's clean-up acts for all models.
-// Nodes and controllers follow only `default`, and no command creates another.
+// lineup.h says which models there are.
 #pragma once
 
 #include <array>
+#include <compare>
+#include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
@@ -34,7 +36,8 @@ class ModelName {
   // For a message's field. It is empty for `default`, as in all that earlier releases wrote.
   std::string_view stored() const { return stored_.data(); }
 
-  bool operator==(const ModelName&) const = default;
+  // `default` comes first.
+  auto operator<=>(const ModelName&) const = default;
 
  private:
   static constexpr std::string_view kDefault = "default";
@@ -42,5 +45,8 @@ class ModelName {
 
   std::array<char, kLongest + 1> stored_{};  // in place, so that a StoreLayout stays cheap to copy
 };
+
+// Gives --model to each command that a message advises, and that acts on one model.
+std::string NamingModel(std::string_view message, const ModelName& model);
 
 }  // namespace genpin

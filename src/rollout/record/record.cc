@@ -152,6 +152,14 @@ absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig&
                    config.cluster_id(), "; check --etcd and --store. Each cluster needs an etcd of its own"));
 }
 
+absl::Status CheckUpgraded(const pb::Record& record, std::string_view what) {
+  if (record.format() >= kRecordFormat) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat(what,
+                   " needs every node and controller to run 0.6.0 or later; finish the upgrade, which "
+                   "`genpin status` shows, and try again a minute later"));
+}
+
 bool IsAcknowledged(const pb::Record& record, const Fence& fence) {
   return record.acknowledged() >= fence.floor.id && record.acknowledged_takedowns() >= fence.takedowns &&
          std::max(record.acknowledged(), record.announced_canary()) >= fence.canary.id;

@@ -74,6 +74,9 @@ pb::Record NewRecord(const pb::ClusterConfig& config);
 // `config` is the store's.
 absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config);
 
+// Refuses `what` while a release before 0.6 may be running.
+absl::Status CheckUpgraded(const pb::Record& record, std::string_view what);
+
 bool IsAcknowledged(const pb::Record& record, const Fence& fence);
 
 // Null once the generation has dropped out of the history.

@@ -101,7 +101,7 @@ TEST(Record, EveryFieldOfFormat1KeepsItsMeaning) {
 }
 
 TEST(Status, IdsAreNumbersOrNull) {
-  ClusterState state{.record = NewRecord({})};
+  ClusterState state{{.record = NewRecord({})}};
   state.record->mutable_floor()->set_id(7);
   EXPECT_THAT(StatusJson(BuildStatus(state)),
               HasSubstr(R"("serving":7,"staged":null,"acknowledged":null,"waiting_for":"a controller)"));

@@ -111,7 +111,7 @@ class Feature(_message.Message):
     def __init__(self, ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., strings: _Optional[_Iterable[str]] = ..., doubles: _Optional[_Iterable[float]] = ...) -> None: ...
 
 class CandidatesResponse(_message.Message):
-    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "vector_index", "item_vectors", "applied_fields", "explanation")
+    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "model", "vector_index", "item_vectors", "applied_fields", "explanation")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     SCORES_FIELD_NUMBER: _ClassVar[int]
@@ -122,6 +122,7 @@ class CandidatesResponse(_message.Message):
     TRAINING_RUN_FIELD_NUMBER: _ClassVar[int]
     CURRENCY_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    MODEL_FIELD_NUMBER: _ClassVar[int]
     VECTOR_INDEX_FIELD_NUMBER: _ClassVar[int]
     ITEM_VECTORS_FIELD_NUMBER: _ClassVar[int]
     APPLIED_FIELDS_FIELD_NUMBER: _ClassVar[int]
@@ -136,11 +137,12 @@ class CandidatesResponse(_message.Message):
     training_run: str
     currency: Currency
     position: int
+    model: str
     vector_index: _containers.RepeatedScalarFieldContainer[int]
     item_vectors: _containers.RepeatedScalarFieldContainer[float]
     applied_fields: _containers.RepeatedScalarFieldContainer[int]
     explanation: Explanation
-    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ...) -> None: ...
+    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., model: _Optional[str] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ...) -> None: ...
 
 class Explanation(_message.Message):
     __slots__ = ("reason", "message", "failed_conditions", "score", "vector_index", "shard", "rank", "rank_is")
@@ -211,11 +213,13 @@ class Refusal(_message.Message):
         REQUIRE_COMPLETE: _ClassVar[Refusal.Reason]
         MIN_POSITION: _ClassVar[Refusal.Reason]
         LIKE_ITEM_IDS: _ClassVar[Refusal.Reason]
+        MODEL: _ClassVar[Refusal.Reason]
     REASON_UNSPECIFIED: Refusal.Reason
     MIN_GENERATION: Refusal.Reason
     REQUIRE_COMPLETE: Refusal.Reason
     MIN_POSITION: Refusal.Reason
     LIKE_ITEM_IDS: Refusal.Reason
+    MODEL: Refusal.Reason
     TAG_FIELD_NUMBER: _ClassVar[int]
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]

@@ -38,7 +38,8 @@ TEST_F(OldViews, NoRolloutIsTakenOverOnAViewFromBeforeAnothersWrite) {
 }
 
 TEST_F(OldViews, ANewLeaderGivesNodesThatHaveAPlanALeaseToReturn) {
-  ClusterState state{.nodes = Nodes()};
+  ClusterState state;
+  state.nodes = Nodes();
   for (const auto& [name, node] : state.nodes) state.plans[name] = {};
   EXPECT_FALSE(NodesMayBeReturning(state, 0s));
   state.nodes.erase("gb");

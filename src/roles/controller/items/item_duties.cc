@@ -48,17 +48,29 @@ std::vector<std::string> RelaysIn(const ClusterState& state) {
   return addresses;
 }
 
+// The log notes when this one was staged. Any other is held for all additions that it lacks.
+uint64_t NewestStaged(const ClusterState& state) {
+  uint64_t newest = 0;
+  for (const ModelName& model : state.Models())
+    newest = std::max(newest, state.Of(model).record->staged().id());
+  return newest;
+}
+
 }  // namespace
 
 ItemDuties::ItemDuties(Etcd& etcd, StoreLayout catalog, Led led)
     : etcd_(etcd),
       catalog_(catalog),
       led_(std::move(led)),
-      gap_(etcd, catalog),
       writer_(std::bind_front(&ItemDuties::KeepWriting, this)),
       gap_watcher_(std::bind_front(&ItemDuties::KeepWatchingGap, this)),
       packer_(std::bind_front(&ItemDuties::KeepPacking, this)),
       trimmer_(std::bind_front(&ItemDuties::KeepTrimming, this)) {}
+
+GapWatch& ItemDuties::gap(const ModelName& model) {
+  const absl::MutexLock lock(mutex_);
+  return gaps_.try_emplace(model, etcd_, catalog_).first->second;
+}
 
 void ItemDuties::KeepWriting(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
@@ -89,7 +101,7 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
     const auto step = [&]() -> absl::StatusOr<bool> {
       RETURN_IF_ERROR(CheckCurrentStore(catalog_, *state->record));
       return writer.Step(
-          state->record->staged().id(),
+          NewestStaged(*state),
           [&](const pb::ItemChange& change) { return room.Take(*state, change, began); }, RelaysIn(*state));
     };
     const absl::StatusOr<bool> worked = step();
@@ -105,7 +117,13 @@ void ItemDuties::KeepWatchingGap(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
   while (Pause(stop, kGapInterval)) {
     const std::shared_ptr<const ClusterState> state = led_();
-    const absl::Status status = state == nullptr ? absl::OkStatus() : gap_.Look(*state->record);
+    if (state == nullptr) continue;
+    absl::Status status;
+    for (const ModelName& model : state->Models()) {
+      pb::Record record = *state->Of(model).record;
+      SetTakedownsInForce(record, TakedownsInForce(*state->record));
+      status.Update(gap(model).Look(record));
+    }
     LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
         << "cannot compare the staged generation with the item log: " << status.message();
   }
@@ -144,7 +162,7 @@ void ItemDuties::KeepTrimming(const std::stop_token& stop) {
     const std::optional<std::string> value = found.Find(keys::kRecord);
     ASSIGN_OR_RETURN(const pb::Record record, value ? ParseRecord(*value) : NoRecordError());
     RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
-    return ReadKeptGenerations(catalog_, record);
+    return ReadKeptGenerations(etcd_, catalog_, record);
   };
   while (Pause(stop, kTrimInterval)) {
     const absl::Status status = trimmer.Sweep(read_kept);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <thread>
 
@@ -17,7 +18,7 @@ class ItemDuties {
   using Led = std::function<std::shared_ptr<const ClusterState>()>;
   ItemDuties(Etcd& etcd, StoreLayout catalog, Led led);
 
-  const GapWatch& gap() const { return gap_; }
+  GapWatch& gap(const ModelName& model);
 
  private:
   void KeepWriting(const std::stop_token& stop);
@@ -29,7 +30,8 @@ class ItemDuties {
   Etcd& etcd_;
   const StoreLayout catalog_;
   const Led led_;
-  GapWatch gap_;
+  absl::Mutex mutex_;
+  std::map<ModelName, GapWatch> gaps_ ABSL_GUARDED_BY(mutex_);
   std::jthread writer_;
   std::jthread gap_watcher_;
   std::jthread packer_;

@@ -85,15 +85,18 @@ Operator ItemService::NewOperator(Environment& environment) const {
 absl::StatusOr<std::shared_ptr<const ItemService::Kept>> ItemService::ReadKept() {
   const Instant now = BootClock::now();
   ASSIGN_OR_RETURN(pb::Record record, NewOperator().ReadRecord());
+  ASSIGN_OR_RETURN(const auto others, ReadOtherRecords(etcd_, record.lineup()));
+  std::vector in_use = {KeyOf(record.floor()), KeyOf(record.staged())};
+  for (const auto& [model, other] : others)
+    in_use.insert(in_use.end(), {KeyOf(other.floor()), KeyOf(other.staged())});
   {
     const absl::MutexLock lock(mutex_);
-    if (kept_ && now - kept_->read_at < kKeptLife && KeyOf(kept_->record.floor()) == KeyOf(record.floor()) &&
-        KeyOf(kept_->record.staged()) == KeyOf(record.staged()))
-      return kept_;
+    if (kept_ && now - kept_->read_at < kKeptLife && kept_->in_use == in_use) return kept_;
   }
-  ASSIGN_OR_RETURN(std::vector<KeptGeneration> generations, ReadKeptGenerations(catalog_, record));
+  ASSIGN_OR_RETURN(std::vector<KeptGeneration> generations, ReadKeptGenerations(etcd_, catalog_, record));
   const absl::MutexLock lock(mutex_);
-  return kept_ = std::make_shared<const Kept>(std::move(record), std::move(generations), now);
+  return kept_ =
+             std::make_shared<const Kept>(std::move(record), std::move(in_use), std::move(generations), now);
 }
 
 // The runs are read afterwards, so that a writer learns of each that was staged before its addition.

@@ -26,6 +26,7 @@ class ItemService {
   using Calls = CallQueue::Calls;
   struct Kept {
     pb::Record record;
+    std::vector<GenerationKey> in_use;  // by any model
     std::vector<KeptGeneration> generations;
     Instant read_at;
   };

@@ -138,15 +138,16 @@ uint64_t BytesDone(const pb::NodeStatus& node) {
 
 }  // namespace
 
-std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, const LiveNodes& nodes,
+std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, const LiveNodes& nodes,
                                                       Sources& all) {
   std::vector<Need> needs;
   std::set<std::string> confined;
+  const pb::Record& record = records.first();
   for (const auto& [name, node] : nodes) {
     if (IsFetchingWell(node) && (confined_.contains(name) || SeveralPeersFailed(node))) confined.insert(name);
   }
   confined_ = std::move(confined);
-  for (const pb::GenerationRef& generation : {record.floor(), record.staged()}) {
+  for (const pb::GenerationRef& generation : records.Wanted()) {
     const std::vector<Group> groups = GroupsOf(nodes, record.config(), generation);
     for (uint32_t index = 0; index < groups.size(); ++index) {
       std::vector<Source*>& sources = all.of_groups.emplace_back();
@@ -171,7 +172,7 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, 
   // file, so the gateways start first. A node that has had its turn goes behind one that has not.
   const auto rank = [&](const Need& need) {
     const auto reader = readers_.find(need.name());
-    return std::tuple(need.id() != record.floor().id(), std::min(need.ready, kCopiesForACutover),
+    return std::tuple(!records.IsFloor(need.id()), std::min(need.ready, kCopiesForACutover),
                       !IsGateway(*need.node),
                       reader == readers_.end() ? Instant::min() : reader->second.progressed);
   };
@@ -192,9 +193,10 @@ bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, uint
   return now - reader.progressed < kStallTime;
 }
 
-void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans) {
+void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instant now, Plans& plans) {
+  const pb::Record& record = records.first();
   Sources sources;
-  std::vector<Need> needs = NeedsOf(record, nodes, sources);
+  std::vector<Need> needs = NeedsOf(records, nodes, sources);
   Usage usage;
   absl::flat_hash_map<std::string_view, size_t> nodes_on_host;
   for (const pb::NodeStatus& node : std::views::values(nodes)) ++nodes_on_host[node.member().host()];
@@ -205,12 +207,12 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
       size_t{1} + ShardCount(record.has_staged() ? record.staged() : record.floor(), record.config());
   const size_t slots = std::min({size_t{cap_.readers}, groups, turns});
   const auto has_turn = [&](const Need& need) {
-    return need.id() == record.floor().id() ||
+    return records.IsFloor(need.id()) ||
            Admits(usage.staging[need.host()], StagingSlots(nodes_on_host[need.host()]), need.name());
   };
   // An empty address means the store.
   const auto give = [&](Need& need, std::string_view peer_address) {
-    const bool staging = need.id() != record.floor().id();
+    const bool staging = !records.IsFloor(need.id());
     const bool from_store = peer_address.empty();
     const size_t host_slots = StagingSlots(nodes_on_host[need.host()]);
     Usage::Queue& queue = usage.queues[need.name()];
@@ -253,7 +255,8 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
       give(need, order->second->peer_address());
   }
   // In each generation the store's readers come first, as the others wait for them.
-  for (const uint64_t id : {record.floor().id(), record.staged().id()}) {
+  for (const pb::GenerationRef& generation : records.Wanted()) {
+    const uint64_t id = generation.id();
     const auto open = [&](const Need& need) {
       return need.id() == id && !need.order && !usage.queues[need.name()].full(groups) && has_turn(need);
     };

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/clock.h"
-#include "rollout/record/cluster_state.h"
+#include "roles/controller/placement/records.h"
 
 namespace genpin {
 
@@ -30,7 +30,7 @@ class FetchPlanner {
   explicit FetchPlanner(StoreCap cap) : cap_(cap) {}
 
   // Rewrites the orders in `plans`, where each live node must have one.
-  void Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans);
+  void Update(const Records& records, const LiveNodes& nodes, Instant now, Plans& plans);
 
  private:
   struct Source;
@@ -43,7 +43,7 @@ class FetchPlanner {
   };
 
   // Most urgent first.
-  std::vector<Need> NeedsOf(const pb::Record& record, const LiveNodes& nodes, Sources& all);
+  std::vector<Need> NeedsOf(const Records& records, const LiveNodes& nodes, Sources& all);
   bool StillGood(const Need& need, const pb::FetchOrder& order, uint64_t bytes_done, Instant now);
 
   StoreCap cap_;

@@ -23,7 +23,13 @@ Handover::Handover(const LiveNodes& nodes, const Reach& reach) : reach_(reach) {
 
 bool Handover::MustKeep(const LayoutTurn& turn, const Machine& machine, uint32_t shard,
                         std::span<const Machine* const> owners) {
-  const pb::Record& record = turn.record;
+  return absl::c_any_of(turn.records, [&](const pb::Record* record) {
+    return IsNeededBy(*record, turn, machine, shard, owners);
+  });
+}
+
+bool Handover::IsNeededBy(const pb::Record& record, const LayoutTurn& turn, const Machine& machine,
+                          uint32_t shard, std::span<const Machine* const> owners) {
   const auto holds = [&](const pb::GenerationRef& generation) {
     return turn.Has(generation) && IsReady(*machine.node, generation, shard);
   };
@@ -83,7 +89,7 @@ const Handover::Successors& Handover::SuccessorsFor(const LayoutTurn& turn,
   successors.needed = owners.size() - std::min(starting, owners.size() / kOneStartingIn);
   successors.with_stand_ins = successors.ready;
   // A stand-in's staged copy may go at any moment, to make room.
-  if (generation.id() != turn.record.floor().id()) return successors;
+  if (!turn.records.IsFloor(generation.id())) return successors;
   for (const Machine& other : turn.machines) {
     if (!other.drained && absl::c_binary_search(turn.Of(other).leaving(), shard) &&
         keeps(other, /*as_its_own=*/false))

@@ -30,6 +30,8 @@ class Handover {
     size_t needed = 0;  // to carry the load
   };
 
+  bool IsNeededBy(const pb::Record& record, const LayoutTurn& turn, const Machine& machine, uint32_t shard,
+                  std::span<const Machine* const> owners);
   const Successors& SuccessorsFor(const LayoutTurn& turn, const pb::GenerationRef& generation, uint32_t shard,
                                   std::span<const Machine* const> owners);
 

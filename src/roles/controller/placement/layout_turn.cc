@@ -1,6 +1,9 @@
 #include "roles/controller/placement/layout_turn.h"
 
 #include <algorithm>
+#include <map>
+
+#include "rollout/record/record.h"
 
 namespace genpin {
 namespace {
@@ -10,16 +13,32 @@ constexpr double kMemoryForShards = 0.9;
 
 }  // namespace
 
-uint64_t LayoutTurn::ShardBytes(uint64_t newest) const {
-  uint64_t bytes = 0;
+uint64_t LayoutTurn::ShardBytes(bool only_floors) const {
+  std::map<const pb::Record*, uint64_t> by_model;
+  const auto model_of = [&](uint64_t id) {
+    const auto found =
+        absl::c_find_if(records, [&](const pb::Record* one) { return FindInHistory(*one, id) != nullptr; });
+    return found == records.end() ? &record : *found;
+  };
+  std::map<uint64_t, uint64_t> by_id;
   for (const Machine& machine : machines) {
     if (machine.node == nullptr) continue;
     for (const pb::GenerationStatus& held : machine.node->generations()) {
-      if (held.load_bytes() > bytes && Has(held.generation()) && held.generation().id() <= newest)
-        bytes = held.load_bytes();
+      if (!Has(held.generation())) continue;
+      uint64_t& bytes = by_id[held.generation().id()];
+      bytes = std::max(bytes, held.load_bytes());
     }
   }
-  return bytes;
+  uint64_t largest = 0;
+  for (const auto& [id, bytes] : by_id) {
+    const pb::Record* const model = model_of(id);
+    if (only_floors && id > model->floor().id()) continue;
+    by_model[model] = std::max(by_model[model], bytes);
+    largest = std::max(largest, bytes);
+  }
+  uint64_t sum = largest;
+  for (const auto& [model, bytes] : by_model) sum += bytes;
+  return sum / 2;
 }
 
 size_t LayoutTurn::ShardsThatFit(const Machine& machine, uint64_t bytes) const {

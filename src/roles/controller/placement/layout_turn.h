@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/algorithm/container.h"
+#include "roles/controller/placement/records.h"
 #include "roles/controller/placement/roll_call.h"
 #include "rollout/record/fleet/assignment.h"
 
@@ -32,8 +33,13 @@ struct LayoutTurn {
     return absl::c_count_if(machines, [&](const Machine& one) { return !one.drained && one.*which; });
   }
 
-  // The largest shard's, of the generations up to `newest`. 0 until some node knows.
-  uint64_t ShardBytes(uint64_t newest = UINT64_MAX) const;
+  bool HasAFloor() const {
+    return absl::c_any_of(records, [&](const pb::Record* one) { return Has(one->floor()); });
+  }
+
+  // Half of what the largest shard takes, with one generation of each model and one more that is rolling out.
+  // 0 until some node knows.
+  uint64_t ShardBytes(bool only_floors = false) const;
   // With two generations of each. All of them where the machine's memory or the size is not known.
   size_t ShardsThatFit(const Machine& machine, uint64_t bytes) const;
   static bool HasKnownMemory(const Machine& machine);
@@ -44,6 +50,7 @@ struct LayoutTurn {
   const uint32_t shards;
   // False while replicas that seem lost may well not be: after a loss of etcd, and while most fail.
   const bool losses_known;
+  const Records records = record;
   const uint64_t shard_bytes = ShardBytes();
 };
 

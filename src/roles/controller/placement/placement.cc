@@ -55,10 +55,13 @@ void AddReadyCopies(const pb::Record& record, const pb::NodeStatus& node, pb::As
 
 // This lets no copy go that is of use: a node unloads a generation by itself, and its layout goes afterwards.
 // A rollback finds the predecessor's on the disks.
-void DropUnusedLayouts(const pb::Record& record, const pb::NodeStatus& node, pb::Assignment& assignment) {
+void DropUnusedLayouts(const Records& records, const pb::NodeStatus& node, pb::Assignment& assignment) {
+  const pb::Record& record = records.first();
   std::set<uint32_t> used = {ShardCount(record)};
-  for (const pb::GenerationRef& generation : {record.staged(), record.predecessor()}) {
-    if (generation.id() != 0) used.insert(ShardCount(generation, record.config()));
+  for (const pb::Record* one : records) {
+    for (const pb::GenerationRef& generation : {one->floor(), one->staged(), one->predecessor()}) {
+      if (generation.id() != 0) used.insert(ShardCount(generation, record.config()));
+    }
   }
   for (const pb::GenerationStatus& held : node.generations()) {
     if (held.generation().id() >= record.predecessor().id())
@@ -103,7 +106,7 @@ Moves MovesOf(const LayoutTurn& turn, const Machine& machine) {
   if (!layout.leaving().empty()) return Moves::kBack;
   const size_t two_sets = std::min<size_t>(turn.shards, (2 * layout.shards_size()) + 1);
   const bool has_room =
-      !turn.record.has_staged() || turn.ShardsThatFit(machine, turn.shard_bytes) >= two_sets;
+      !turn.records.AnyStaged() || turn.ShardsThatFit(machine, turn.shard_bytes) >= two_sets;
   return has_room ? Moves::kForAny : Moves::kForCopies;
 }
 
@@ -171,7 +174,7 @@ void StandIn(const LayoutTurn& turn, const Cut& cut) {
   const std::vector<uint32_t> needy = ShardsInNeed(turn);
   if (needy.empty()) return;
   // What serves goes before a staged generation, which may be too large for any machine.
-  const uint64_t shard_bytes = turn.ShardBytes(turn.record.floor().id());
+  const uint64_t shard_bytes = turn.ShardBytes(/*only_floors=*/true);
   const auto held = [&](const Machine& one) {
     return turn.Of(one).shards_size() + turn.Of(one).leaving_size();
   };
@@ -199,10 +202,11 @@ void StandIn(const LayoutTurn& turn, const Cut& cut) {
 }
 
 // `before` is the assignment as it was when the turn began.
-void Conclude(const pb::Record& record, const pb::NodeStatus& node, const std::string& before,
+void Conclude(const Records& records, const pb::NodeStatus& node, const std::string& before,
               pb::NodePlan& plan) {
   pb::Assignment& assignment = *plan.mutable_assignment();
-  DropUnusedLayouts(record, node, assignment);
+  const pb::Record& record = records.first();
+  DropUnusedLayouts(records, node, assignment);
   plan.set_cramped_for(CrampedFor(record, node, plan));
   if (assignment.SerializeAsString() != before) assignment.set_version(assignment.version() + 1);
   if (assignment.version() != node.member().assignment().version() ||
@@ -213,8 +217,9 @@ void Conclude(const pb::Record& record, const pb::NodeStatus& node, const std::s
 
 }  // namespace
 
-pb::PlacementReport Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant now,
+pb::PlacementReport Placement::Update(const Records& records, const LiveNodes& nodes, Instant now,
                                       Plans& plans, const std::set<std::string>& doubted) {
+  const pb::Record& record = records.first();
   const Reach reach(nodes, record.config());
   std::vector<Machine> machines = roll_call_.Take(record, nodes, reach, now, plans);
   for (Machine& machine : machines)
@@ -236,22 +241,24 @@ pb::PlacementReport Placement::Update(const pb::Record& record, const LiveNodes&
       roll_call_.watched_for() >= kExpectedFor || !record.drained().empty() ||
       absl::c_any_of(machines, [](const Machine& one) { return one.standing > Standing::kExpected; });
   std::set<uint32_t> counts = {ShardCount(record)};
-  if (record.has_staged()) counts.insert(ShardCount(record.staged(), record.config()));
+  for (const pb::GenerationRef& generation : records.Wanted()) {
+    if (generation.id() != 0) counts.insert(ShardCount(generation, record.config()));
+  }
   Handover handover(nodes, reach);
   for (const uint32_t shards : counts) {
     LayoutTurn turn{record, machines, shards,
-                    all_known && !roll_call_.incomplete() && !roll_call_.most_fail()};
+                    all_known && !roll_call_.incomplete() && !roll_call_.most_fail(), records};
     pb::PlacementReport unshown;
     pb::PlacementReport& reasons = shards == ShardCount(record) ? report : unshown;
     LeaveOutTheSmallest(turn, row_width_, reasons);
     const Cut cut{shards, static_cast<uint32_t>(ChooseSetCount(turn, row_width_, joins_, reasons))};
     if (cut.sets == 0) continue;
     Assign(turn, cut, ChooseSets(turn, cut), handover);
-    if (turn.Has(record.floor()) && !roll_call_.incomplete()) StandIn(turn, cut);
+    if (turn.HasAFloor() && !roll_call_.incomplete()) StandIn(turn, cut);
   }
   for (size_t index = 0; index < machines.size(); ++index) {
     if (const Machine& one = machines[index]; one.node != nullptr)
-      Conclude(record, *one.node, before[index], *one.plan);
+      Conclude(records, *one.node, before[index], *one.plan);
   }
   return report;
 }

@@ -34,7 +34,7 @@ class Placement {
 
   // Gives each live node a plan for its incarnation, and each replica its shards. No copy is let go in favour
   // of a replica that is `doubted`. Call this at least every few seconds, with a time that never goes back.
-  pb::PlacementReport Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans,
+  pb::PlacementReport Update(const Records& records, const LiveNodes& nodes, Instant now, Plans& plans,
                              const std::set<std::string>& doubted = {});
 
  private:

@@ -62,9 +62,10 @@ absl::Status PlanWriter::Update(const ClusterState& state, Instant now,
                                 const std::set<std::string>& doubted) {
   if (state.plans_stamp.value != stamp_ && now < awaited_until_) return absl::OkStatus();
   const pb::Record& record = *state.record;
+  const Records records(state);
   Plans plans = state.plans;
-  report_ = placement_.Update(record, state.nodes, now, plans, doubted);
-  fetch_planner_.Update(record, state.nodes, now, plans);
+  report_ = placement_.Update(records, state.nodes, now, plans, doubted);
+  fetch_planner_.Update(records, state.nodes, now, plans);
   const Group gateways = Gateways(GroupsOf(state.nodes, record.config()));
   RankGateways(gateways, plans);
   const bool unhurried = StagedIsRollback(record) && AnswersWell(gateways);

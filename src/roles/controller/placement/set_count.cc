@@ -39,7 +39,7 @@ size_t SetsToFit(const LayoutTurn& turn, const Machine& machine) {
 // The same for every machine. None until some node knows a shard's size.
 std::optional<size_t> SetsForMemory(const LayoutTurn& turn) {
   if (absl::c_none_of(turn.machines, LayoutTurn::HasKnownMemory) ||
-      (!turn.Has(turn.record.floor()) && !turn.Has(turn.record.staged()))) {
+      absl::c_none_of(turn.records.Wanted(), [&](const auto& one) { return turn.Has(one); })) {
     return 1;
   }
   if (turn.shard_bytes == 0) return std::nullopt;
@@ -112,7 +112,7 @@ size_t ChooseSetCount(const LayoutTurn& turn, size_t row_width, JoinWave& joins,
   }
   // A first layout that has all the machines that it can use has nothing to wait for.
   if (wanted == present || (present == 0 && working >= widest * replicas)) return wanted;
-  const bool unserved = present == 0 && turn.Has(turn.record.floor());
+  const bool unserved = present == 0 && turn.HasAFloor();
   if (!joins.Wait(unserved ? kLongestUnservedJoinWait : kLongestJoinWait)) return wanted;
   report.set_wait(pb::PlacementReport::JOINERS);
   report.set_sets_wanted(wanted);

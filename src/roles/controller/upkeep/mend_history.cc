@@ -53,6 +53,17 @@ absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb:
   });
 }
 
+absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
+  ASSIGN_OR_RETURN(const pb::Lineup lineup, catalog.ReadLineup());
+  if (lineup.version() <= seen.lineup().version()) return absl::OkStatus();
+  RETURN_IF_ERROR(CheckCurrentStore(catalog, seen));
+  return Amend(etcd, keys::kRecord, seen, [&](pb::Record& record) {
+    if (lineup.version() > record.lineup().version()) *record.mutable_lineup() = lineup;
+    record.set_format(kRecordFormat);
+    return true;
+  });
+}
+
 absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog) {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));

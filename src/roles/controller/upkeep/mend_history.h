@@ -14,6 +14,9 @@ absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Recor
 absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
 // The value of keys::RollbackTargets.
+// Gives the record the store's lineup, if that is newer, as after etcd was restored or a command was killed.
+absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
+
 absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog);
 
 }  // namespace genpin

@@ -49,7 +49,10 @@ absl::Status KeepReserved(Store& store, Keys& kept) {
 absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog, const std::vector<ModelName>& models) {
   Keys digests;
   std::map<std::string, uint64_t> floors;
+  ASSIGN_OR_RETURN(const pb::Lineup lineup, models.size() > 1 ? catalog.ReadLineup() : pb::Lineup());
+  for (const std::string& name : lineup.deleted()) floors[name] = UINT64_MAX;
   for (const ModelName& model : models) {
+    if (floors.contains(std::string(model.stored()))) continue;
     const StoreLayout own(catalog.store(), model);
     ASSIGN_OR_RETURN(const std::vector<Fence> markers, own.ListMarkers());
     ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(own, markers));
@@ -317,7 +320,10 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, Sw
   Store& store = catalog.store();
   const Instant began = environment.Now();
   ASSIGN_OR_RETURN(const std::vector<StoredObject> all, ListAll(store));
-  const std::vector<ModelName> models = StoreLayout::ModelsIn(all);
+  std::vector<ModelName> models = StoreLayout::ModelsIn(all);
+  ASSIGN_OR_RETURN(const pb::Lineup lineup, models.size() > 1 ? catalog.ReadLineup() : pb::Lineup());
+  std::erase_if(models,
+                [&](const ModelName& one) { return std::ranges::count(lineup.deleted(), one.text()) > 0; });
   const Ages ages(all, began, environment.Now(), memory);
   absl::Status status = DeleteIf(store, all, [&](const std::string& key) { return ages.HasExpired(key); });
   status.Update(LapseNotices(store, all, ages));

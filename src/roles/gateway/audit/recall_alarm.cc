@@ -13,16 +13,17 @@ namespace {
 constexpr double kRecallFloor = 0.95;
 // A busy cluster judges thousands of windows a day, and one alarm stays in `status`.
 constexpr double kStandardErrors = 4;
+constexpr size_t kMostWindows = 256;  // nearly all of generations that have retired
 
 }  // namespace
 
 size_t RecallAlarm::Judge(uint64_t generation, double mean_recall, std::span<const Finding> findings) {
-  if (std::exchange(generation_, generation) != generation) window_.clear();
+  if (windows_.size() > kMostWindows) windows_.clear();
   size_t under = 0;
   double worst = 1;
   for (const Finding& finding : findings) {
     if (mean_recall > 0 || finding.count < kLeastAnswer) {
-      window_.push_back(finding.recall);
+      windows_[generation].push_back(finding.recall);
     } else if (finding.recall < kRecallFloor) {
       ++under;
       worst = std::min(worst, finding.recall);
@@ -30,19 +31,19 @@ size_t RecallAlarm::Judge(uint64_t generation, double mean_recall, std::span<con
   }
   LOG_IF(ERROR, under > 0) << under << " audited answers of generation " << generation
                            << " are under the recall floor, the worst at " << worst;
-  return under + JudgeWindow(mean_recall);
+  return under + JudgeWindow(generation, mean_recall);
 }
 
-size_t RecallAlarm::JudgeWindow(double mean_recall) {
+size_t RecallAlarm::JudgeWindow(uint64_t generation, double mean_recall) {
   const double promised = mean_recall > 0 ? mean_recall : kRecallFloor;
-  if (window_.size() < kWindow) return 0;
-  const std::vector<double> window = std::exchange(window_, {});
+  if (windows_[generation].size() < kWindow) return 0;
+  const std::vector<double> window = std::exchange(windows_[generation], {});
   const auto count = static_cast<double>(window.size());
   const double mean = std::reduce(window.begin(), window.end()) / count;
   double squares = 0;
   for (const double recall : window) squares += (recall - mean) * (recall - mean);
   if (mean + (kStandardErrors * std::sqrt(squares) / count) >= promised) return 0;
-  LOG(ERROR) << count << " audited answers of generation " << generation_ << " have a mean recall of " << mean
+  LOG(ERROR) << count << " audited answers of generation " << generation << " have a mean recall of " << mean
              << ", and it was published for " << promised
              << (mean_recall > 0 ? "; publish it again with recent histories" : "");
   return window.size();

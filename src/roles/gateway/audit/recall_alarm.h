@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -25,10 +26,9 @@ class RecallAlarm {
   size_t Judge(uint64_t generation, double mean_recall, std::span<const Finding> findings);
 
  private:
-  size_t JudgeWindow(double mean_recall);
+  size_t JudgeWindow(uint64_t generation, double mean_recall);
 
-  uint64_t generation_ = 0;
-  std::vector<double> window_;
+  std::map<uint64_t, std::vector<double>> windows_;  // by generation, since several may serve
 };
 
 }  // namespace genpin

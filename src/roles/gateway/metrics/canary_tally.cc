@@ -20,17 +20,17 @@ prometheus::Histogram::BucketBoundaries Bounds() {
 
 }  // namespace
 
-ArmTally::ArmTally(prometheus::Registry& registry, const char* name)
+ArmTally::ArmTally(prometheus::Registry& registry, const prometheus::Labels& labels)
     : latency_(prometheus::BuildHistogram()
                    .Name("genpin_canary_request_seconds")
                    .Help("Time to the answer of requests with a routing key during a canary, by arm.")
                    .Register(registry)
-                   .Add({{"arm", name}}, Bounds())),
+                   .Add(labels, Bounds())),
       partial_(CounterFamily(registry, "genpin_canary_partial_total", "Those answers that were partial.")
-                   .Add({{"arm", name}})),
+                   .Add(labels)),
       failed_(CounterFamily(registry, "genpin_canary_failed_total",
                             "Requests with a routing key that their arm did not answer.")
-                  .Add({{"arm", name}})) {}
+                  .Add(labels)) {}
 
 void ArmTally::Answered(Duration took, bool partial) {
   latency_.Observe(std::chrono::duration<double>(took).count());

@@ -17,7 +17,7 @@ namespace genpin {
 // What becomes of the requests that one side of a canary is given. Thread-safe.
 class ArmTally {
  public:
-  ArmTally(prometheus::Registry& registry, const char* name);
+  ArmTally(prometheus::Registry& registry, const prometheus::Labels& labels);
 
   void Answered(Duration took, bool partial);
   void Failed() { failed_.Increment(); }
@@ -32,8 +32,9 @@ class ArmTally {
 // Both sides, for the metrics and for the controller's verdict. Thread-safe.
 class CanaryTally {
  public:
-  explicit CanaryTally(prometheus::Registry& registry)
-      : canary(registry, "canary"), stable(registry, "stable") {}
+  CanaryTally(prometheus::Registry& registry, const std::string& model)
+      : canary(registry, {{"model", model}, {"arm", "canary"}}),
+        stable(registry, {{"model", model}, {"arm", "stable"}}) {}
 
   // Call before counting. A higher id begins a new report.
   void Follow(uint64_t generation);

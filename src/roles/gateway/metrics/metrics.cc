@@ -46,7 +46,7 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
           Counter(registry, "genpin_answers_under_floor_total",
                   "Audited answers under the recall floor, or in a window under --mean-recall.")),
       live_recall(registry),
-      canary(registry),
+      models(registry),
       tail(registry),
       ordinary(registry, "ordinary"),
       costly(registry, "costly") {
@@ -91,8 +91,7 @@ LoadReport GatewayMetrics::Report() {
   LoadReport report = latency.Recent();
   report.live_recall = live_recall.Current(BootClock::now());
   report.answers_under_floor = static_cast<uint64_t>(answers_under_floor.Value());
-  report.attributes_in_use = attribute_use.Recent(BootClock::now());
-  report.canary = canary.Report();
+  report.models = models.Report();
   rates_.Report(partial.Value(), BootClock::now(), report);
   return report;
 }

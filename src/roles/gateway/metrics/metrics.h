@@ -9,8 +9,7 @@
 #include "prometheus/gauge.h"
 #include "prometheus/registry.h"
 #include "roles/gateway/audit/live_recall.h"
-#include "roles/gateway/metrics/attribute_use.h"
-#include "roles/gateway/metrics/canary_tally.h"
+#include "roles/gateway/metrics/model_metrics.h"
 #include "roles/gateway/metrics/outcome_rates.h"
 #include "roles/gateway/metrics/tail_shares.h"
 #include "roles/gateway/overload/admission.h"
@@ -69,8 +68,7 @@ class GatewayMetrics {
   prometheus::Counter& audited;
   prometheus::Counter& answers_under_floor;
   LiveRecall live_recall;
-  AttributeUse attribute_use;
-  CanaryTally canary;
+  ModelMetrics models;
   TailShares tail;
   LoadGauges ordinary;
   LoadGauges costly;

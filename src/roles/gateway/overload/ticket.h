@@ -9,6 +9,7 @@ namespace genpin {
 
 struct FoundItems;
 class ArmTally;
+struct ModelTally;
 
 // A request that is owed its one outcome. Its work counts in typical requests.
 struct Ticket {
@@ -28,6 +29,7 @@ struct Ticket {
   bool costly = size >= kCostlyWork;
   bool started = false;
   std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up
+  ModelTally* model = nullptr;              // once a request that names a model or a route has been given one
   ArmTally* arm = nullptr;                  // counts its outcome, while a canary is open
   absl::Status canary_refusal;              // after which the floor is tried
 };

@@ -9,7 +9,11 @@
 namespace genpin {
 
 double PlaceOfKey(std::string_view routing_key, uint64_t draw) {
-  const uint64_t hash = XXH64(routing_key.data(), routing_key.size(), XXH64(&draw, sizeof draw, 0));
+  return PlaceOfKey(routing_key, {reinterpret_cast<const char*>(&draw), sizeof draw});
+}
+
+double PlaceOfKey(std::string_view routing_key, std::string_view draw) {
+  const uint64_t hash = XXH64(routing_key.data(), routing_key.size(), XXH64(draw.data(), draw.size(), 0));
   return 100 * std::ldexp(static_cast<double>(hash >> 32), -32);
 }
 

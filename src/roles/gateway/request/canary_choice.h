@@ -12,6 +12,7 @@ namespace genpin {
 
 // A key's place from 0 to under 100, which is independent for each `draw`. Gateways of different releases
 // must agree on it.
+double PlaceOfKey(std::string_view routing_key, std::string_view draw);
 double PlaceOfKey(std::string_view routing_key, uint64_t draw);
 
 // Removes and returns the tickets that are for the canary of `pin`, and gives each ticket its side's tally.

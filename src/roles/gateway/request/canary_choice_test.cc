@@ -27,7 +27,7 @@ TEST(PlaceOfKey, IsTheSameInEveryRelease) { EXPECT_NEAR(PlaceOfKey("user-17", 8)
 
 TEST(CanaryTally, BeginsAnewWithEachCanary) {
   prometheus::Registry registry;
-  CanaryTally tally(registry);
+  CanaryTally tally(registry, "default");
   tally.Follow(2);
   tally.canary.Failed();
   tally.FailedAlone("why");

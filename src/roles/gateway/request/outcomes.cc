@@ -25,7 +25,9 @@ Outcomes::~Outcomes() {
   Deliver();
   CountRefusals();
   if (finished_work_ > 0) intake_.Finish(finished_work_, costly_);
-  if (answered_) metrics_.latency.Add(latencies_);
+  if (answered_ == nullptr) return;
+  metrics_.latency.Add(latencies_);
+  if (metrics_.models.several()) answered_->latency.Add(latencies_);
 }
 
 void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer,
@@ -34,6 +36,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   response.set_tag(ticket.request->tag());
   response.set_generation(pin.generation->key.id);
   response.set_position(position);
+  response.set_model(pin.generation->model.text());
   response.set_training_run(GatewayGeneration::Of(pin).training_run);
   for (const uint32_t field : FieldsToConfirm(*ticket.request)) response.add_applied_fields(field);
   if (ticket.request->return_currency()) {
@@ -57,7 +60,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   write_by_ = std::min(write_by_, ticket.deadline);
 
   latencies_.Add(now_ - call_->arrived);
-  answered_ = true;
+  answered_ = ticket.model != nullptr ? ticket.model : &metrics_.models.Of({});
   if (ticket.arm != nullptr) ticket.arm->Answered(now_ - call_->arrived, response.partial());
 }
 
@@ -66,6 +69,13 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
   refusal.set_tag(ticket.request->tag());
   refusal.set_code(why.raw_code());
   refusal.set_reason(ReasonOf(why));
+  if (ticket.model != nullptr) {
+    ticket.model->refused.Increment();
+    // Else clients would shun the gateway, for the other models too.
+    if (!ticket.model->name.is_default() && absl::IsUnavailable(why) &&
+        refusal.reason() == v1::Refusal::REASON_UNSPECIFIED)
+      refusal.set_reason(v1::Refusal::MODEL);
+  }
   refusal.set_message(ValidUtf8(why.message()));
   if (why.code() != refusal_.code()) {
     CountRefusals();

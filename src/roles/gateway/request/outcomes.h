@@ -41,7 +41,7 @@ class Outcomes {
   size_t finished_work_ = 0;
   bool costly_ = false;  // Tickets that have started together are of one class.
   LatencyTally latencies_;
-  bool answered_ = false;
+  ModelTally* answered_ = nullptr;  // the model of the answers, if there are any
   absl::Status refusal_;
   size_t refusals_ = 0;  // in a row, with its code
 };

@@ -13,6 +13,7 @@
 #include "roles/gateway/generation.h"
 #include "roles/gateway/request/canary_choice.h"
 #include "roles/gateway/request/item_look_up.h"
+#include "roles/gateway/request/model_choice.h"
 #include "roles/gateway/request/outcomes.h"
 #include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
@@ -33,6 +34,8 @@ bool MakesWay(const RequestPath& path, const Ticket& ticket, Duration waited, In
   return waited > Admission::kTarget && path.intake.Underpriced(ticket);
 }
 
+bool NamesAModel(const Ticket& ticket) { return !ticket.request->model().empty(); }
+
 // Requests on their way through one generation. It is pinned once, when the flight is made, and the
 // tower, the sample, every frame and the responses all take the generation from that pin. To
 // change generation, the tickets move to a new flight. One thread at a time has it.
@@ -42,7 +45,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
   static void Start(const RequestPath& path, std::vector<Ticket> tickets, uint64_t floor,
                     Duration waited = {}, std::shared_ptr<const BatchToken> batch = nullptr) {
     const Instant now = BootClock::now();
-    absl::StatusOr<Pin> pin = path.pin();
+    if (path.live() && std::ranges::any_of(tickets, NamesAModel))
+      DivideByModel(path, tickets, floor, waited, batch);
+    if (tickets.empty()) return;
+    absl::StatusOr<Pin> pin = path.pin(tickets[0].model == nullptr ? ModelName() : tickets[0].model->name);
     if (!pin.ok() && path.node.reloading())
       AwaitReload(path, tickets, floor, [](const Ticket&) { return true; });
     Refuse(path, tickets, [&](const Ticket& ticket) {
@@ -93,24 +99,44 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (surplus == tickets.end()) return;
     std::vector<Ticket> rest(std::make_move_iterator(surplus), std::make_move_iterator(tickets.end()));
     tickets.erase(surplus, tickets.end());
+    PassOn(path, std::move(rest), floor, waited, batch);
+  }
+
+  static void PassOn(const RequestPath& path, std::vector<Ticket> rest, uint64_t floor, Duration waited,
+                     const std::shared_ptr<const BatchToken>& batch) {
     path.workers.Post(path.priority, [&path, floor, waited, token = batch, rest = std::move(rest)]() mutable {
       Start(path, std::move(rest), floor, waited, std::move(token));
     });
+  }
+
+  // Leaves the tickets of one model. Each keeps the model that it is given, whatever becomes of its route.
+  static void DivideByModel(const RequestPath& path, std::vector<Ticket>& tickets, uint64_t floor,
+                            Duration waited, const std::shared_ptr<const BatchToken>& batch) {
+    Refuse(path, tickets, [&, lineup = path.node.lineup()](Ticket& ticket) {
+      if (ticket.model != nullptr) return absl::OkStatus();
+      const absl::StatusOr<ModelName> model = ModelFor(*ticket.request, *lineup);
+      if (model.ok()) ticket.model = &path.metrics.models.Of(*model);
+      return model.status();
+    });
+    std::vector<Ticket> rest;
+    for (Ticket& ticket : tickets) {
+      if (ticket.model != tickets[0].model) rest.push_back(std::move(ticket));
+    }
+    std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
+    if (!rest.empty()) PassOn(path, std::move(rest), floor, waited, batch);
   }
 
   // Leaves the tickets of one generation, and `pin` on that one.
   static void DivideWithCanary(const RequestPath& path, std::vector<Ticket>& tickets, Pin& pin,
                                uint64_t floor, Duration waited,
                                const std::shared_ptr<const BatchToken>& batch) {
-    std::vector<Ticket> taken = TakeForCanary(pin, tickets, path.metrics.canary);
+    std::vector<Ticket> taken =
+        TakeForCanary(pin, tickets, path.metrics.models.Of(pin.generation->model).canary);
     if (tickets.empty()) {
       tickets = std::move(taken);
       pin.generation = pin.canary;
     } else if (!taken.empty()) {
-      path.workers.Post(path.priority,
-                        [&path, floor, waited, token = batch, taken = std::move(taken)]() mutable {
-                          Start(path, std::move(taken), floor, waited, std::move(token));
-                        });
+      PassOn(path, std::move(taken), floor, waited, batch);
     }
   }
 
@@ -121,9 +147,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
     for (size_t i = 0; i < tickets_.size(); ++i) {
       Ticket& ticket = tickets_[i];
       if (pin_.generation == pin_.canary) {
-        if (FallsBack(ticket, embedded[i], path_.node.floor())) again.push_back(std::move(ticket));
+        if (FallsBack(ticket, embedded[i], path_.node.FloorBeside(generation_.key.id)))
+          again.push_back(std::move(ticket));
       } else if (embedded[i].ok() && absl::IsInvalidArgument(ticket.canary_refusal)) {
-        path_.metrics.canary.FailedAlone(ticket.canary_refusal.message());
+        path_.metrics.models.Of(generation_.model).canary.FailedAlone(ticket.canary_refusal.message());
       }
     }
     if (!again.empty()) StartSoon(path_, std::move(again), 0);
@@ -171,9 +198,6 @@ class Flight : public std::enable_shared_from_this<Flight> {
   static absl::Status WhyNotServe(const Ticket& ticket, const absl::StatusOr<Pin>& pin, Instant now) {
     const v1::CandidatesRequest& request = *ticket.request;
     if (absl::Status invalid = ValidateRequest(request); !invalid.ok()) return invalid;
-    if (!request.model().empty() && request.model() != "default") {
-      return absl::NotFoundError("this cluster serves only the model \"default\"; leave `model` empty");
-    }
     if (!pin.ok()) return pin.status();
     if ((pin->canary ? pin->canary : pin->generation)->key.id < request.min_generation()) {
       return WithReason(
@@ -186,7 +210,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   // Refuses and removes the tickets that `why` finds fault with.
   static void Refuse(const RequestPath& path, std::vector<Ticket>& tickets,
-                     absl::FunctionRef<absl::Status(const Ticket&)> why) {
+                     absl::FunctionRef<absl::Status(Ticket&)> why) {
     Outcomes outcomes(path.intake, path.metrics);
     for (Ticket& ticket : tickets) {
       if (ticket.call == nullptr) continue;
@@ -210,7 +234,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       embedded[i] = queries[i].ok() ? selection.status() : queries[i].status();
       if (embedded[i].ok()) queries_.emplace_back(*queries[i]).selection = *selection;
     }
-    selections_.Report(path_.metrics.attribute_use, began_);
+    selections_.Report(path_.metrics.models.Of(generation_.model).attribute_use, began_);
     if (pin_.canary != nullptr) SettleWithCanary(embedded);
     const auto why = [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; };
     if (std::ranges::any_of(embedded, absl::IsUnavailable) && path_.node.ReloadIfLost(generation_))
@@ -260,7 +284,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
       });
     };
     path_.metrics.rounds.Increment();
-    if (pin_.generation != pin_.canary) path_.metrics.live_recall.NoteServing(generation_.key.id);
+    if (pin_.generation != pin_.canary && generation_.model.is_default())
+      path_.metrics.live_recall.NoteServing(generation_.key.id);
     path_.metrics.Time(Step::kPlan, round.planned - began);
     planned_ = round.planned;
     path_.scatter.Submit(std::move(round));

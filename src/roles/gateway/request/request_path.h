@@ -18,7 +18,7 @@ struct RequestPath {
   bool live() const { return audit != nullptr; }
 
   Node& node;
-  std::function<absl::StatusOr<Pin>()> pin;  // the floor, except in a trial
+  std::function<absl::StatusOr<Pin>(const ModelName&)> pin;  // the floor, except in a trial
   Intake& intake;
   Priority priority;
   Scatter& scatter;

@@ -18,7 +18,7 @@ using std::chrono::milliseconds;
 // No request lives longer than this many upkeeps, so nobody gains from a longer wait.
 constexpr int kQuietLimit = 10;
 constexpr Duration kInquiryPeriod = milliseconds(250);
-constexpr size_t kMostGenerations = 4;
+constexpr size_t kMostGenerations = 32;    // four for each model
 constexpr int kUpkeepsBetweenPings = 150;  // on a link that carries nothing else
 constexpr int kUpkeepsInUse = 3;           // after a scan
 constexpr int kMostFailures = 77;          // after which an address is dialled once a minute
@@ -153,7 +153,12 @@ std::vector<uint32_t> ReplicaLink::ShardsOf(const DataName& name, uint32_t shard
     if (!known_ready || holdings.shards.empty()) Inquire(name.generation, BootClock::now());
   }
   std::vector<uint32_t> held = holdings.shards;
-  if (holdings_.size() > kMostGenerations) holdings_.erase(holdings_.begin());
+  holdings.routed = BootClock::now();
+  if (holdings_.size() > kMostGenerations) {
+    holdings_.erase(
+        std::ranges::min_element(holdings_, {}, [](const auto& one) { return one.second.routed; }));
+    ++context_.changes;  // A model that is seldom published may still use it.
+  }
   return held;
 }
 

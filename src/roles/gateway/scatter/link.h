@@ -110,6 +110,7 @@ class ReplicaLink {
     uint32_t shard_count = 0;
     std::vector<uint32_t> shards;
     uint64_t floor = 0;  // that it named last
+    Instant routed;      // when routes were last made from it
     Instant asked;
     Instant told;           // when the last inquiry that it has answered was sent
     bool changing = false;  // its last word differed from the one before

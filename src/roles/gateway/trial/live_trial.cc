@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "absl/log/log.h"
@@ -9,8 +10,10 @@
 #include "base/status.h"
 #include "base/threads.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/model_choice.h"
 #include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
+#include "rollout/record/lineup.h"
 #include "tower/process/session.h"
 
 namespace genpin {
@@ -139,8 +142,12 @@ LiveTrial::LiveTrial(Node& node, std::function<void(const std::shared_ptr<Call>&
 
 void LiveTrial::Offer(const Call& call) {
   if (!sampling_.load(std::memory_order_relaxed)) return;
+  const std::shared_ptr<const pb::Lineup> lineup = node_.lineup();
   const absl::MutexLock lock(mutex_);
-  for (const v1::CandidatesRequest* request : call.requests()) sample_.Offer(*request);
+  for (const v1::CandidatesRequest* request : call.requests()) {
+    if (const auto model = ModelFor(*request, *lineup); model.ok() && *model == model_)
+      sample_.Offer(*request);
+  }
 }
 
 absl::StatusOr<Pin> LiveTrial::Pinned() const {
@@ -150,32 +157,41 @@ absl::StatusOr<Pin> LiveTrial::Pinned() const {
 }
 
 void LiveTrial::Run(const std::stop_token& stop) {
-  for (uint64_t tried = 0; Pause(stop, kWindow);) {
+  for (std::map<ModelName, uint64_t> tried; Pause(stop, kWindow);) {
     if (!node_.PinFloor().ok()) lapsed_at_ = BootClock::now();
-    uint64_t asked = 0;
-    if (const std::optional<Pin> staged = node_.PinTrial()) asked = staged->generation->key.id;
-    if (asked == 0 || asked == tried) continue;
-    LOG(INFO) << "trying generation " << asked << " on live requests";
-    if (std::optional<pb::TrialReport> report = Try(asked, stop)) {
-      tried = asked;
-      node_.ReportTrial(*std::move(report));
+    std::vector<ModelName> models = OtherModels(*node_.lineup());
+    models.emplace(models.begin());
+    for (const ModelName& model : models) {
+      uint64_t asked = 0;
+      if (const std::optional<Pin> staged = node_.PinTrial(model)) asked = staged->generation->key.id;
+      if (asked == 0 || asked == tried[model]) continue;
+      LOG(INFO) << "trying generation " << asked << " on live requests";
+      if (std::optional<pb::TrialReport> report = Try(model, asked, stop)) {
+        tried[model] = asked;
+        node_.ReportTrial(*std::move(report));
+      }
+      const absl::MutexLock lock(mutex_);
+      sample_ = {};
     }
-    const absl::MutexLock lock(mutex_);
-    sample_ = {};
   }
 }
 
-std::optional<pb::TrialReport> LiveTrial::Try(uint64_t generation, const std::stop_token& stop) {
+std::optional<pb::TrialReport> LiveTrial::Try(const ModelName& model, uint64_t generation,
+                                              const std::stop_token& stop) {
+  {
+    const absl::MutexLock lock(mutex_);
+    model_ = model;
+  }
   pb::TrialReport report;
   report.set_generation(generation);
   TrialTally tally;
   const Instant began = BootClock::now();
-  const bool rollback = node_.staged_is_rollback();
+  const bool rollback = node_.staged_is_rollback(model);
   Instant end = began + (rollback ? kRollbackTrial : kLongestInLull);
   for (Duration window = kWindow; tally.told() < kEnough && BootClock::now() + window < end;) {
     const auto [requests, novel, places] = Sample(window, stop);
-    const std::optional<Pin> staged = node_.PinTrial();
-    const absl::StatusOr<Pin> serving = node_.PinFloor();
+    const std::optional<Pin> staged = node_.PinTrial(model);
+    const absl::StatusOr<Pin> serving = node_.PinFloor(model);
     if (!serving.ok()) lapsed_at_ = BootClock::now();
     if (stop.stop_requested() || !serving.ok() || !staged || staged->generation->key.id != generation)
       return std::nullopt;

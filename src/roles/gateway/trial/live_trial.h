@@ -37,7 +37,8 @@ class LiveTrial {
 
   void Run(const std::stop_token& stop);
   // Nothing if the controller withdraws its request first.
-  std::optional<pb::TrialReport> Try(uint64_t generation, const std::stop_token& stop);
+  std::optional<pb::TrialReport> Try(const ModelName& model, uint64_t generation,
+                                     const std::stop_token& stop);
   // Of the requests that arrive in the next `window`.
   TrialSample::Window Sample(Duration window, const std::stop_token& stop);
   // Returns the CPU time that it took.
@@ -52,6 +53,7 @@ class LiveTrial {
   Instant lapsed_at_;  // when the thread last found that the gateway could not serve
 
   mutable absl::Mutex mutex_;
+  ModelName model_ ABSL_GUARDED_BY(mutex_);  // whose requests are sampled
   TrialSample sample_ ABSL_GUARDED_BY(mutex_);
   std::optional<Pin> pinned_ ABSL_GUARDED_BY(mutex_);
 

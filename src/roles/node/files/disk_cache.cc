@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <system_error>
 #include <vector>
 
@@ -151,9 +152,11 @@ absl::Status DiskCache::Hold(uint64_t generation, const std::string& digest) con
   return Link(generation, Path(kHeld) / digest, digest).status();
 }
 
-void DiskCache::MarkServed(uint64_t generation) const {
+void DiskCache::MarkServed(uint64_t generation, std::string_view model) const {
   // Without the mark, a rollback only takes longer.
-  File::Open(DirectoryOf(generation) / kServedMark, O_WRONLY | O_CREAT).status().IgnoreError();
+  const absl::StatusOr<File> mark =
+      File::Open(DirectoryOf(generation) / kServedMark, O_WRONLY | O_CREAT | O_EXCL);
+  if (mark.ok() && !model.empty()) mark->Write(0, model.data(), model.size()).IgnoreError();
 }
 
 void DiskCache::Clean(uint64_t before, std::span<const uint64_t> in_use, size_t served_kept) const {
@@ -166,13 +169,10 @@ void DiskCache::Clean(uint64_t before, std::span<const uint64_t> in_use, size_t 
     }
   }
   absl::c_sort(idle, std::greater());
+  std::map<std::string, size_t> served;  // by model
   for (const uint64_t id : idle) {
-    std::error_code ignored;
-    if (served_kept > 0 && fs::exists(DirectoryOf(id) / kServedMark, ignored)) {
-      --served_kept;
-    } else {
-      Remove(DirectoryOf(id));
-    }
+    const absl::StatusOr<std::string> model = ReadFile(DirectoryOf(id) / kServedMark);
+    if (!model.ok() || ++served[*model] > served_kept) Remove(DirectoryOf(id));
   }
   for (const Path& path : Entries(files_)) {
     std::error_code ignored;

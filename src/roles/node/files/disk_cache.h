@@ -75,10 +75,11 @@ class DiskCache {
   absl::StatusOr<Path> Link(uint64_t generation, const Path& name, const std::string& digest) const;
   // Makes a cached file belong to the generation, without a name.
   absl::Status Hold(uint64_t generation, const std::string& digest) const;
-  void MarkServed(uint64_t generation) const;
+  // `model` is empty for `default`.
+  void MarkServed(uint64_t generation, std::string_view model = "") const;
 
   // Removes the generations before `before`, except those `in_use` and the newest `served_kept`
-  // others that were served. Then removes the files that no generation holds.
+  // others of each model that were served. Then removes the files that no generation holds.
   void Clean(uint64_t before, std::span<const uint64_t> in_use, size_t served_kept = kKeptForRollback) const;
 
  private:

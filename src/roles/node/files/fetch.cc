@@ -237,7 +237,7 @@ std::string Fetch::StoreKey(const std::string& digest) const {
 }
 
 bool Fetch::Wanted() const {
-  const ClusterView::Snapshot heard = sources_.node.view.Read();
+  const ClusterView::Snapshot heard = sources_.node.view.ReadFor(key_.id);
   return heard.Wanted(key_.id) == key_ && (!shard_ || heard.Holds(key_, *shard_));
 }
 

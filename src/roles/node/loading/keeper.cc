@@ -75,32 +75,33 @@ void Keeper::FollowMemoryLimit() {
       first_memory_ + beside + TakedownMemory(node_.serving.Get(&Serving::Terms::takedowns).ids->size());
   uint64_t held = own;
   for (const Leaving& leaving : leaving_) held += leaving.generation->bytes;
-  const std::vector<uint64_t> resident = ResidentGenerations();
-  for (const auto& [id, copy] : copies_) {
-    const auto counted_there = [&](uint64_t other) {
-      const auto twin = other < id.first ? copies_.find({other, id.second}) : copies_.end();
-      return twin != copies_.end() && copy.Shares(twin->second);
-    };
-    if (copy.resident() && absl::c_none_of(resident, counted_there)) held += copy.resident()->bytes;
+  for (const Line& line : std::views::values(lines_)) held += line.ResidentBytes();
+  // The next generation is likely to be like the largest serving one.
+  uint64_t in_rollout = own;
+  uint64_t next = 0;
+  for (Line& line : std::views::values(lines_)) {
+    // Requests make way for a load, unless it would not fit even so.
+    for (const LocalCopy& copy : std::views::values(line.copies)) {
+      if (copy.coming() && CheckFits(copy.load_bytes(), held, limit).ok()) held += copy.load_bytes();
+    }
+    uint64_t again = 0;
+    for (const LocalCopy& copy : std::views::values(line.CopiesOf(line.heard.ids.floor))) {
+      in_rollout += copy.resident() ? copy.resident()->bytes : copy.load_bytes();
+      again += copy.load_bytes();
+    }
+    next = std::max(next, again);
   }
-  // Requests make way for a load, unless it would not fit even so.
-  for (const LocalCopy& copy : std::views::values(copies_)) {
-    if (copy.coming() && CheckFits(copy.load_bytes(), held, limit).ok()) held += copy.load_bytes();
-  }
+  in_rollout += next;
   limit_ = limit;
   request_memory_ = RequestMemory(held, limit);
   node_.scan_memory = ScanMemory(held, limit);
-  // The next generation is likely to be like the serving one.
-  uint64_t in_rollout = own;
-  for (const LocalCopy& copy : std::views::values(CopiesOf(node_.serving.floor())))
-    in_rollout += copy.load_bytes() + (copy.resident() ? copy.resident()->bytes : copy.load_bytes());
   KeepFreedMemory(RequestMemory(std::max(held, in_rollout), limit) - RequestMemory(limit, limit));
 
   if (limit < means_.memory_limit) node_.options.free_idle_memory();
   node_.status.SetMemoryLimit(limit, first_memory_ + beside + RequestMemory(limit, limit));
   if (std::exchange(means_.memory_limit, limit) == limit) return;
   node_.metrics.memory_limit.Set(static_cast<double>(limit));
-  for (LocalCopy& copy : std::views::values(copies_)) copy.RetryNow();
+  RetryAll();
 }
 
 Duration Keeper::Step(const std::stop_token& stop) {
@@ -111,19 +112,15 @@ Duration Keeper::Step(const std::stop_token& stop) {
   if (heard.cluster_id.empty()) return kIdle;
   node_.status.SetProblem(OwnStatus::Concern::kDisk,
                           directory_.Remember(heard.cluster_id, *heard.assignment));
-  Follow(heard);
-  ShareMemory();
-  // A canary that fails to load must keep no gateway out of service.
-  if (node_.gateway() && node_.serving.Find(heard.ids.floor, 0) != nullptr &&
-      std::ranges::none_of(std::views::values(CopiesOf(heard.fence.canary.id)), &LocalCopy::coming))
-    node_.serving.EndStart();
+  FollowModels();
 
   // Let go first, so that the memory is free for what comes.
-  GiveWayToFloor(heard.ids);
-  const ResidencyStep step = NextStep(heard);
+  for (Line& line : std::views::values(lines_)) GiveWayToFloor(line);
   if (FreeUnused()) return 0s;
-  if (step.action == ResidencyStep::Action::kUnload) {
-    Drop([&](const Copies::value_type& entry) { return entry.first.first == step.id; }, 0s);
+  for (Line& line : std::views::values(lines_)) {
+    const ResidencyStep step = NextStep(line);
+    if (step.action != ResidencyStep::Action::kUnload) continue;
+    Drop(line, [&](const Copies::value_type& entry) { return entry.first.first == step.id; }, 0s);
     LOG(INFO) << "generation " << step.id << " is unloaded";
     return 0s;
   }
@@ -131,80 +128,133 @@ Duration Keeper::Step(const std::stop_token& stop) {
   if (absl::c_any_of(leaving_, [&](const Leaving& one) { return now - one.hidden_at < kFreePatience; }))
     return kFreePoll;
 
-  const std::vector<uint64_t> resident = ResidentGenerations();
-  for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
-    if (step != ResidencyStep{ResidencyStep::Action::kLoad, id} && !absl::c_linear_search(resident, id))
-      continue;
-    std::vector<LocalCopy*> due = NextCopies(id, /*resident=*/false);
-    if (due.empty()) continue;
-    bool paced = due.front()->metered() && !heard.Urgent(id) && !heard.staged_is_rollback &&
-                 node_.answers_a_second >= kPacedFrom;
-    if (paced && now < rest_until_) {
-      due = NextCopies(id, /*resident=*/false, /*metered=*/false);
-      if (due.empty()) return std::min(rest_until_ - now, kWaitingPoll);
-      paced = false;
-    }
-    Advance(due, stop);
-    const Instant done = BootClock::now();
-    if (paced) rest_until_ = done + std::min(kLongestRest, RandomDelay(done - now, 4 * (done - now)));
-    return 0s;
+  std::map<std::pair<bool, uint64_t>, Line*> staged;
+  for (Line& line : std::views::values(lines_)) {
+    const RolloutIds& ids = line.heard.ids;
+    if (const std::optional<Duration> pause = Load(line, ids.floor, stop)) return *pause;
+    if (ids.staged != 0) staged[{!line.heard.Urgent(ids.staged), ids.staged}] = &line;
+  }
+  // One at a time, in the same order on every node. Else two might each get half of the memory for one.
+  for (const auto& [turn, line] : staged) {
+    if (const std::optional<Duration> pause = Load(*line, turn.second, stop)) return *pause;
+    if (line->UnderWay(turn.second)) break;
   }
 
-  // With nothing to load, keep the disk as sound as the memory.
-  for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
-    const std::vector<LocalCopy*> due = NextCopies(id, /*resident=*/true);
-    if (due.empty()) continue;
-    Advance(due, stop);
-    return 0s;
-  }
-  // Only now, as the generations in use may share files with a forgotten one.
-  if (heard.forgotten > forgotten_ && (copies_.empty() || copies_.begin()->first.first > heard.forgotten)) {
-    forgotten_ = heard.forgotten;
-    CleanDisk(forgotten_ + 1, /*served_kept=*/0);
+  for (Line& line : std::views::values(lines_)) {
+    if (const std::optional<Duration> pause = Tidy(line, stop)) return *pause;
   }
   return node_.gateway() || Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
 }
 
+std::optional<Duration> Keeper::Load(Line& line, uint64_t id, const std::stop_token& stop) {
+  if (!absl::c_linear_search(line.ResidentGenerations(), id) &&
+      NextStep(line) != ResidencyStep{ResidencyStep::Action::kLoad, id})
+    return std::nullopt;
+  std::vector<LocalCopy*> due = line.NextCopies(id, /*resident=*/false);
+  if (due.empty()) return std::nullopt;
+  const Instant now = BootClock::now();
+  bool paced = due.front()->metered() && !line.heard.Urgent(id) && !line.heard.staged_is_rollback &&
+               node_.answers_a_second >= kPacedFrom;
+  if (paced && now < rest_until_) {
+    due = line.NextCopies(id, /*resident=*/false, /*metered=*/false);
+    if (due.empty()) return std::min(rest_until_ - now, kWaitingPoll);
+    paced = false;
+  }
+  Advance(line, due, stop);
+  const Instant done = BootClock::now();
+  if (paced) rest_until_ = done + std::min(kLongestRest, RandomDelay(done - now, 4 * (done - now)));
+  return 0s;
+}
+
+// With nothing to load, keep the disk as sound as the memory.
+std::optional<Duration> Keeper::Tidy(Line& line, const std::stop_token& stop) {
+  for (const uint64_t id : {line.heard.ids.floor, line.heard.ids.staged}) {
+    const std::vector<LocalCopy*> due = line.NextCopies(id, /*resident=*/true);
+    if (due.empty()) continue;
+    Advance(line, due, stop);
+    return 0s;
+  }
+  // Only now, as the generations in use may share files with a forgotten one.
+  const uint64_t forgotten = line.heard.forgotten;
+  if (forgotten > line.forgotten && (line.copies.empty() || line.copies.begin()->first.first > forgotten)) {
+    line.forgotten = forgotten;
+    CleanDisk(forgotten + 1, /*served_kept=*/0);
+  }
+  return std::nullopt;
+}
+
 // It must not hold up the staged generation, which may be the cure. So not if the floor would not fit even
 // so, nor twice in vain. If the floor had its memory and failed otherwise, it waits twice as long each time.
-void Keeper::GiveWayToFloor(const RolloutIds& ids) {
-  const auto floor = std::views::values(CopiesOf(ids.floor));
+void Keeper::GiveWayToFloor(Line& line) {
+  const uint64_t id = line.heard.ids.floor;
+  GaveWay& gave_way = line.gave_way;
+  const auto floor = std::views::values(line.CopiesOf(id));
   const auto resident = [](const LocalCopy& copy) { return copy.resident() != nullptr; };
   const size_t lacking = std::ranges::count_if(floor, std::not_fn(resident));
-  if (lacking == 0) gave_way_ = {};
+  if (lacking == 0) gave_way = {};
   if (std::ranges::none_of(floor, &LocalCopy::short_of_memory)) {
-    gave_way_.helped = true;
+    gave_way.helped = true;
     return;
   }
   uint64_t bytes = 0;
   for (const LocalCopy& copy : floor) bytes += copy.load_bytes();
-  if (std::ranges::none_of(std::views::values(CopiesOf(ids.staged)), resident) ||
+  const auto has_staged = [&](Line& one) {
+    return std::ranges::any_of(std::views::values(one.CopiesOf(one.heard.ids.staged)), resident);
+  };
+  if (std::ranges::none_of(std::views::values(lines_), has_staged) ||
       !CheckFits(bytes, first_memory_, means_.memory_limit).ok())
     return;
-  const std::pair shortage(ids.floor, lacking);
-  const bool again = gave_way_.to == shortage;
+  const std::pair shortage(id, lacking);
+  const bool again = gave_way.to == shortage;
   if (again) {
     const Instant now = BootClock::now();
-    gave_way_.again_at = std::min(gave_way_.again_at, now + gave_way_.patience);
-    if (!gave_way_.helped || now < gave_way_.again_at) return;
+    gave_way.again_at = std::min(gave_way.again_at, now + gave_way.patience);
+    if (!gave_way.helped || now < gave_way.again_at) return;
   }
-  gave_way_ = {.to = shortage, .patience = again ? 2 * gave_way_.patience : kFirstGiveWayPatience};
-  LOG(INFO) << "generation " << ids.staged << " is unloaded, to make room for generation " << ids.floor;
-  Drop([&](const Copies::value_type& entry) { return entry.first.first == ids.staged; }, 0s);
+  gave_way = {.to = shortage, .patience = again ? 2 * gave_way.patience : kFirstGiveWayPatience};
+  for (Line& one : std::views::values(lines_)) {
+    if (!has_staged(one)) continue;
+    const uint64_t staged = one.heard.ids.staged;
+    LOG(INFO) << "generation " << staged << " is unloaded, to make room for generation " << id;
+    Drop(one, [&](const Copies::value_type& entry) { return entry.first.first == staged; }, 0s);
+  }
 }
 
 void Keeper::DropLost() {
-  for (LocalCopy& copy : std::views::values(copies_)) {
-    std::shared_ptr<const Resident> lost = copy.TakeIfLost();
-    if (lost == nullptr) continue;
-    if (lost->key.id == node_.serving.floor()) node_.reload_expected = BootClock::now() + kRequestLife;
-    // Little is left of it to wait for.
-    leaving_.push_back({std::move(lost), BootClock::now() - kFreePatience});
+  for (Line& line : std::views::values(lines_)) {
+    for (LocalCopy& copy : std::views::values(line.copies)) {
+      std::shared_ptr<const Resident> lost = copy.TakeIfLost();
+      if (lost == nullptr) continue;
+      if (node_.serving.IsFloor(lost->key.id)) node_.reload_expected = BootClock::now() + kRequestLife;
+      // Little is left of it to wait for.
+      leaving_.push_back({std::move(lost), BootClock::now() - kFreePatience});
+    }
   }
 }
 
-void Keeper::Follow(const ClusterView::Snapshot& heard) {
+void Keeper::FollowModels() {
+  const std::vector<ModelName> models = node_.view.Models();
+  const auto deleted = [&](const auto& one) { return !absl::c_linear_search(models, one.first); };
+  for (Line& line : lines_ | std::views::filter(deleted) | std::views::values)
+    Drop(line, [](const Copies::value_type&) { return true; }, kLinger);
+  if (std::erase_if(lines_, deleted) > 0) CleanDisk(UINT64_MAX, /*served_kept=*/0);
+
+  bool starting = false;
+  for (const ModelName& model : models) {
+    Line& line = lines_[model];
+    Follow(model, line);
+    line.ShareMemory();
+    // What fails to load must keep no node out of service.
+    starting = starting || !line.heard.heard || line.UnderWay(line.heard.ids.floor) ||
+               line.UnderWay(line.heard.fence.canary.id);
+  }
+  if (!starting) node_.serving.EndStart();
+}
+
+void Keeper::Follow(const ModelName& model, Line& line) {
+  const ClusterView::Snapshot& heard = line.heard = node_.view.Read(model);
   Drop(
+      line,
       [&](const Copies::value_type& entry) {
         const auto& [id, shard] = entry.first;
         const LocalCopy& copy = entry.second;
@@ -217,32 +267,36 @@ void Keeper::Follow(const ClusterView::Snapshot& heard) {
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
     if (id == 0) continue;
     const GenerationKey key = heard.Wanted(id);
-    if (node_.gateway()) copies_.try_emplace({id, std::nullopt}, means_, key, std::nullopt);
-    size_t begun = std::ranges::count_if(std::views::values(CopiesOf(id)), &LocalCopy::under_way);
+    if (node_.gateway()) line.copies.try_emplace({id, std::nullopt}, means_, key, std::nullopt, model);
+    size_t begun = std::ranges::count_if(std::views::values(line.CopiesOf(id)), &LocalCopy::under_way);
     const std::vector<uint32_t> shards = heard.ShardsOf(key);
     for (const uint32_t shard : shards) {
       if (begun >= std::max(kMostUnderWay, shards.size() / kMostRounds)) break;
-      begun += copies_.try_emplace({id, shard}, means_, key, shard).second ? 1 : 0;
+      begun += line.copies.try_emplace({id, shard}, means_, key, shard, model).second ? 1 : 0;
     }
   }
-  std::erase_if(room_made_for_, [&](uint64_t id) { return CopiesOf(id).empty(); });
-  means_.sources.cache.MarkServed(heard.ids.floor);
+  std::erase_if(line.room_made_for, [&](uint64_t id) { return line.CopiesOf(id).empty(); });
+  means_.sources.cache.MarkServed(heard.ids.floor, model.stored());
 }
 
-void Keeper::ShareMemory() {
+void Keeper::Line::ShareMemory() {
   for (const uint64_t other : ResidentGenerations()) {
-    for (auto& [id, copy] : copies_) {
-      const auto twin = copy.resident() ? copies_.end() : copies_.find({other, id.second});
-      if (twin != copies_.end()) copy.ShareIfAlike(twin->second);
+    for (auto& [id, copy] : copies) {
+      const auto twin = copy.resident() ? copies.end() : copies.find({other, id.second});
+      if (twin != copies.end()) copy.ShareIfAlike(twin->second);
     }
   }
 }
 
-std::ranges::subrange<Keeper::Copies::iterator> Keeper::CopiesOf(uint64_t id) {
-  return {copies_.lower_bound({id, std::nullopt}), copies_.lower_bound({id + 1, std::nullopt})};
+std::ranges::subrange<Keeper::Copies::iterator> Keeper::Line::CopiesOf(uint64_t id) {
+  return {copies.lower_bound({id, std::nullopt}), copies.lower_bound({id + 1, std::nullopt})};
 }
 
-std::vector<LocalCopy*> Keeper::NextCopies(uint64_t id, bool resident, bool metered) {
+bool Keeper::Line::UnderWay(uint64_t id) {
+  return std::ranges::any_of(std::views::values(CopiesOf(id)), &LocalCopy::under_way);
+}
+
+std::vector<LocalCopy*> Keeper::Line::NextCopies(uint64_t id, bool resident, bool metered) {
   std::vector<LocalCopy*> best;
   LocalCopy::Next least = LocalCopy::Next::kNothing;
   for (LocalCopy& copy : std::views::values(CopiesOf(id))) {
@@ -255,54 +309,73 @@ std::vector<LocalCopy*> Keeper::NextCopies(uint64_t id, bool resident, bool mete
   return best;
 }
 
-void Keeper::Advance(const std::vector<LocalCopy*>& due, const std::stop_token& stop) {
-  const Instant until = BootClock::now() + (kWorkForEachCopy * copies_.size());
-  for (LocalCopy* copy : due) {
-    Work(*copy, stop, [&, loading = !copy->resident()] {
-      copy->Advance(stop);
-      if (loading) MakeRoom(copy->key().id);
-    });
-    if (stop.stop_requested() || BootClock::now() >= until) return;
-  }
-}
-
-// Those of which any part is.
-std::vector<uint64_t> Keeper::ResidentGenerations() const {
+std::vector<uint64_t> Keeper::Line::ResidentGenerations() const {
   std::vector<uint64_t> ids;
-  for (const LocalCopy& copy : std::views::values(copies_)) {
+  for (const LocalCopy& copy : std::views::values(copies)) {
     if (copy.resident() && !absl::c_linear_search(ids, copy.key().id)) ids.push_back(copy.key().id);
   }
   return ids;
 }
 
-ResidencyStep Keeper::NextStep(const ClusterView::Snapshot& heard) {
+uint64_t Keeper::Line::ResidentBytes() const {
+  uint64_t bytes = 0;
+  const std::vector<uint64_t> resident = ResidentGenerations();
+  for (const auto& [id, copy] : copies) {
+    const auto counted_there = [&](uint64_t other) {
+      const auto twin = other < id.first ? copies.find({other, id.second}) : copies.end();
+      return twin != copies.end() && copy.Shares(twin->second);
+    };
+    if (copy.resident() && absl::c_none_of(resident, counted_there)) bytes += copy.resident()->bytes;
+  }
+  return bytes;
+}
+
+void Keeper::Advance(Line& line, const std::vector<LocalCopy*>& due, const std::stop_token& stop) {
+  const Instant until = BootClock::now() + (kWorkForEachCopy * line.copies.size());
+  for (LocalCopy* copy : due) {
+    Work(*copy, stop, [&, loading = !copy->resident()] {
+      copy->Advance(stop);
+      if (loading) MakeRoom(line, copy->key().id);
+    });
+    if (stop.stop_requested() || BootClock::now() >= until) return;
+  }
+}
+
+ResidencyStep Keeper::NextStep(Line& line) {
+  const RolloutIds& ids = line.heard.ids;
   std::vector<uint64_t> postponed;
-  for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
-    if (NextCopies(id, /*resident=*/false).empty()) postponed.push_back(id);
+  for (const uint64_t id : {ids.floor, ids.staged}) {
+    if (line.NextCopies(id, /*resident=*/false).empty()) postponed.push_back(id);
   }
   // A replica that has no part in the floor needs no older generation to fall back on.
-  const bool let_go = CopiesOf(heard.ids.floor).empty() ||
-                      std::ranges::any_of(std::views::values(copies_), &LocalCopy::short_of_memory);
-  return NextResidencyStep(let_go && node_.gateway() ? heard.ids.ForAGatewayShortOfMemory() : heard.ids,
-                           ResidentGenerations(), postponed, let_go);
+  const bool let_go = line.CopiesOf(ids.floor).empty() ||
+                      std::ranges::any_of(std::views::values(line.copies), &LocalCopy::short_of_memory);
+  return NextResidencyStep(let_go && node_.gateway() ? ids.ForAGatewayShortOfMemory() : ids,
+                           line.ResidentGenerations(), postponed, let_go);
 }
 
 // Once it is known which old files the generation shares. Later generations stay: a node that has just
 // started may not have heard what is staged.
-void Keeper::MakeRoom(uint64_t id) {
-  if (room_made_for_.contains(id) ||
-      !std::ranges::all_of(std::views::values(CopiesOf(id)), &LocalCopy::knows_files))
+void Keeper::MakeRoom(Line& line, uint64_t id) {
+  if (line.room_made_for.contains(id) ||
+      !std::ranges::all_of(std::views::values(line.CopiesOf(id)), &LocalCopy::knows_files))
     return;
-  room_made_for_.insert(id);
+  line.room_made_for.insert(id);
   CleanDisk(id, DiskCache::kKeptForRollback);
 }
 
-void Keeper::Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger) {
-  std::erase_if(copies_, [&](const Copies::value_type& entry) {
+void Keeper::Drop(Line& line, absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger) {
+  std::erase_if(line.copies, [&](const Copies::value_type& entry) {
     if (!unwanted(entry)) return false;
     if (entry.second.resident()) leaving_.push_back({entry.second.resident(), BootClock::now() + linger});
     return true;
   });
+}
+
+void Keeper::RetryAll() {
+  for (Line& line : std::views::values(lines_)) {
+    for (LocalCopy& copy : std::views::values(line.copies)) copy.RetryNow();
+  }
 }
 
 bool Keeper::FreeUnused() {
@@ -314,7 +387,7 @@ bool Keeper::FreeUnused() {
   // request threads need.
   if (std::erase_if(leaving_, [](const Leaving& one) { return one.generation.use_count() == 1; }) == 0)
     return false;
-  for (LocalCopy& copy : std::views::values(copies_)) copy.RetryNow();  // it may fit now
+  RetryAll();  // it may fit now
   return true;
 }
 
@@ -323,10 +396,10 @@ bool Keeper::FreeUnused() {
 // time.
 void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work) {
   const auto urgent = [&, loading = !copy.resident()] {
-    return loading && node_.view.Read().Urgent(copy.key().id);
+    return loading && node_.view.ReadFor(copy.key().id).Urgent(copy.key().id);
   };
   const auto withdrawn = [&] {
-    return stop.stop_requested() || node_.view.Read().Wanted(copy.key().id) != copy.key();
+    return stop.stop_requested() || node_.view.ReadFor(copy.key().id).Wanted(copy.key().id) != copy.key();
   };
   const auto threads = [&](size_t wanted) {
     return [&copy, wanted] { return std::min(wanted, copy.most_threads()); };
@@ -355,12 +428,15 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
 }
 
 bool Keeper::Unfinished() const {
-  return std::ranges::any_of(std::views::values(copies_), &LocalCopy::unfinished);
+  return std::ranges::any_of(std::views::values(lines_), [](const Line& line) {
+    return std::ranges::any_of(std::views::values(line.copies), &LocalCopy::unfinished);
+  });
 }
 
 void Keeper::CleanDisk(uint64_t before, size_t served_kept) const {
   std::vector<uint64_t> ids;
-  std::ranges::unique_copy(std::views::keys(std::views::keys(copies_)), std::back_inserter(ids));
+  for (const Line& line : std::views::values(lines_))
+    std::ranges::unique_copy(std::views::keys(std::views::keys(line.copies)), std::back_inserter(ids));
   means_.sources.cache.Clean(before, ids, served_kept);
 }
 

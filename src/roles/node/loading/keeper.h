@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <thread>
@@ -36,26 +37,51 @@ class Keeper {
   };
   using Copies = std::map<CopyId, LocalCopy>;
 
+  struct GaveWay {
+    std::pair<uint64_t, size_t> to;  // a floor, and how many of its copies were lacking
+    Duration patience{};             // before it does so again
+    bool helped = false;             // the floor had its memory then
+    Instant again_at = Instant::max();
+  };
+  // What the node has of one model.
+  struct Line {
+    std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
+    // Those of which any part is.
+    std::vector<uint64_t> ResidentGenerations() const;
+    // The generation's most pressing copies, of those that are resident or of those that are not.
+    std::vector<LocalCopy*> NextCopies(uint64_t id, bool resident, bool metered = true);
+    // Makes each copy ready whose manifest is resident under another id, before that can be unloaded.
+    void ShareMemory();
+    uint64_t ResidentBytes() const;
+    // Whether a part of the generation is neither ready, nor has failed.
+    bool UnderWay(uint64_t id);
+
+    ClusterView::Snapshot heard;  // as of this step
+    Copies copies;                // wanted or resident
+    std::set<uint64_t> room_made_for;
+    uint64_t forgotten = 0;  // the disk has no generation up to this one
+    GaveWay gave_way;
+  };
+
   // Does one thing, and returns how long there is nothing more to do.
   Duration Step(const std::stop_token& stop);
   void FollowMemoryLimit();
   void DropLost();
-  // A node that lacks memory for its floor unloads the staged generation.
-  void GiveWayToFloor(const RolloutIds& ids);
-  void Follow(const ClusterView::Snapshot& heard);
-  // Makes each copy ready whose manifest is resident under another id, before that can be unloaded.
-  void ShareMemory();
-  std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
-  // The generation's most pressing copies, of those that are resident or of those that are not.
-  std::vector<LocalCopy*> NextCopies(uint64_t id, bool resident, bool metered = true);
+  void FollowModels();
+  void Follow(const ModelName& model, Line& line);
+  // A node that lacks memory for a floor unloads what is staged, of any model.
+  void GiveWayToFloor(Line& line);
+  // These two return how long to pause, if they have done something or must wait.
+  std::optional<Duration> Load(Line& line, uint64_t id, const std::stop_token& stop);
+  std::optional<Duration> Tidy(Line& line, const std::stop_token& stop);
   // Takes a step with the first, and with as many more as make up for the walk that found them.
-  void Advance(const std::vector<LocalCopy*>& due, const std::stop_token& stop);
-  std::vector<uint64_t> ResidentGenerations() const;
-  ResidencyStep NextStep(const ClusterView::Snapshot& heard);
-  void MakeRoom(uint64_t id);
-  void Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger);
+  void Advance(Line& line, const std::vector<LocalCopy*>& due, const std::stop_token& stop);
+  ResidencyStep NextStep(Line& line);
+  void MakeRoom(Line& line, uint64_t id);
+  void Drop(Line& line, absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger);
   // Frees those that no request holds any more. Returns whether there were any.
   bool FreeUnused();
+  void RetryAll();
   void Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work);
   bool Unfinished() const;
   void CleanDisk(uint64_t before, size_t served_kept) const;
@@ -64,17 +90,9 @@ class Keeper {
   DataDirectory& directory_;
   LocalCopy::Means means_;
 
-  Copies copies_;  // wanted or resident
-  std::set<uint64_t> room_made_for_;
-  uint64_t forgotten_ = 0;  // the disk has no generation up to this one
+  std::map<ModelName, Line> lines_;
   std::vector<Leaving> leaving_;
   Instant rest_until_;
-  struct GaveWay {
-    std::pair<uint64_t, size_t> to;  // a floor, and how many of its copies were lacking
-    Duration patience{};             // before it does so again
-    bool helped = false;             // the floor had its memory then
-    Instant again_at = Instant::max();
-  } gave_way_;
   uint64_t interrupted_ = 0;     // the urgent generation whose load has made way for a lost floor
   const uint64_t first_memory_;  // of the process, with nothing loaded
   std::atomic<uint64_t> limit_ = UINT64_MAX;

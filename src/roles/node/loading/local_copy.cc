@@ -32,8 +32,9 @@ bool IsFullDisk(const absl::Status& failure) {
 
 }  // namespace
 
-LocalCopy::LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard)
-    : means_(means), node_(means.sources.node), key_(std::move(key)), shard_(shard) {
+LocalCopy::LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard,
+                     const ModelName& model)
+    : means_(means), node_(means.sources.node), key_(std::move(key)), model_(model), shard_(shard) {
   Report(State::PENDING);
 }
 
@@ -107,7 +108,7 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
   }
   // Load, unless this was only a look at the files or their repair.
   ASSIGN_OR_RETURN(LocalGeneration files, fetch_->Finish());
-  files.shards = node_.view.Read().ShardsOf(key_);
+  files.shards = node_.view.Read(model_).ShardsOf(key_);
   digests_ = fetch_->Digests();
   stamps_ = Stamps();
   if (!resident_) RETURN_IF_ERROR(Load(files));
@@ -151,6 +152,7 @@ void LocalCopy::ShareIfAlike(const LocalCopy& other) {
 
 void LocalCopy::Serve(std::unique_ptr<Resident> generation, uint64_t bytes) {
   generation->key = key_;
+  generation->model = model_;
   generation->shard = shard_.value_or(0);
   generation->bytes = bytes;
   resident_ = std::move(generation);
@@ -195,8 +197,7 @@ void LocalCopy::Fail(const absl::Status& failure) {
   repairing_ = resident_ != nullptr;
   problem_ = failure.message();
   // A gateway refuses all requests until it has the serving generation.
-  const bool outage =
-      absl::IsUnavailable(failure) || (!shard_ && fetched && key_.id == node_.serving.floor());
+  const bool outage = absl::IsUnavailable(failure) || (!shard_ && fetched && node_.serving.IsFloor(key_.id));
   backoff_ = std::clamp(2 * backoff_, kFirstBackoff, outage ? kLongestBackoffInOutage : kLongestBackoff);
   retry_at_ = BootClock::now() + backoff_;
   Report(fetched ? State::FETCHED : State::PENDING);

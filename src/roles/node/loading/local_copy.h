@@ -32,7 +32,8 @@ class LocalCopy {
   enum class Next : uint8_t { kReadStore, kVerify, kLoad, kCopy, kNothing };
 
   // `shard` is none on a gateway. `means` must outlive the copy.
-  LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard);
+  LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard,
+            const ModelName& model = {});
   LocalCopy(const LocalCopy&) = delete;
   LocalCopy& operator=(const LocalCopy&) = delete;
   ~LocalCopy();
@@ -85,6 +86,7 @@ class LocalCopy {
   const Means& means_;
   NodeContext& node_;
   const GenerationKey key_;
+  const ModelName model_;
   const std::optional<uint32_t> shard_;
   pb::GenerationStatus::State state_ = pb::GenerationStatus::PENDING;
   std::shared_ptr<const Resident> resident_;

@@ -40,6 +40,7 @@ constexpr Duration kLongestRest = 1s;
 // changes the record or ends the lease.
 std::string NewsIn(pb::NodeStatus status) {
   status.clear_floor();
+  status.clear_models();
   status.clear_memory_bytes();
   status.clear_requests_per_second();
   status.clear_p99_ms();
@@ -132,10 +133,10 @@ absl::Status Heartbeat::KeepLease() {
 // would drop a staged generation that has been reported ready. So in any doubt, ask.
 void Heartbeat::HearWatchedRecord() {
   absl::ReleasableMutexLock lock(mutex_);
-  const Etcd::Entry watched = std::move(watched_record_);
+  const Etcd::Entry watched = std::exchange(watched_record_, {});
   watched_due_ = Instant::max();
   lock.Release();
-  if (may_write_ && watched.value && watched.revision > revision_heard_ &&
+  if (may_write_ && watched.key == keys::kRecord && watched.value && watched.revision > revision_heard_ &&
       HearRecord(*watched.value, BootClock::now(), /*wrote=*/false).ok()) {
     revision_heard_ = watched.revision;
   } else {
@@ -152,6 +153,9 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   const std::string& name = node_.options.name;
   Etcd::Transaction transaction{.reads = {keys::kRecord, keys::kLeader, keys::Member(name)}};
   if (status.member().cluster_id().empty()) transaction.reads.emplace_back(keys::kStoreUrl);
+  for (const ModelName& model : node_.view.Models()) {
+    if (!model.is_default()) transaction.reads.push_back(keys::Record(model));
+  }
   claim_.AddTo(transaction, may_write_ ? lease_ : 0);
   const bool named = claim_.Check().ok();
   const bool listed = named && !node_.gateway();
@@ -200,7 +204,17 @@ absl::Status Heartbeat::Hear(const Etcd::Result& result, Instant began, bool wro
     may_write_ = false;
     ASSIGN_OR_RETURN(const bool ours, MayJoin(*record, result.Find(keys::kStoreUrl)));
     if (!ours) return absl::OkStatus();
+    const std::vector<ModelName> read = node_.view.Models();
     RETURN_IF_ERROR(HearRecord(*record, began, wrote));
+    const std::vector<ModelName> models = node_.view.Models();
+    if (models != read) LookAgain();
+    for (const ModelName& model : models) {
+      const std::optional<std::string> other =
+          model.is_default() ? std::nullopt : result.Find(keys::Record(model));
+      // One that is damaged earns no permit, and must cost the other models nothing.
+      if (const auto parsed = ParseRecord(other.value_or("")); other && parsed.ok())
+        node_.view.HearRecord(*parsed, began, wrote, model).IgnoreError();
+    }
     has_planner_ = result.values.contains(keys::kLeader);
   }
   may_write_ = !node_.view.Read().cluster_id.empty();
@@ -237,7 +251,8 @@ Duration Heartbeat::Interval() const {
 }
 
 std::vector<std::string> Heartbeat::WatchedKeys() const {
-  std::vector<std::string> watched = {keys::kRecord, keys::kLeader, keys::Plan(node_.options.name)};
+  std::vector<std::string> watched = {keys::kRecord, keys::kModelsStamp, keys::kLeader,
+                                      keys::Plan(node_.options.name)};
   if (node_.gateway()) watched.insert(watched.end(), {keys::kMembers, keys::Name(node_.options.name)});
   return watched;
 }
@@ -269,14 +284,14 @@ void Heartbeat::OnWatched(const EtcdMirror::News& news) {
         plan_ = std::move(plan);
       }
       FollowPlan();
-    } else if (node_.gateway() || change.key != keys::kRecord) {
+    } else if (node_.gateway() || (change.key != keys::kRecord && change.key != keys::kModelsStamp)) {
       LookAgain();
     } else {
       // Every replica hears of a new record at once, and none needs it urgently. Acting on it
       // all together would take the cores of a host that has many of them.
       const Duration spread = std::min(kLongestSpread, kSpreadForReplica * replicas_.load());
       const absl::MutexLock lock(mutex_);
-      watched_record_ = change;
+      if (watched_record_.key != keys::kModelsStamp) watched_record_ = change;
       watched_due_ = std::min(watched_due_.load(), BootClock::now() + RandomDelay(0s, spread));
       node_.wakeups.heartbeat.Notify();
     }

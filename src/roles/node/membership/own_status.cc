@@ -52,28 +52,45 @@ OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbe
   share.set_cgroup(CoreLimit().cgroup);
 }
 
+template <typename Status>
+void OwnStatus::Describe(const ModelName& model, const ClusterView::Snapshot& heard, Status& status) const {
+  *status.mutable_floor() = RefOf(heard.fence.floor);
+  if (status_.member().role() != pb::GATEWAY) return;
+  status.set_epoch(heard.epoch);
+  if (trials_.contains(heard.ids.staged)) *status.mutable_trial() = trials_.at(heard.ids.staged);
+  const ModelLoad load = loads_.contains(model) ? loads_.at(model) : ModelLoad();
+  if (!model.is_default()) status.set_requests_per_second(load.requests_per_second);
+  status.mutable_attributes_in_use()->Assign(load.attributes_in_use.begin(), load.attributes_in_use.end());
+  if (heard.fence.canary.id == 0) return;
+  *status.mutable_canary() = RefOf(heard.fence.canary);
+  if (load.canary.generation() == heard.fence.canary.id) *status.mutable_canary_report() = load.canary;
+  status.mutable_canary_report()->set_generation(heard.fence.canary.id);
+  status.mutable_canary_report()->set_percent(heard.canary_percent);
+}
+
 pb::NodeStatus OwnStatus::Read() const {
   const ClusterView::Snapshot heard = view_.Read();
+  std::map<ModelName, ClusterView::Snapshot> others;
+  for (const ModelName& model : view_.Models()) {
+    if (!model.is_default()) others[model] = view_.Read(model);
+  }
   const absl::MutexLock lock(mutex_);
   pb::NodeStatus status = status_;
   pb::Member& member = *status.mutable_member();
   member.set_cluster_id(heard.cluster_id);
   if (member.role() == pb::REPLICA) *member.mutable_assignment() = *heard.assignment;
-  *status.mutable_floor() = RefOf(heard.fence.floor);
+  if (member.role() == pb::GATEWAY) status.set_lineup(heard.lineup);
   status.set_takedowns(heard.takedowns_applied);
-  if (const uint64_t canary = heard.fence.canary.id; canary == 0 || member.role() != pb::GATEWAY) {
-    status.clear_canary_report();
-  } else {
-    *status.mutable_canary() = RefOf(heard.fence.canary);
-    if (status.canary_report().generation() != canary) status.clear_canary_report();
-    status.mutable_canary_report()->set_generation(canary);
-    status.mutable_canary_report()->set_percent(heard.canary_percent);
-  }
-  if (member.role() == pb::GATEWAY) status.set_epoch(heard.epoch);
-  if (status.trial().generation() != heard.ids.staged) status.clear_trial();
+  Describe({}, heard, status);
   const std::string& stall = problems_[static_cast<size_t>(Concern::kStall)];
-  const auto stalled =
+  auto stalled =
       stall.empty() ? std::nullopt : std::optional(AsFailed(generations_, heard, member.role(), stall));
+  for (const auto& [model, its] : others) {
+    pb::ModelStatus& shown = *status.add_models();
+    shown.set_name(model.text());
+    Describe(model, its, shown);
+    if (stalled) stalled = AsFailed(*std::move(stalled), its, member.role(), stall);
+  }
   for (const auto& [copy, generation] : stalled ? *stalled : generations_) {
     *status.add_generations() = generation;
     if (generation.state() != pb::GenerationStatus::READY) continue;
@@ -117,8 +134,7 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
   status_.set_partial_per_second(load.partial_per_second);
   status_.mutable_refusals()->Assign(load.refusals.begin(), load.refusals.end());
   status_.set_answers_under_floor(load.answers_under_floor);
-  status_.mutable_attributes_in_use()->Assign(load.attributes_in_use.begin(), load.attributes_in_use.end());
-  *status_.mutable_canary_report() = load.canary;
+  loads_ = load.models;
   status_.set_refusing(load.refusing);
   status_.set_just_ready(load.just_ready);
 }
@@ -138,8 +154,12 @@ void OwnStatus::SetTakedownsRead(const TakedownKey& key) {
 }
 
 void OwnStatus::SetTrial(pb::TrialReport report) {
+  std::vector<uint64_t> staged;
+  for (const ModelName& model : view_.Models()) staged.push_back(view_.Read(model).ids.staged);
   const absl::MutexLock lock(mutex_);
-  *status_.mutable_trial() = std::move(report);
+  std::erase_if(trials_, [&](const auto& one) { return std::ranges::count(staged, one.first) == 0; });
+  const uint64_t generation = report.generation();
+  trials_[generation] = std::move(report);
   heartbeat_.Notify();
 }
 

@@ -57,6 +57,11 @@ class OwnStatus {
   void RemoveGeneration(const CopyId& copy);
 
  private:
+  // `Status` is a NodeStatus for `default`, and a ModelStatus for any other.
+  template <typename Status>
+  void Describe(const ModelName& model, const ClusterView::Snapshot& heard, Status& status) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
   const ClusterView& view_;
   Wakeup& heartbeat_;
   const uint64_t incarnation_;
@@ -64,6 +69,8 @@ class OwnStatus {
   mutable absl::Mutex mutex_;
   pb::NodeStatus status_ ABSL_GUARDED_BY(mutex_);
   std::map<CopyId, pb::GenerationStatus> generations_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, pb::TrialReport> trials_ ABSL_GUARDED_BY(mutex_);  // by generation
+  std::map<ModelName, ModelLoad> loads_ ABSL_GUARDED_BY(mutex_);
   std::array<std::string, 8> problems_ ABSL_GUARDED_BY(mutex_);
   std::string damage_ ABSL_GUARDED_BY(mutex_);
   Instant damage_shown_until_ ABSL_GUARDED_BY(mutex_) = Instant::min();

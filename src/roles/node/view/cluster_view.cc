@@ -1,6 +1,7 @@
 #include "roles/node/view/cluster_view.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "absl/algorithm/container.h"
@@ -11,6 +12,7 @@
 #include "rollout/record/canary.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/lineup.h"
 
 namespace genpin {
 namespace {
@@ -64,39 +66,58 @@ ClusterView::ClusterView(bool gateway, pb::Identity identity, Serving& serving, 
   Publish();
 }
 
-absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bool wrote) {
+absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bool wrote,
+                                     const ModelName& model) {
   const absl::MutexLock lock(mutex_);
   RETURN_IF_ERROR(Join(record.config(), "etcd"));
-  record_heard_ = began;
-  LearnTakedowns(record);
-  Learn(FenceOf(record));
-  if (wrote) Finish({.began = began, .etcd = FenceOf(record)});
+  if (model.is_default()) {
+    record_heard_ = began;
+    LearnTakedowns(record);
+    LearnLineup(record.lineup());
+  }
+  if (!lines_.contains(model)) return absl::OkStatus();
+  Line& line = lines_.at(model);
+  Learn(line, FenceOf(record));
+  if (wrote) Finish(line, {.began = began, .etcd = FenceOf(record)});
 
-  const RolloutIds before = ids_;
-  ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
-                  record.predecessor().id());
-  staged_ = KeyOf(record.staged());
+  const RolloutIds before = line.ids;
+  line.ids.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
+                      record.predecessor().id());
+  for (const pb::HistoryEntry& entry : record.history()) line.Remember(entry.claim().generation().id());
+  line.staged = KeyOf(record.staged());
   const std::pair open(record.canary().generation().id(), OpenPercent(record));
-  if (std::exchange(open_canary_, open) != open && gateway_) wakeups_.heartbeat.Notify();
-  if (gateway_ && record.has_trial() && record.epoch() != epoch_) wakeups_.heartbeat.Notify();  // to echo it
-  epoch_ = record.epoch();
-  forgotten_ = record.forgotten();
-  staged_is_rollback_ = StagedIsRollback(record);
-  trial_gateways_.clear();
+  if (std::exchange(line.open_canary, open) != open && gateway_) wakeups_.heartbeat.Notify();
+  if (gateway_ && record.has_trial() && record.epoch() != line.epoch)
+    wakeups_.heartbeat.Notify();  // to echo it
+  line.epoch = record.epoch();
+  line.forgotten = record.forgotten();
+  line.staged_is_rollback = StagedIsRollback(record);
+  line.trial_gateways.clear();
   for (const pb::Trial::Gateway& gateway : record.trial().gateways())
-    trial_gateways_.push_back(gateway.incarnation());
-  if (ids_ != before) wakeups_.keeper.Notify();
+    line.trial_gateways.push_back(gateway.incarnation());
+  if (line.ids != before) wakeups_.keeper.Notify();
   Publish();
   return absl::OkStatus();
 }
 
-absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began) {
+absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began,
+                                    const ModelName& model) {
   const absl::MutexLock lock(mutex_);
   RETURN_IF_ERROR(Join(config, "the store"));
-  store_heard_ = began;
-  Learn(fence);
+  if (model.is_default()) store_heard_ = began;
+  if (!lines_.contains(model)) return absl::OkStatus();
+  Line& line = lines_.at(model);
+  Learn(line, fence);
   // With all that we know, since this store may be a copy that is behind.
-  Finish({.began = began, .store = fence_});
+  Finish(line, {.began = began, .store = line.fence});
+  Publish();
+  return absl::OkStatus();
+}
+
+absl::Status ClusterView::HearLineup(const pb::ClusterConfig& config, const pb::Lineup& lineup) {
+  const absl::MutexLock lock(mutex_);
+  RETURN_IF_ERROR(Join(config, "the store"));
+  LearnLineup(lineup);
   Publish();
   return absl::OkStatus();
 }
@@ -136,10 +157,11 @@ void ClusterView::HearRoster(const pb::Roster& roster) {
 void ClusterView::ApplyTakedowns(Takedowns list) {
   const absl::MutexLock lock(mutex_);
   takedowns_ = std::move(list);
-  if (!permit_) return Publish();
-  permit_->Applied(takedowns_.version);
+  Line& line = first();
+  if (!line.permit) return Publish();
+  line.permit->Applied(takedowns_.version);
   // Under a stream of takedowns, every new renewal would name a list that is still to be read.
-  for (const Renewal& renewal : std::exchange(waiting_renewals_, {})) Finish(renewal);
+  for (const Renewal& renewal : std::exchange(line.waiting_renewals, {})) Finish(line, renewal);
   Publish();
   wakeups_.heartbeat.Notify();
 }
@@ -149,31 +171,56 @@ void ClusterView::JudgeTakedowns(bool stray) {
   if (std::exchange(takedowns_stray_, stray) != stray) Publish();
 }
 
-ClusterView::Snapshot ClusterView::Read() const {
+ClusterView::Snapshot ClusterView::Read(const ModelName& model) const {
   const absl::MutexLock lock(mutex_);
-  Snapshot snapshot{.ids = ids_,
-                    .fence = fence_,
-                    .staged = staged_,
-                    .canary_percent = CanaryPercent(),
-                    .epoch = epoch_,
-                    .staged_is_rollback = staged_is_rollback_,
+  return lines_.contains(model) ? SnapshotOf(lines_.at(model)) : SnapshotOf({});
+}
+
+ClusterView::Snapshot ClusterView::ReadFor(uint64_t id) const {
+  const absl::MutexLock lock(mutex_);
+  return SnapshotOf(LineFor(id));
+}
+
+std::vector<ModelName> ClusterView::Models() const {
+  const absl::MutexLock lock(mutex_);
+  const auto names = std::views::keys(lines_);
+  return {names.begin(), names.end()};
+}
+
+const ClusterView::Line& ClusterView::LineFor(uint64_t id) const {
+  for (const Line& line : std::views::values(lines_)) {
+    if (id == line.ids.floor || id == line.ids.staged) return line;
+  }
+  return first();
+}
+
+ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
+  Snapshot snapshot{.heard = line.heard,
+                    .ids = line.ids,
+                    .fence = line.fence,
+                    .staged = line.staged,
+                    .canary_percent = line.CanaryPercent(),
+                    .epoch = line.epoch,
+                    .staged_is_rollback = line.staged_is_rollback,
                     .unhurried_rollback = plan_.unhurried_rollback(),
                     .cramped_for = plan_.cramped_for(),
-                    .forgotten = forgotten_,
-                    .trial_gateways = trial_gateways_};
+                    .forgotten = line.forgotten,
+                    .trial_gateways = line.trial_gateways};
   snapshot.assignment = assignment_;
+  snapshot.lineup = lineup_->version();
   snapshot.takedowns_bound = takedowns_bound_;
   snapshot.takedowns_offered = takedowns_offered_;
   snapshot.takedown_sources = takedown_sources_;
+  const uint64_t takedowns = first().fence.takedowns;
   snapshot.takedowns_wanted =
-      takedowns_bound_.version == fence_.takedowns ? takedowns_bound_ : TakedownKey{fence_.takedowns};
+      takedowns_bound_.version == takedowns ? takedowns_bound_ : TakedownKey{takedowns};
   if (config_) {
     snapshot.cluster_id = config_->cluster_id();
     snapshot.usual_shards = config_->shards();
   }
-  if (permit_) {
-    snapshot.takedowns_applied = permit_->applied();
-    snapshot.renew_interval = permit_->renew_interval();
+  if (const std::optional<Permit>& permit = first().permit; permit) {
+    snapshot.takedowns_applied = permit->applied();
+    snapshot.renew_interval = permit->renew_interval();
   }
   return snapshot;
 }
@@ -196,7 +243,8 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<u
     if (!absl::c_linear_search(failed, order.peer_address())) return order;
   }
   // Every node lacks a staged generation, and none can serve it before a controller commits it. So it waits.
-  if ((id != ids_.floor && id != fence_.canary.id) || BootClock::now() - planner_heard_ < kPlannerPatience)
+  const Fence& fence = LineFor(id).fence;
+  if ((id != fence.floor.id && id != fence.canary.id) || BootClock::now() - planner_heard_ < kPlannerPatience)
     return std::nullopt;
   pb::FetchOrder unplanned;
   unplanned.set_generation(id);
@@ -209,8 +257,11 @@ Duration ClusterView::StoreDueIn() const {
   const Instant now = BootClock::now();
   // Every node reads the store once, so that a restored etcd cannot hide the floor from it.
   if (!store_heard_) return 0s;
-  if (!permit_) return std::max({record_heard_, planner_heard_, *store_heard_}) + kReplicaStoreInterval - now;
-  return permit_->StoreDueIn(now);
+  if (!first().permit)
+    return std::max({record_heard_, planner_heard_, *store_heard_}) + kReplicaStoreInterval - now;
+  Duration due = Duration::max();
+  for (const Line& line : std::views::values(lines_)) due = std::min(due, line.permit->StoreDueIn(now));
+  return due;
 }
 
 absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view source) {
@@ -224,7 +275,7 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
   if (config_) return absl::OkStatus();
   LOG(INFO) << "joined cluster " << config.cluster_id();
   config_ = config;
-  if (gateway_) permit_.emplace(PermitLife(config));
+  if (gateway_) first().permit.emplace(PermitLife(config));
   if (!gateway_ && identity_.has_shard() && assignment_->layouts().empty()) {
     pb::Assignment assignment;
     pb::Assignment::Layout& layout = *assignment.add_layouts();
@@ -240,22 +291,36 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
   return absl::OkStatus();
 }
 
-void ClusterView::Finish(const Renewal& renewal) {
+void ClusterView::Finish(Line& line, const Renewal& renewal) {
   const Instant now = BootClock::now();
-  if (!permit_ || permit_->Finish(renewal, now)) return;
+  if (!line.permit || line.permit->Finish(renewal, now)) return;
   const Duration life = PermitLife(*config_);
-  std::erase_if(waiting_renewals_, [&](const Renewal& old) { return old.began + life <= now; });
+  std::erase_if(line.waiting_renewals, [&](const Renewal& old) { return old.began + life <= now; });
   // After a gap, etcd's word does not count, and must not come to count because of a later renewal.
-  if (renewal.store || permit_->Held(now)) waiting_renewals_.push_back(renewal);
+  if (renewal.store || line.permit->Held(now)) line.waiting_renewals.push_back(renewal);
 }
 
-void ClusterView::Learn(const Fence& fence) {
-  if (fence_.Covers(fence)) return;
-  if (fence.takedowns > fence_.takedowns) wakeups_.takedown_follower.Notify();
-  fence_.Raise(fence);
-  ids_.HearFloor(fence_.floor.id);
-  ids_.HearCanary(fence_.canary.id);
+void ClusterView::Learn(Line& line, const Fence& fence) {
+  if (!std::exchange(line.heard, true)) wakeups_.keeper.Notify();
+  if (line.fence.Covers(fence)) return;
+  if (fence.takedowns > line.fence.takedowns) wakeups_.takedown_follower.Notify();
+  line.fence.Raise(fence);
+  line.ids.HearFloor(line.fence.floor.id);
+  line.ids.HearCanary(line.fence.canary.id);
+  for (const uint64_t id : {line.ids.floor, line.ids.canary}) line.Remember(id);
   wakeups_.heartbeat.Notify();
+  wakeups_.keeper.Notify();
+}
+
+void ClusterView::LearnLineup(const pb::Lineup& lineup) {
+  if (lineup.version() <= lineup_->version()) return;
+  lineup_ = std::make_shared<const pb::Lineup>(lineup);
+  std::erase_if(lines_, [&](const auto& one) { return !CheckHasModel(lineup, one.first.text()).ok(); });
+  for (const ModelName& model : OtherModels(lineup)) {
+    if (Line& line = lines_[model]; gateway_ && !line.permit) line.permit.emplace(PermitLife(*config_));
+  }
+  wakeups_.heartbeat.Notify();
+  wakeups_.store_reader.Notify();
   wakeups_.keeper.Notify();
 }
 
@@ -276,8 +341,19 @@ void ClusterView::LearnTakedowns(const pb::Record& record) {
 }
 
 // A marker names no share, so a gateway that has never heard it from etcd gives the canary no key.
-double ClusterView::CanaryPercent() const {
-  return open_canary_.first == fence_.canary.id ? open_canary_.second : 0;
+double ClusterView::Line::CanaryPercent() const {
+  return open_canary.first == fence.canary.id ? open_canary.second : 0;
+}
+
+Serving::ModelTerms ClusterView::Line::Terms() const {
+  return {fence.floor, fence.canary, CanaryPercent(), permit ? permit->expiry() : Instant::min(), recent};
+}
+
+void ClusterView::Line::Remember(uint64_t id) {
+  const auto place = std::ranges::lower_bound(recent, id);
+  if (id == 0 || (place != recent.end() && *place == id)) return;
+  recent.insert(place, id);
+  if (std::ssize(recent) > 4L * kHistoryLength) recent.erase(recent.begin());
 }
 
 void ClusterView::ListReplicas() {
@@ -287,17 +363,16 @@ void ClusterView::ListReplicas() {
 }
 
 void ClusterView::Publish() {
-  Serving::Terms terms{.floor = fence_.floor,
-                       .canary = fence_.canary,
-                       .canary_percent = CanaryPercent(),
-                       .takedowns = takedowns_};
+  Serving::Terms terms{first().Terms()};
+  for (const auto& [model, line] : lines_ | std::views::drop(1)) terms.others[model] = line.Terms();
+  terms.lineup = lineup_;
+  terms.takedowns = takedowns_;
   if (config_) {
     terms.cluster_id = config_->cluster_id();
     terms.request_life = RequestLife(*config_);
   }
   terms.lacks_takedowns = takedowns_stray_ || takedowns_.version < takedowns_acknowledged_ ||
                           takedowns_.key().Contradicts(takedowns_bound_);
-  if (permit_) terms.permit_expiry = permit_->expiry();
   if (BootClock::now() < rank_due_) terms.rank = rank_;
   terms.list_old_at = record_heard_ + keys::kNodeLease;
   serving_.Set(std::move(terms));

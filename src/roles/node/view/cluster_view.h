@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,6 +26,7 @@ class ClusterView {
  public:
   struct Snapshot {
     std::string cluster_id;  // empty until the node has joined
+    bool heard = false;      // the model's floor, from anywhere
     RolloutIds ids;
     Fence fence;
     GenerationKey staged;
@@ -42,6 +44,7 @@ class ClusterView {
     std::optional<TakedownKey> takedowns_offered;
     std::vector<std::string> takedown_sources;
     uint32_t usual_shards = 0;
+    uint64_t lineup = 0;  // its version
     std::shared_ptr<const pb::Assignment> assignment;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
 
@@ -63,8 +66,11 @@ class ClusterView {
 
   // A reading that was asked for at or after `began`. Both refuse another cluster's, and learn nothing
   // from it. Only an etcd transaction that `wrote` can renew the permit.
-  absl::Status HearRecord(const pb::Record& record, Instant began, bool wrote);
-  absl::Status HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began);
+  absl::Status HearRecord(const pb::Record& record, Instant began, bool wrote, const ModelName& model = {});
+  absl::Status HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began,
+                         const ModelName& model = {});
+  // The store's. Readings for a model that is in no lineup are passed over.
+  absl::Status HearLineup(const pb::ClusterConfig& config, const pb::Lineup& lineup);
 
   // `plan` is empty if there is none for this incarnation.
   void HearPlan(pb::NodePlan plan);
@@ -77,7 +83,12 @@ class ClusterView {
   // Whether the applied list is ahead of the record's, and on another branch. It then earns no pin.
   void JudgeTakedowns(bool stray);
 
-  Snapshot Read() const;
+  // A model that has been deleted wants no generation.
+  Snapshot Read(const ModelName& model = {}) const;
+  // For the model that wants this generation, or else for `default`.
+  Snapshot ReadFor(uint64_t id) const;
+  // `default` first.
+  std::vector<ModelName> Models() const;
   // Whether a gateway has the replicas to be ready.
   absl::Status CheckReplicas() const;
   // Where the generation's files may be fetched now, other than from the peers in `failed`.
@@ -87,12 +98,36 @@ class ClusterView {
   Duration StoreDueIn() const;
 
  private:
+  // What has been heard of one model.
+  struct Line {
+    double CanaryPercent() const;
+    Serving::ModelTerms Terms() const;
+    void Remember(uint64_t id);
+
+    bool heard = false;
+    std::optional<Permit> permit;           // gateways that have joined
+    std::vector<Renewal> waiting_renewals;  // recent ones that have earned no permit
+    Fence fence;
+    RolloutIds ids;
+    std::vector<uint64_t> recent;  // ids, ascending
+    GenerationKey staged;
+    std::pair<uint64_t, double> open_canary;  // the last record's, and its percentage
+    uint64_t epoch = 0;
+    uint64_t forgotten = 0;
+    bool staged_is_rollback = false;
+    std::vector<uint64_t> trial_gateways;
+  };
+
+  Line& first() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return lines_.begin()->second; }
+  const Line& first() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return lines_.begin()->second; }
+  const Line& LineFor(uint64_t id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Snapshot SnapshotOf(const Line& line) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void LearnLineup(const pb::Lineup& lineup) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status Join(const pb::ClusterConfig& config, std::string_view source)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Finish(const Renewal& renewal) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Learn(const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Finish(Line& line, const Renewal& renewal) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Learn(Line& line, const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void LearnTakedowns(const pb::Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  double CanaryPercent() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -103,16 +138,8 @@ class ClusterView {
 
   mutable absl::Mutex mutex_;
   std::optional<pb::ClusterConfig> config_ ABSL_GUARDED_BY(mutex_);
-  std::optional<Permit> permit_ ABSL_GUARDED_BY(mutex_);           // gateways that have joined
-  std::vector<Renewal> waiting_renewals_ ABSL_GUARDED_BY(mutex_);  // recent ones that have earned no permit
-  Fence fence_ ABSL_GUARDED_BY(mutex_);
-  RolloutIds ids_ ABSL_GUARDED_BY(mutex_);
-  GenerationKey staged_ ABSL_GUARDED_BY(mutex_);
-  std::pair<uint64_t, double> open_canary_ ABSL_GUARDED_BY(mutex_);  // the last record's, and its percentage
-  uint64_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t forgotten_ ABSL_GUARDED_BY(mutex_) = 0;
-  bool staged_is_rollback_ ABSL_GUARDED_BY(mutex_) = false;
-  std::vector<uint64_t> trial_gateways_ ABSL_GUARDED_BY(mutex_);
+  std::map<ModelName, Line> lines_ ABSL_GUARDED_BY(mutex_) = {{ModelName(), Line()}};
+  std::shared_ptr<const pb::Lineup> lineup_ ABSL_GUARDED_BY(mutex_) = std::make_shared<const pb::Lineup>();
   pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);                                 // with its orders sorted
   std::shared_ptr<const pb::Assignment> assignment_ ABSL_GUARDED_BY(mutex_);  // outlasts the plan
   GatewayRank rank_ ABSL_GUARDED_BY(mutex_);                                  // also outlasts it

@@ -1,5 +1,6 @@
 #include "roles/node/view/serving.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -10,6 +11,7 @@ namespace genpin {
 void Serving::Set(Terms terms) {
   const std::scoped_lock lock(mutex_);
   std::swap(terms_, terms);  // the old ones are freed after the lock is released
+  several_ = terms_.lineup->version() != 0;
   floor_ = terms_.floor.id;
 }
 
@@ -37,18 +39,47 @@ void Serving::Remove(const Resident& generation) {
     resident_.erase(std::pair(generation.key.id, generation.shard));
 }
 
-absl::StatusOr<Pin> Serving::PinFloor() const {
-  std::unique_lock lock(mutex_);
-  const auto& [version, ids, subsets, digest, restored, item_position] = terms_.takedowns;
-  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version,  subsets,
-          terms_.permit_expiry,           terms_.takedowns.Check(),         restored, item_position};
-  if (terms_.canary.id != 0) {
-    pin.canary = FindLocked(terms_.canary.id, 0);
-    if (pin.canary && pin.canary->key != terms_.canary) pin.canary = nullptr;
-    pin.canary_percent = terms_.canary_percent;
+bool Serving::IsFloor(uint64_t id) const {
+  const std::scoped_lock lock(mutex_);
+  return id == terms_.floor.id ||
+         std::ranges::any_of(terms_.others, [&](const auto& other) { return other.second.floor.id == id; });
+}
+
+uint64_t Serving::FloorBeside(uint64_t generation) const {
+  if (!several_) return floor();
+  const std::scoped_lock lock(mutex_);
+  const auto has_it = [&](const ModelTerms& model) {
+    return std::ranges::count(model.recent, generation) > 0;
+  };
+  for (const auto& [name, model] : terms_.others) {
+    if (has_it(model)) return model.floor.id;
   }
-  const bool loaded = pin.generation && pin.generation->key == terms_.floor;
-  const uint64_t floor = terms_.floor.id;
+  return has_it(terms_) ? terms_.floor.id : 0;
+}
+
+absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
+  std::unique_lock lock(mutex_);
+  if (!model.is_default() && !terms_.others.contains(model))
+    return absl::NotFoundError(absl::StrCat("the model ", model.text(), " has been deleted"));
+  const ModelTerms& own = model.is_default() ? terms_ : terms_.others.at(model);
+  const auto& [version, ids, subsets, digest, restored, item_position] = terms_.takedowns;
+  // The takedowns are behind the fence of `default`.
+  const Instant expiry = std::min(own.permit_expiry, terms_.permit_expiry);
+  Pin pin{FindLocked(own.floor.id, 0),
+          ids->size() == 0 ? nullptr : ids,
+          version,
+          subsets,
+          expiry,
+          terms_.takedowns.Check(),
+          restored,
+          item_position};
+  if (own.canary.id != 0) {
+    pin.canary = FindLocked(own.canary.id, 0);
+    if (pin.canary && pin.canary->key != own.canary) pin.canary = nullptr;
+    pin.canary_percent = own.canary_percent;
+  }
+  const bool loaded = pin.generation && pin.generation->key == own.floor;
+  const uint64_t floor = own.floor.id;
   const bool lacks_takedowns = terms_.lacks_takedowns;
   lock.unlock();
 
@@ -58,6 +89,9 @@ absl::StatusOr<Pin> Serving::PinFloor() const {
     return absl::UnavailableError(
         "this gateway cannot confirm which generation is current; check that it reaches etcd and the store");
   }
+  if (floor == 0 && !model.is_default())
+    return absl::UnavailableError(
+        absl::StrCat("nothing has been published to the model ", model.text(), " yet"));
   if (floor == 0) return absl::UnavailableError("no generation has been published yet; run genpin publish");
   if (!loaded) {
     return absl::UnavailableError(

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -18,13 +19,19 @@ namespace genpin {
 // Thread-safe.
 class Serving {
  public:
-  // Replaced whole, so that a request never sees one round's permit with an earlier round's floor.
-  struct Terms {
-    std::string cluster_id;
+  struct ModelTerms {
     GenerationKey floor;
     GenerationKey canary;
     double canary_percent = 0;
     Instant permit_expiry = Instant::min();
+    std::vector<uint64_t> recent;  // ids that are known to be this model's
+  };
+  // Its base is for `default`.
+  // Replaced whole, so that a request never sees one round's permit with an earlier round's floor.
+  struct Terms : ModelTerms {
+    std::string cluster_id;
+    std::map<ModelName, ModelTerms> others;
+    std::shared_ptr<const pb::Lineup> lineup = std::make_shared<const pb::Lineup>();
     Duration request_life = kRequestLife;  // also before joining, or refusals would come too late
     Takedowns takedowns;
     bool lacks_takedowns = false;  // whatever the permit says
@@ -40,14 +47,18 @@ class Serving {
   // Until this call, a gateway also needs the open canary to answer, so that a restart moves no key to the
   // floor.
   void EndStart() { starting_ = false; }
+  bool starting() const { return starting_; }
 
-  absl::StatusOr<Pin> PinFloor() const;
+  absl::StatusOr<Pin> PinFloor(const ModelName& model = {}) const;
+  bool IsFloor(uint64_t id) const;
+  // As in Node.
+  uint64_t FloorBeside(uint64_t generation) const;
   std::shared_ptr<const Resident> Find(uint64_t id, uint32_t shard) const;
   size_t resident_count() const;  // of generations
   bool permit_held() const;
 
-  template <typename T>
-  T Get(T Terms::* field) const {
+  template <typename T, typename Part>
+  T Get(T Part::* field) const {
     const std::scoped_lock lock(mutex_);
     return terms_.*field;
   }
@@ -63,6 +74,7 @@ class Serving {
   std::shared_ptr<const ReplicaList> replicas_ = std::make_shared<const ReplicaList>();
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::shared_ptr<const Resident>> resident_;
   std::atomic<uint64_t> floor_ = 0;
+  std::atomic<bool> several_ = false;  // models, now or earlier
   std::atomic<bool> starting_ = true;
 };
 

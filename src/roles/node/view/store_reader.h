@@ -24,6 +24,7 @@ class StoreReader {
   void Run(const std::stop_token& stop);
   absl::Status ReadFence();
   absl::Status ReadRoster();
+  absl::Status ReadOtherModels(const pb::ClusterConfig& config);
 
   NodeContext& node_;
   HedgedStore store_;

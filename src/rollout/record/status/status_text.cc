@@ -113,11 +113,34 @@ std::string ArmText(const pb::ArmCounts& arm) {
 
 }  // namespace
 
+std::string ModelsText(const pb::ClusterStatus& status) {
+  std::string text;
+  for (const pb::ClusterStatus::Model& model : status.models()) {
+    std::vector<std::string> facts = {"nothing is published"};
+    if (model.serving() != 0) {
+      facts = {absl::StrFormat("serves %d (%s)", model.serving(), model.training_run()),
+               absl::StrFormat("%d/%d shards", model.shards_ready(), model.shards()),
+               absl::StrFormat("%.0f requests/s", model.requests_per_second())};
+    }
+    if (model.staged() != 0)
+      facts.push_back(absl::StrCat(model.staged() == model.canary() ? "canary " : "staged ", model.staged()));
+    absl::StrAppendFormat(&text, "%-13s %s\n", model.name(), absl::StrJoin(facts, ", "));
+  }
+  for (const pb::ClusterStatus::Route& route : status.routes()) {
+    const std::map<std::string, double> arms(route.percent().begin(), route.percent().end());
+    absl::StrAppendFormat(&text, "%-13s routes to %s\n", route.name(),
+                          absl::StrJoin(arms, " ", absl::PairFormatter("=")));
+  }
+  return text;
+}
+
 std::string StatusText(const pb::ClusterStatus& status) {
   std::string text;
   const auto line = [&](std::string_view label, std::string_view value) {
     absl::StrAppendFormat(&text, "%-14s%s\n", label, value);
   };
+  const bool several = status.models_size() + status.routes_size() > 1;
+  if (several) line("model", status.model());
   line("serving", IdText(status.serving()));
   line("acknowledged", IdText(status.acknowledged()));
   line("staged", IdText(status.staged()));
@@ -153,7 +176,8 @@ std::string StatusText(const pb::ClusterStatus& status) {
     line("roll back to", absl::StrJoin(status.rollback_targets(), ", "));
   if (!status.kept().empty()) line("kept", absl::StrJoin(status.kept(), ", "));
   line("controller", status.controller().empty() ? "none" : status.controller());
-  return absl::StrCat(text, FleetText(status), ProblemsText(status), HistoryText(status));
+  return absl::StrCat(text, several ? "\nmodels and routes\n" + ModelsText(status) : "", FleetText(status),
+                      ProblemsText(status), HistoryText(status));
 }
 
 }  // namespace genpin

@@ -20,6 +20,7 @@
 #include "rollout/record/fleet/readiness.h"
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/fleet/upgrade.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/record.h"
 #include "rollout/record/status/fleet_view.h"
 
@@ -303,9 +304,32 @@ void AddCanary(const LiveNodes& nodes, const pb::Record& record, pb::ClusterStat
   *shown.mutable_stable() = sum.stable();
 }
 
-}  // namespace
+void AddModels(const ClusterState& state, pb::ClusterStatus& status) {
+  for (const ModelName& model : state.Models()) {
+    const pb::Record& record = *state.Of(model).record;
+    const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), record.floor());
+    pb::ClusterStatus::Model& shown = *status.add_models();
+    shown.set_name(model.text());
+    shown.set_serving(record.floor().id());
+    shown.set_staged(record.staged().id());
+    shown.set_canary(record.canary().generation().id());
+    shown.set_training_run(ClaimInHistory(record, record.floor()).training_run());
+    shown.set_waiting_for(state.Of(model).waiting_for);
+    shown.set_shards(ShardGroups(groups).size());
+    shown.set_shards_ready(CountCovered(groups, record.floor()));
+    shown.set_gateways_ready(CountReady(Gateways(groups), record.floor()));
+    for (const pb::NodeStatus* gateway : Gateways(groups))
+      shown.set_requests_per_second(shown.requests_per_second() + RateOf(model, *gateway));
+  }
+  for (const pb::Route& route : state.record->lineup().routes()) {
+    pb::ClusterStatus::Route& shown = *status.add_routes();
+    shown.set_name(route.name());
+    for (const auto& [model, places] : PlacesOf(route))
+      (*shown.mutable_percent())[model] = 100.0 * places / kRoutePlaces;
+  }
+}
 
-pb::ClusterStatus BuildStatus(const ClusterState& state) {
+pb::ClusterStatus StatusOfOneModel(const ClusterState& state) {
   const pb::Record& record = state.record.ok() ? *state.record : pb::Record::default_instance();
   pb::ClusterStatus status;
   SetId(*status.mutable_serving(), record.floor().id());
@@ -347,6 +371,16 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
     if (id < record.floor().id()) (*status.mutable_rollback_runs())[id] = run;
   }
   for (const uint64_t id : state.rollback_targets.kept()) status.add_kept(id);
+  return status;
+}
+
+}  // namespace
+
+pb::ClusterStatus BuildStatus(const ClusterState& state, const ModelName& model) {
+  const bool alone = model.is_default() && state.others.empty();
+  pb::ClusterStatus status = alone ? StatusOfOneModel(state) : StatusOfOneModel(state.For(model));
+  status.set_model(model.text());
+  if (state.record.ok()) AddModels(state, status);
   return status;
 }
 

@@ -8,12 +8,14 @@
 
 namespace genpin {
 
-pb::ClusterStatus BuildStatus(const ClusterState& state);
+pb::ClusterStatus BuildStatus(const ClusterState& state, const ModelName& model = {});
 
 // Unlike ToJson, this also writes fields that are zero or empty.
 std::string StatusJson(const pb::ClusterStatus& status);
 
 // A few lines for a terminal.
+// A line for each model and each route.
+std::string ModelsText(const pb::ClusterStatus& status);
 std::string StatusText(const pb::ClusterStatus& status);
 
 }  // namespace genpin

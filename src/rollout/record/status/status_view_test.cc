@@ -15,11 +15,13 @@ class StatusView : public testing::Test, protected SampleCluster {
   StatusView() : SampleCluster(3, 1) { Fill(); }
 
   pb::ClusterStatus Shown(pb::WaitReason reason = pb::WAIT_NOTHING) const {
-    return BuildStatus({.record = record,
-                        .leader = "c",
-                        .waiting_for = "what it wrote",
-                        .wait_reason = reason,
-                        .nodes = nodes});
+    ClusterState state;
+    state.record = record;
+    state.leader = "c";
+    state.waiting_for = "what it wrote";
+    state.wait_reason = reason;
+    state.nodes = nodes;
+    return BuildStatus(state);
   }
 
   void Refuse(const std::string& gateway, const std::string& code, double per_second) {
@@ -73,7 +75,7 @@ TEST_F(StatusView, GivesTheKindOfEachWaitAndIsHeldOnlyForAnOperator) {
   EXPECT_FALSE(Shown(pb::WAIT_QUORUM).held());
   EXPECT_TRUE(Shown(pb::WAIT_OPERATOR).held());
   EXPECT_THAT(Shown(pb::WAIT_OPERATOR).held_for(), ElementsAre("copies"));
-  EXPECT_EQ(BuildStatus({.record = record}).wait_reason(), "controller");
+  EXPECT_EQ(BuildStatus({{.record = record}}).wait_reason(), "controller");
 }
 
 TEST_F(StatusView, AddsUpRefusalsByCauseAndSaysWhenNothingIsAnswered) {
@@ -98,7 +100,7 @@ TEST_F(StatusView, AnAnswerUnderTheFloorIsAProblem) {
 
 TEST_F(StatusView, NamesShardsThatOneZonesLossWouldTake) {
   record.mutable_config()->set_replicas(2);
-  ClusterState state{.record = record};
+  ClusterState state{{.record = record}};
   for (const std::string name : {"0a", "0b", "1a", "1b"}) {
     *state.plans[name].mutable_assignment() = AddReplica(name, name[0] - '0').member().assignment();
     state.plans[name].set_zone(name.substr(1));

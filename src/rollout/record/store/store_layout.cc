@@ -19,6 +19,7 @@ namespace {
 
 constexpr char kConfig[] = "default/cluster.json";
 constexpr char kModels[] = "default/models/";
+constexpr char kLineups[] = "default/lineups/";
 constexpr std::string_view kCanary = "canary-";
 constexpr std::string_view kCleared = "cleared";
 constexpr std::string_view kDead = "dead";
@@ -78,6 +79,30 @@ std::vector<ModelName> StoreLayout::ModelsIn(const std::vector<StoredObject>& li
       models.push_back(*model);
   }
   return models;
+}
+
+absl::StatusOr<pb::Lineup> StoreLayout::ReadLineup() const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, ListNumbers(kLineups));
+  pb::Lineup lineup;
+  if (versions.empty()) return lineup;
+  const std::string key = NumberedKey(kLineups, versions.back());
+  RETURN_IF_ERROR(Unseal(key, lineup));
+  RETURN_IF_ERROR(CheckFormat(key, lineup.format(), kControlFormat));
+  return lineup;
+}
+
+absl::StatusOr<pb::Lineup> StoreLayout::ChangeLineup(
+    absl::FunctionRef<absl::Status(pb::Lineup&)> change) const {
+  pb::Lineup lineup;
+  const auto content = [&](uint64_t version) -> absl::StatusOr<std::string> {
+    ASSIGN_OR_RETURN(lineup, ReadLineup());
+    RETURN_IF_ERROR(change(lineup));
+    lineup.set_format(kControlFormat);
+    lineup.set_version(version);
+    return Seal(lineup);
+  };
+  RETURN_IF_ERROR(Append(kLineups, content).status());
+  return lineup;
 }
 
 std::string StoreLayout::FileKey(std::string_view sha256) { return absl::StrCat(kFiles, sha256); }

@@ -10,6 +10,7 @@
 //
 //   cluster.json                        the ClusterConfig
 //   models/NAME                         one for each model but `default`
+//   lineups/VERSION                     a sealed Lineup; see lineup.h
 //   files/SHA256, manifests/SHA256      artifacts, never changed
 //   claims/ID                           a Claim: ids are never reused, in any model
 //   verdicts/ID                         on that claim: "cleared" to commit, or "dead", whichever came first
@@ -73,6 +74,11 @@ class StoreLayout {
   absl::Status RegisterModel() const;
   // `default`, and then the registered models that a listing of kRoot shows.
   static std::vector<ModelName> ModelsIn(const std::vector<StoredObject>& listing);
+
+  // The newest, or an empty one.
+  absl::StatusOr<pb::Lineup> ReadLineup() const;
+  // Stores and returns what `change` makes of the newest. It may be called several times.
+  absl::StatusOr<pb::Lineup> ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change) const;
 
   static std::string FileKey(std::string_view sha256);
   static std::string ManifestKey(std::string_view digest);

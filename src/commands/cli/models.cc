@@ -1,0 +1,65 @@
+#include <iostream>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
+#include "commands/cli/operate.h"
+#include "rollout/record/lineup.h"
+#include "rollout/record/status/status_view.h"
+
+namespace genpin {
+namespace {
+
+absl::Status List(Operator& cluster) {
+  RETURN_IF_ERROR(cluster.ReadRecord().status());
+  ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
+  std::cout << ModelsText(status);
+  return absl::OkStatus();
+}
+
+void DefineChange(CLI::App& command, std::function<absl::Status(pb::Lineup&, std::string_view)> change) {
+  const auto name = std::make_shared<std::string>();
+  command.add_option("name", *name, "Small letters, digits, - and _")->required();
+  OnCluster(command, [name, change = std::move(change)](Operator& cluster) -> absl::Status {
+    RETURN_IF_ERROR(cluster.ChangeLineup([&](pb::Lineup& lineup) { return change(lineup, *name); }));
+    List(cluster).IgnoreError();  // The change has succeeded, whatever becomes of this.
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<std::vector<RouteArm>> ParseArms(const std::vector<std::string>& words) {
+  std::vector<RouteArm> arms;
+  for (const std::string& word : words) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(word, absl::MaxSplits('=', 1));
+    if (!absl::SimpleAtod(absl::StripSuffix(parts.second, "%"), &arms.emplace_back(parts.first).percent))
+      return absl::InvalidArgumentError(
+          absl::StrCat("\"", word, "\" is not MODEL=PERCENT, as default=95 is"));
+  }
+  return arms;
+}
+
+const Command kModel(35, [](CLI::App& app) {
+  CLI::App& model =
+      *app.add_subcommand("model", "Serve further models on the same nodes")->require_subcommand(1);
+  DefineChange(*model.add_subcommand("create", "Add a model, to which `publish --model` then publishes"),
+               AddModel);
+  DefineChange(*model.add_subcommand("delete", "Stop serving a model, and delete its generations"),
+               DeleteModel);
+  OnCluster(*model.add_subcommand("list", "Print the models and the routes"), List);
+});
+
+const Command kRoute(36, [](CLI::App& app) {
+  CLI::App& route = *app.add_subcommand("route", "Divide routing keys among models")->require_subcommand(1);
+  CLI::App& set = *route.add_subcommand("set", "Create a route, or change its shares");
+  const auto words = std::make_shared<std::vector<std::string>>();
+  DefineChange(set, [words](pb::Lineup& lineup, std::string_view name) -> absl::Status {
+    ASSIGN_OR_RETURN(const std::vector<RouteArm> arms, ParseArms(*words));
+    return SetRoute(lineup, name, arms);
+  });
+  set.add_option("arms", *words, "Shares that add up to 100, as default=95 exp=5")->required();
+  DefineChange(*route.add_subcommand("delete", "Delete a route; requests that name it are then refused"),
+               DeleteRoute);
+});
+
+}  // namespace
+}  // namespace genpin

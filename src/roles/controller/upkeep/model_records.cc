@@ -1,0 +1,40 @@
+#include "roles/controller/upkeep/model_records.h"
+
+#include "absl/algorithm/container.h"
+#include "base/status.h"
+#include "rollout/record/lineup.h"
+#include "rollout/record/store/own_store.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kEtcdTimeout{3};
+
+absl::Status CreateRecord(Etcd& etcd, const StoreLayout& catalog, const pb::ClusterConfig& config) {
+  ASSIGN_OR_RETURN(const Fence fence, catalog.ReadFence());
+  pb::Record record = NewRecord(config);
+  CatchUp(record, fence);
+  const std::string key = keys::Record(catalog.model());
+  return etcd.Run({.expect = {{key}}, .writes = {{key, record.SerializeAsString()}}}, kEtcdTimeout).status();
+}
+
+}  // namespace
+
+absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state) {
+  const pb::Lineup& lineup = state.record->lineup();
+  absl::Status status;
+  for (const ModelName& model : OtherModels(lineup)) {
+    if (!absl::IsNotFound(state.Of(model).record.status())) continue;
+    RETURN_IF_ERROR(CheckCurrentStore(catalog, *state.record));
+    status.Update(CreateRecord(etcd, StoreLayout(catalog.store(), model), state.record->config()));
+  }
+  for (const auto& [model, left] : state.others) {
+    if (!left.record.ok() || !absl::c_linear_search(lineup.deleted(), model.text())) continue;
+    Etcd::Transaction removal;
+    for (std::string& key : ModelState::Keys(model)) removal.writes.push_back({.key = std::move(key)});
+    status.Update(etcd.Run(removal, kEtcdTimeout).status());
+  }
+  return status;
+}
+
+}  // namespace genpin

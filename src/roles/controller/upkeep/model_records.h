@@ -1,0 +1,13 @@
+#pragma once
+
+#include "rollout/record/cluster_state.h"
+#include "rollout/record/store/store_layout.h"
+
+namespace genpin {
+
+// Gives each model of the lineup a record, from what the store has of it, and removes the keys of deleted
+// ones. So a new model and one that etcd has lost are set up alike. `state` must have the record of
+// `default`.
+absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state);
+
+}  // namespace genpin

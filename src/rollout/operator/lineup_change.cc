@@ -1,0 +1,54 @@
+// The Operator's part in changing the models and the routes.
+#include <algorithm>
+#include <ranges>
+
+#include "base/status.h"
+#include "rollout/operator/operator.h"
+#include "rollout/record/lineup.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kPatienceWithLeader{20};
+
+}  // namespace
+
+absl::Status Operator::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change) {
+  RETURN_IF_ERROR(ReadConfig().status());
+  RETURN_IF_ERROR(CheckNoCopy());
+  ASSIGN_OR_RETURN(const pb::Record before, ReadRecord());
+  RETURN_IF_ERROR(CheckUpgraded(before, "a model or a route"));
+  const auto checked = [&](pb::Lineup& next) -> absl::Status {
+    if (next.version() < before.lineup().version())
+      return absl::FailedPreconditionError(
+          "this store lacks the cluster's newest models and routes; check --store");
+    RETURN_IF_ERROR(change(next));
+    for (const ModelName& model : OtherModels(next))
+      RETURN_IF_ERROR(StoreLayout(*store_, model).RegisterModel());
+    return absl::OkStatus();
+  };
+  ASSIGN_OR_RETURN(const pb::Lineup lineup, catalog().ChangeLineup(checked));
+
+  const auto in_force = [&](const pb::Record& record) -> absl::StatusOr<bool> {
+    if (record.lineup().version() < lineup.version()) {
+      const auto copy = [&](pb::Record& next) {
+        if (next.lineup().version() < lineup.version()) *next.mutable_lineup() = lineup;
+        return absl::OkStatus();
+      };
+      RETURN_IF_ERROR(Update(copy).status());
+      return false;
+    }
+    ASSIGN_OR_RETURN(const auto records, ReadOtherRecords(*etcd_, record.lineup()));
+    ASSIGN_OR_RETURN(const ClusterState state, ReadState({keys::kStatuses}));
+    return std::ssize(records) == record.lineup().models_size() &&
+           std::ranges::none_of(std::views::values(state.nodes), [&](const pb::NodeStatus& node) {
+             return IsGateway(node) && BelongsTo(node, record.config()) && node.lineup() < lineup.version();
+           });
+  };
+  const absl::Status status = Await(in_force, nullptr, environment_->Now() + kPatienceWithLeader);
+  if (status.ok()) return status;
+  return absl::UnknownError(absl::StrCat(
+      "the change is stored, and takes effect once etcd and a controller work: ", status.message()));
+}
+
+}  // namespace genpin
