@@ -49,7 +49,14 @@ std::vector<std::string> Fetch::Digests() const {
 
 absl::Status Fetch::Continue(const pb::FetchOrder& order, const std::stop_token& stop) {
   interrupted_ = false;
-  if (manifest_) return FetchFile(order, stop);
+  if (manifest_) {
+    // A busy node rests between steps, and its peers can copy nothing until it has every file.
+    for (size_t before = SIZE_MAX; !complete() && !interrupted_ && missing_.size() < before;) {
+      before = missing_.size();
+      RETURN_IF_ERROR(FetchFile(order, stop));
+    }
+    return absl::OkStatus();
+  }
   pb::FetchOrder for_manifest = order;
   if (!order.manifest_peer().empty() && failed_peers_.empty())
     for_manifest.set_peer_address(order.manifest_peer());

@@ -51,7 +51,7 @@ class Fetch {
   std::vector<std::string> Digests() const;
   const std::vector<std::string>& failed_peers() const { return failed_peers_; }
 
-  // Fetches the manifest or the next file. OK need not mean that it has arrived: the order may have
+  // Fetches the manifest, or else the files. OK need not mean that they have arrived: the order may have
   // been withdrawn, or the peer may have failed. An error is the store's or the disk's.
   absl::Status Continue(const pb::FetchOrder& order, const std::stop_token& stop);
 

@@ -100,6 +100,29 @@ class FetchTest : public ScratchTest {
   std::optional<Fetch> fetch_;
 };
 
+TEST_F(FetchTest, AllOfAGatewaysFilesComeInOneStep) {
+  pb::Manifest manifest = ParseManifest(manifest_, key_.manifest).value();
+  pb::FileRef& tower = *manifest.mutable_tower_files(0);
+  tower.set_sha256(Sha256Of("tower"));
+  tower.set_bytes(5);
+  key_ = {2, Sha256Of(ToJson(manifest))};
+  Put(Path("peer/files") / key_.manifest, ToJson(manifest));
+  Put(Path("peer/files") / tower.sha256(), "tower");
+  pb::ClusterConfig config;
+  config.set_cluster_id("ours");
+  config.set_shards(1);
+  ASSERT_TRUE(node_->view.HearStore(config, {key_}, BootClock::now()).ok());
+  pb::GenerationStatus status;
+  *status.mutable_generation() = RefOf(key_);
+  node_->status.SetGeneration(status);
+
+  ASSERT_EQ(fetch_.emplace(*sources_, key_, std::nullopt).Begin(), absl::OkStatus());
+  ASSERT_EQ(fetch_->Continue(Order(Peer()), {}), absl::OkStatus());
+  ASSERT_TRUE(fetch_->has_manifest());
+  ASSERT_EQ(fetch_->Continue(Order(Peer()), {}), absl::OkStatus());
+  EXPECT_TRUE(fetch_->complete());
+}
+
 TEST_F(FetchTest, ReadsEachByteOnceAndThenNeverAgain) {
   ASSERT_EQ(Follow(Order()), absl::OkStatus());
   EXPECT_TRUE(Arrived());
