@@ -68,6 +68,12 @@ Streaming whole tiles from a quarter of their lines, and not from half, gains 1.
 
 Overlapping probably loses because each fetch walks the page tables, and walks overlap only within a burst.
 
+## Preparing
+
+Scoring the lists in 16 bits took preparing at 40M from 166 µs to 142, and with AVX2 from 326 to 254. That is 1% of the scan. Its error is twenty times as large, which would cost a catalog far from the origin more than that, so it was not kept.
+
+The rotations in float64 are 8% at 2M. In float32, about two coordinates of each would lie too near a step's edge and need float64 again. By arithmetic that leaves a gain of under 2%, and it was not built.
+
 ## The scan by runs
 
 It had become 6% slower than 0.5.0. No single cause was found, but two changes make up for it.
