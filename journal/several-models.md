@@ -35,6 +35,22 @@ A pin for another model also needs the permit of `default`, whose fence has the 
 Clients shun a gateway that says `UNAVAILABLE` without a reason, so a broken arm's refusals carry the reason `MODEL`.
 A cluster with one model pays one more listing in a round through the store, and one by the leader every 5 s.
 
+The manual's backup copied only `default/`, and so would have lost every other model's floor. No cluster test could show that. `test_a_backup_has_every_model` now does.
+
+## What a 5% arm costs
+
+`bench/arms.py --items 500000 --shards 8 --rates 1000 3000 --seconds 6`, with one gateway, one replica and the generator on two Zen 5 cores of a machine that was busy compiling. CPU microseconds a request, of gateway and replica together, in three runs each:
+
+| | 1,000/s | 3,000/s |
+|---|---|---|
+| One model (one run, the first) | 1,001 | 455 |
+| A second model that gets no requests | 893, 820, 892 | 350, 389, 336 |
+| A 5% arm, in turns with the row above | 949, 1,041, 838 | 336, 441, 339 |
+| A 5% canary, afterwards | 1,000, 869, 830 | 357, 365, 375 |
+
+The arm's means are 9% and 4% higher, and the canary's 4% and 2%. All of that is within the spread, so this only rules out a large cost at this size. We had expected far more, since each generation needs passes of its own.
+The cost should be highest where many requests share a pass, at the peak rate over 40M items, and that is not measured. The shares were 4.81% to 5.25%, and the checker passed every run.
+
 ## What remains
 
 - The holds for cost give each model its present share of the day's peak, and all of the cores. They do not add up the models, and a first generation or a larger share meets no hold.

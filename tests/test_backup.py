@@ -33,6 +33,17 @@ def follow(step, directory):
     subprocess.run(["bash", "-euc", step], cwd=directory, env=env, check=True, timeout=900)
 
 
+def test_a_backup_has_every_model(tmp_path):
+    keys = ["default/floors/1", "default/lineups/1", "exp/floors/2", "exp/kept/2"]
+    for path in (tmp_path / "out/cluster/store" / key for key in keys):
+        path.parent.mkdir(parents=True)
+        path.touch()
+    for step in steps()[0]:
+        follow(step, tmp_path)
+    follow(steps()[1][0], tmp_path)
+    assert [key for key in keys if not (tmp_path / "out/restored/store" / key).exists()] == []
+
+
 def answer(cluster, **request):
     cluster.wait_until_ready()
     code, reply = cluster.query({"item_ids": [], "return_user_vector": True, **request})

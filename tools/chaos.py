@@ -107,6 +107,10 @@ class Chaos:
         time.sleep(self._draw.uniform(0.2, 4))
 
     def _next_rollout(self) -> Rollout:
+        if self._cluster.timeline.routes:
+            turn = len(self._rollouts)
+            flags = "--allow-older", "--model", ("exp", "default")[turn % 2]
+            return self._cluster.start_publish(self._exports[(turn + 1) // 2 % 2 - 1], *flags)
         if not self._canaries:
             return self._cluster.start_publish(self._exports[len(self._rollouts) % 2], "--allow-older")
         if self._rollouts and self._rollouts[-1].publication.outcome == "canary":
@@ -149,6 +153,7 @@ def main() -> int:
     parser.add_argument(
         "--canaries", action="store_true", help="publish canaries, which bake or are rolled back"
     )
+    parser.add_argument("--route", action="store_true", help="publish to two models in turn, behind a route")
     parser.add_argument("--out", type=Path, default=ROOT / "out")
     args = parser.parse_args()
     exports = [reference_export(args.out.resolve() / "data", 20_000, n, requests=5_000) for n in (2, 1)]
@@ -157,9 +162,20 @@ def main() -> int:
 
     with Cable() as cable, local_cluster(directory, args.shards, 3, "--gateways", 2) as cluster:
         cluster.publish(exports[1])
+        if args.route:
+            cluster.run("model create", "exp")
+            cluster.publish(exports[0], "--model", "exp")
+            cluster.route("feed", default=70, exp=30)
         chaos = Chaos(cluster, cable, exports, args.seed, args.canaries)
         cluster.wait_until_ready()
-        load = cluster.start_load(exports[0], args.rate, args.seconds + 3600, "--routing-keys", 1000)
+        load = cluster.start_load(
+            exports[0],
+            args.rate,
+            args.seconds + 3600,
+            "--routing-keys",
+            1000,
+            *(["--model", "feed"] if args.route else []),
+        )
         end = time.monotonic() + args.seconds
         while time.monotonic() < end:
             chaos.step()
