@@ -8,7 +8,7 @@ a price stopped at 16, and among senders beyond their share the newest request w
 
 ## The design
 
-One account for each address and connection holds what it has lately used, what its requests of each kind take, and what it has waiting. [The manual](../docs/concepts/overload.md) has the rules.
+One account for each address and connection holds what it has lately used, and what its requests of each kind take. [The manual](../docs/concepts/overload.md) has the rules.
 A request that finds room never enters the queue, and one that takes no more than usual is never settled.
 
 Only the rows in bold were built. The others were reasoned through.
@@ -17,7 +17,8 @@ Only the rows in bold were built. The others were reasoned through.
 |---|---|---|
 | Order | Virtual start times | With thousands of equal connections, all are at the front for a whole round, so nothing can be refused before parsing. |
 | | A limit in flight for each sender | It would have to be under one request when connections are many. |
-| | **Least recent use first** | A sender is light under 0.9 of the sum of squared uses over their sum. That is kept exactly at each charge, needs no sorting, and is never true of the heaviest. |
+| | **A stack for each connection, and a heap of them by recent use** | It worked, and commit 7ebad35 has it. But light senders had to pass the window anyway, and that rule alone shares as well, in 57 lines fewer. The figures below are of this one. |
+| | **One stack, which light senders skip** (chosen) | A sender is light under 0.9 of the sum of squared uses over their sum. That is kept exactly at each charge, needs no sorting, and is never true of the heaviest. |
 | Costly work | Plain part of the window | An idle window is 100 ms of a small cluster's work. Costly work would fill it, and steering by its delay would refuse ordinary requests. |
 | | A fixed part | Too little where every request is large. |
 | | **A steered part of the window** | So one steered number is left of the second window. The queue, the accounts and the verdict are single. |

@@ -1,5 +1,6 @@
 #include "roles/gateway/overload/intake.h"
 
+#include <ranges>
 #include <utility>
 
 namespace genpin {
@@ -8,6 +9,10 @@ namespace {
 constexpr size_t kStepsInAge = 5;
 // A larger call would fill the window by itself, and every other client would wait behind it.
 constexpr size_t kLargestOrdinaryCall = 256;
+
+Admission::Claim ClaimOf(const Ticket& ticket, CpuLedger::Sender sender) {
+  return {ticket.costly, sender.IsLight(ticket.costly, static_cast<double>(ticket.work))};
+}
 
 }  // namespace
 
@@ -45,20 +50,19 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
   if (requests.empty()) return life;
   Duration lives{};
   Update([&](Instant now, Tickets& shed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    const FairQueue::Sender sender = queue_.Find(call->sender);
+    const CpuLedger::Sender sender = ledger_.Find(call->sender);
     for (const v1::CandidatesRequest* request : requests) {
       Ticket ticket(call, request, life);
       lives += ticket.deadline - call->arrived;
       ticket.work = sender.Price(ticket);
       ticket.costly = ticket.work >= Ticket::kCostlyWork || requests.size() > kLargestOrdinaryCall;
-      const Admission::Claim claim{ticket.costly,
-                                   sender.IsLight(ticket.costly, static_cast<double>(ticket.work))};
+      const Admission::Claim claim = ClaimOf(ticket, sender);
       if (now >= ticket.deadline || !admission_.Admit(ticket.work, now - call->arrived, claim)) {
         shed.push_back(std::move(ticket));
       } else if (admission_.HasRoom(claim)) {
-        Start(sender, std::move(ticket), requests.size() == 1);
+        Start(sender, ticket, requests.size() == 1);
       } else {
-        queue_.Push(sender, std::move(ticket));
+        waiting_[ticket.costly ? 1 : 0].push_back(std::move(ticket));
       }
     }
   });
@@ -68,11 +72,11 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
 bool Intake::Refuses(const net::Peer& sender, Duration age) {
   if (!overloaded()) return false;
   const absl::MutexLock lock(mutex_);
-  const Admission::Claim claim{.costly = false, .light = queue_.Find(sender).IsLight(false, 1)};
+  const Admission::Claim claim{.costly = false, .light = ledger_.Find(sender).IsLight(false, 1)};
   return !admission_.WouldAdmit(claim) && !admission_.Admit(1, age, claim);
 }
 
-void Intake::Start(FairQueue::Sender sender, Ticket ticket, bool single) {
+void Intake::Start(CpuLedger::Sender sender, Ticket& ticket, bool single) {
   sender.Pay(ticket);
   admission_.Start(ticket.work, ticket.costly);
   ticket.started = true;
@@ -80,12 +84,9 @@ void Intake::Start(FairQueue::Sender sender, Ticket ticket, bool single) {
 }
 
 std::vector<Tickets> Intake::TakeBatch(Instant now) {
-  for (const bool costly : {false, true}) {
-    if (admission_.held() == 0 || !admission_.HasRoom({costly, false})) continue;
-    queue_.Pop(costly, [&](FairQueue::Sender sender, Ticket ticket) ABSL_NO_THREAD_SAFETY_ANALYSIS {
-      Start(sender, std::move(ticket), false);
-      return admission_.HasRoom({costly, false});
-    });
+  for (std::deque<Ticket>& waiting : waiting_) {
+    for (; !waiting.empty() && admission_.HasRoom({waiting.back().costly, false}); waiting.pop_back())
+      Start(ledger_.Find(waiting.back().call->sender), waiting.back(), false);
   }
   if (batcher_.work() == 0) return {};
   const Instant due = batcher_.Due(admission_.in_flight() - batcher_.work());
@@ -112,13 +113,13 @@ void Intake::Observe(Duration queueing, bool costly) {
 
 void Intake::Settle(const Ticket& ticket, double beyond) {
   const absl::MutexLock lock(mutex_);
-  queue_.Find(ticket.call->sender).Settle(ticket, beyond);
+  ledger_.Find(ticket.call->sender).Settle(ticket, beyond);
 }
 
 bool Intake::Underpriced(const Ticket& ticket) {
   if (!overloaded() || ticket.costly) return false;
   const absl::MutexLock lock(mutex_);
-  return queue_.Find(ticket.call->sender).Price(ticket) >= Ticket::kCostlyWork;
+  return ledger_.Find(ticket.call->sender).Price(ticket) >= Ticket::kCostlyWork;
 }
 
 void Intake::ExpectPlanning(Duration each, bool pooled) {
@@ -131,14 +132,21 @@ void Intake::Step() {
     admission_.Step(
         {.waiting = admission_.held() > 0, .stalled = options_.stalled(), .most_in_flight = most_in_flight_});
     overloaded_ = admission_.overloaded();
-    if (++steps_ % kStepsInAge == 0) queue_.Age();
-    queue_.Sweep(
-        [&](FairQueue::Sender sender, const Ticket& ticket) {
-          return now >= ticket.deadline || (overloaded() && now > ticket.call->arrived + Admission::kTarget &&
-                                            !sender.IsLight(ticket.costly, static_cast<double>(ticket.work)));
-        },
-        shed);
-    for (const Ticket& ticket : shed) admission_.Drop(ticket.work, ticket.costly);
+    if (++steps_ % kStepsInAge == 0) ledger_.Age();
+    for (std::deque<Ticket>& waiting : waiting_) {
+      for (Ticket& ticket : std::views::reverse(waiting)) {
+        const CpuLedger::Sender sender = ledger_.Find(ticket.call->sender);
+        const Admission::Claim claim = ClaimOf(ticket, sender);
+        const bool in_vain = overloaded() && !claim.light && now > ticket.call->arrived + Admission::kTarget;
+        if (now >= ticket.deadline || in_vain) {
+          admission_.Drop(ticket.work, ticket.costly);
+          shed.push_back(std::move(ticket));
+        } else if (claim.light && admission_.HasRoom(claim)) {
+          Start(sender, ticket, false);
+        }
+      }
+      std::erase_if(waiting, [](const Ticket& ticket) { return ticket.call == nullptr; });
+    }
     options_.show(admission_);
   });
 }

@@ -1,9 +1,11 @@
-// The one place where requests wait to start. `Admission` says how much may be in flight, `FairQueue` whose
-// work that is, and `Batcher` when it leaves.
+// The one queue where requests wait to start. `Admission` says how much may be in flight, and `Batcher` when
+// it leaves. Senders that are light by the `CpuLedger` go first. Otherwise the newest request does, so a
+// backlog delays only itself.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -13,7 +15,7 @@
 #include "io/net/timer.h"
 #include "roles/gateway/overload/admission.h"
 #include "roles/gateway/overload/batcher.h"
-#include "roles/gateway/overload/fair_queue.h"
+#include "roles/gateway/overload/cpu_ledger.h"
 
 namespace genpin {
 
@@ -67,7 +69,8 @@ class Intake {
  private:
   bool overloaded() const { return overloaded_.load(std::memory_order_relaxed); }
   void Settle(const Ticket& ticket, double beyond);
-  void Start(FairQueue::Sender sender, Ticket ticket, bool single) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Takes the ticket.
+  void Start(CpuLedger::Sender sender, Ticket& ticket, bool single) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::vector<Tickets> TakeBatch(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Step();
   // Runs `change` under the lock, and then starts a batch if one is due.
@@ -81,7 +84,8 @@ class Intake {
 
   absl::Mutex mutex_;
   Admission admission_ ABSL_GUARDED_BY(mutex_);
-  FairQueue queue_ ABSL_GUARDED_BY(mutex_);
+  CpuLedger ledger_ ABSL_GUARDED_BY(mutex_);
+  std::array<std::deque<Ticket>, 2> waiting_ ABSL_GUARDED_BY(mutex_);  // ordinary, and costly
   Batcher batcher_ ABSL_GUARDED_BY(mutex_){options_.workers};
   size_t steps_ ABSL_GUARDED_BY(mutex_) = 0;
   Instant timer_ ABSL_GUARDED_BY(mutex_) = Instant::max();

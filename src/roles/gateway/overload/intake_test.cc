@@ -32,6 +32,10 @@ class Intakes : public testing::Test {
     in_flight -= done;
     intake.Observe(Admission::kStep * in_flight / kCapacity, false);
     intake.Finish(done, false);
+    const size_t costly_done = std::min(costly_in_flight, kCapacity - done);
+    costly_in_flight -= costly_done;
+    intake.Observe(Admission::kStep * costly_in_flight / kCapacity, true);
+    intake.Finish(costly_done, true);
     clock.run_one();
   }
 
@@ -39,7 +43,7 @@ class Intakes : public testing::Test {
     for (const Intake::Tickets& group : groups) {
       ++groups_started;
       latest = group;
-      in_flight += group.size();
+      (group.front().call->requests().size() > 256 ? costly_in_flight : in_flight) += group.size();
       for (const Ticket& ticket : group) ++started[ticket.call->sender.connection];
     }
   }
@@ -51,6 +55,7 @@ class Intakes : public testing::Test {
   v1::CandidatesRequest request;
   Tickets latest;  // group
   size_t in_flight = 0;
+  size_t costly_in_flight = 0;  // of large calls
   size_t groups_started = 0;
   std::array<size_t, 3> started{};
   std::array<size_t, 3> shed{};
@@ -121,9 +126,17 @@ TEST_F(Intakes, OnlyWhatTakesFarLongerThanUsualRaisesASendersPrice) {
   EXPECT_EQ(run(kModest, 0.1, 0.05).work, 1);
 }
 
-// As from a client that sends more only when it has answers.
-TEST_F(Intakes, AStandingQueueHoldsUpOnlyItsSender) {
-  for (int batch = 0; batch < 40; ++batch) Send(kGreedy, 250);
+// As from a client that sends more only when it has answers. It begins with 10,000 in so many calls.
+class Backlogs : public Intakes, public testing::WithParamInterface<int> {
+ protected:
+  void SendBacklog(const net::Peer& sender) {
+    for (int call = 0; call < GetParam(); ++call) Send(sender, 10'000 / GetParam());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Intakes, Backlogs, testing::Values(1, 40));
+
+TEST_P(Backlogs, AStandingQueueHoldsUpOnlyItsSender) {
+  SendBacklog(kGreedy);
   for (int step = 0; step < 50; ++step) {
     const size_t greedy_before = started[kGreedy.connection];
     Step();
@@ -133,6 +146,15 @@ TEST_F(Intakes, AStandingQueueHoldsUpOnlyItsSender) {
     Send(kGreedy, (started[kGreedy.connection] - greedy_before) / 2);
   }
   EXPECT_EQ(shed[kGreedy.connection], 0);
+}
+
+TEST_P(Backlogs, AnOlderOneSharesWithANewerOne) {
+  SendBacklog(kModest);
+  SendBacklog(kGreedy);
+  for (int step = 0; step < 40; ++step) Step();
+  started = {};
+  for (int step = 0; step < 40; ++step) Step();
+  EXPECT_GT(std::min(started[kModest.connection], started[kGreedy.connection]), 0.4 * 40 * kCapacity);
 }
 
 }  // namespace

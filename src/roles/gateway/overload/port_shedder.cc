@@ -41,7 +41,7 @@ bool PortShedder::Admit(const Unparsed& message, Instant now) {
   const bool waited = std::min(message.arrived, message.backlog_since) < now - kTarget;
   bool refused = shedding_ && message.single && waited && work > kTrifle * mean_work_;
   if (shedding_ || behind_for_ > Seconds()) {
-    const FairQueue::Sender sender = senders_.Find(message.sender);
+    const CpuLedger::Sender sender = senders_.Find(message.sender);
     refused = refused && !sender.IsLight(false, work);
     sender.Use(false, refused ? kRefusing * work : work);
   }

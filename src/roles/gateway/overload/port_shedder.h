@@ -10,7 +10,7 @@
 #include "base/clock.h"
 #include "base/threads.h"
 #include "roles/gateway/api/candidate_source.h"
-#include "roles/gateway/overload/fair_queue.h"
+#include "roles/gateway/overload/cpu_ledger.h"
 
 namespace genpin {
 
@@ -31,7 +31,7 @@ class PortShedder {
   void Judge(Instant now);
 
   const std::function<double()> cpu_seconds_;
-  FairQueue senders_;     // only its accounts, and only while the thread is behind
+  CpuLedger senders_;     // kept only while the thread is behind
   double mean_work_ = 0;  // of a message, lately
   struct Period {
     Instant began;
