@@ -29,6 +29,8 @@ class CannedSource final : public CandidateSource {
     }
   }
 
+  absl::Status Screen(const Unparsed&) override { return absl::OkStatus(); }
+
   void Submit(std::shared_ptr<Call> call) override {
     const absl::MutexLock lock(mutex_);
     waiting_.push_back(std::move(call));
