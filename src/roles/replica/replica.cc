@@ -46,8 +46,7 @@ class RunningReplica final : public Replica {
                            .tls = tls_.get(),
                            .back_end = &back_end_,
                            .cores = CoreCount(),
-                           .scan_memory = [this] { return node_->scan_memory(); },
-                           .loading = [this] { return loading_ > 0; }},
+                           .scan_memory = [this] { return node_->scan_memory(); }},
         metrics_);
     lock.Release();
     RETURN_IF_ERROR(service_->Listen(options.listen));
@@ -71,8 +70,6 @@ class RunningReplica final : public Replica {
   Takedowns takedowns() const { return started_ ? node_->takedowns() : Takedowns(); }
 
   absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files) {
-    ++loading_;
-    const absl::Cleanup done = [this] { --loading_; };
     ASSIGN_OR_RETURN(std::shared_ptr<AddedShards> added, follower_->Join(files));
     ASSIGN_OR_RETURN(std::unique_ptr<ServedShard> shard, ServedShard::Load(back_end_, files, takedowns()));
     added->Attach(shard->shared_data());
@@ -90,7 +87,6 @@ class RunningReplica final : public Replica {
   prometheus::Registry registry_;
   ReplicaMetrics metrics_{registry_};
   TlsContext tls_;
-  std::atomic<int> loading_ = 0;       // shards
   std::atomic<bool> started_ = false;  // the loader may be called before `node_` is set
   absl::Mutex mutex_;                  // for the node's use of the service, which it outlives
   std::optional<ScanService> service_;

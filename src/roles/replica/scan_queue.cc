@@ -25,11 +25,10 @@ ScanStats ScanSlice(const CircularScan::Slice& slice, ScanWorker& scanner) {
 
 // Slices of the lower priorities are of one run, since nothing interrupts them.
 ScanQueue::ScanQueue(const ScanBackEnd& back_end, size_t cores, std::function<size_t()> memory,
-                     ReplicaMetrics& metrics, std::function<bool()> loading)
+                     ReplicaMetrics& metrics)
     : back_end_(back_end),
       cores_(cores),
       memory_(std::move(memory)),
-      loading_(std::move(loading)),
       metrics_(metrics),
       scans_{CircularScan(back_end.slice_runs()), CircularScan(1), CircularScan(1)} {
   absl::Cleanup stop = [this] { Stop(); };  // If one cannot start, the others are waited for.
@@ -171,7 +170,7 @@ void ScanQueue::Work() {
     mutex_.unlock();
     const Instant left = BootClock::now();
     sched_yield();
-    const Duration away = loading_() || AnyWorkInTheBackground() ? BootClock::now() - left : Duration();
+    const Duration away = AnyWorkInTheBackground() ? BootClock::now() - left : Duration();
     mutex_.lock();
     before_yield = turns_.ScanAfterYield(away);
   }

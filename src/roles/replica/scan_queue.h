@@ -22,9 +22,8 @@ class ScanQueue {
  public:
   // A scan is dropped if those that wait may take `memory()` bytes already, or half as much for each priority
   // that is above its own. No more threads scan at once than half of it has working memory for.
-  ScanQueue(
-      const ScanBackEnd& back_end, size_t cores, std::function<size_t()> memory, ReplicaMetrics& metrics,
-      std::function<bool()> loading = [] { return false; });
+  ScanQueue(const ScanBackEnd& back_end, size_t cores, std::function<size_t()> memory,
+            ReplicaMetrics& metrics);
   ~ScanQueue() { Stop(); }
 
   void Add(QueuedScan scan);
@@ -55,7 +54,6 @@ class ScanQueue {
   const ScanBackEnd& back_end_;
   const size_t cores_;
   const std::function<size_t()> memory_;
-  const std::function<bool()> loading_;
   ReplicaMetrics& metrics_;
   std::atomic<double> busy_ = 0;
 

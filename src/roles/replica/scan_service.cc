@@ -68,7 +68,7 @@ ScanService::ScanService(ScanServiceOptions options, ReplicaMetrics& metrics)
       core_pool_(OwnCorePool()),
       metrics_(metrics),
       listener_(loop_.io(), options_.tls, std::bind_front(&ScanService::OnFrame, this)),
-      queue_(*options_.back_end, options_.cores, options_.scan_memory, metrics, options_.loading) {
+      queue_(*options_.back_end, options_.cores, options_.scan_memory, metrics) {
   loop_.Post(AskForShortTurns);
   RunEvery(loop_.io(), kUpkeepPeriod, [this] { queue_.Upkeep(kUpkeepPeriod); });
 }

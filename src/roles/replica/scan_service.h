@@ -25,7 +25,6 @@ struct ScanServiceOptions {
   const ScanBackEnd* back_end = &CpuBackEnd();  // the one that has loaded the shards
   size_t cores = 1;
   std::function<size_t()> scan_memory = [] { return SIZE_MAX; };  // bytes
-  std::function<bool()> loading = [] { return false; };           // whether a shard is being loaded
 };
 
 class ScanService {
