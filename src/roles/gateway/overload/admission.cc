@@ -43,8 +43,8 @@ bool Admission::HasRoom(Claim claim) const {
 }
 
 bool Admission::WouldAdmit(Claim claim) const {
-  if (HasRoom(claim)) return true;
-  return overloaded_ ? claim.costly && costly_.held < kMostCostlyHeld : in_flight() + held() < kMostWork;
+  return (overloaded_ ? claim.costly && costly_.held < kMostCostlyHeld : in_flight() + held() < kMostWork) ||
+         HasRoom(claim);
 }
 
 bool Admission::Admit(size_t work, Duration age, Claim claim) {

@@ -51,6 +51,7 @@ CpuLedger::Sender CpuLedger::Find(const net::Peer& peer) {
 size_t CpuLedger::Sender::Price(const Ticket& ticket) const {
   const float own = connection->surcharge[ticket.kind];
   const float shared = machine->surcharge[ticket.kind];
+  if (own + shared == 0) return ticket.size;
   const float surcharge =
       std::max(own, connection->untried ? shared : std::min(shared, own * kRequestsRemembered));
   return ticket.size + static_cast<size_t>(surcharge * static_cast<float>(ticket.size));

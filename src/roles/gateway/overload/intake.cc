@@ -56,10 +56,11 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
       lives += ticket.deadline - call->arrived;
       ticket.work = sender.Price(ticket);
       ticket.costly = ticket.work >= Ticket::kCostlyWork || requests.size() > kLargestOrdinaryCall;
-      const Admission::Claim claim = ClaimOf(ticket, sender);
+      const bool room = admission_.HasRoom({ticket.costly, false});
+      const Admission::Claim claim = room ? Admission::Claim{ticket.costly, false} : ClaimOf(ticket, sender);
       if (now >= ticket.deadline || !admission_.Admit(ticket.work, now - call->arrived, claim)) {
         shed.push_back(std::move(ticket));
-      } else if (admission_.HasRoom(claim)) {
+      } else if (room || admission_.HasRoom(claim)) {
         Start(sender, ticket, requests.size() == 1);
       } else {
         waiting_[ticket.costly ? 1 : 0].push_back(std::move(ticket));
