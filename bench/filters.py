@@ -10,13 +10,14 @@ from pathlib import Path
 from pyarrow import parquet
 
 from harness.attribute_workload import Fields, Filters, cap
-from harness.benchmark import Benchmark, add_flags, say
+from harness.benchmark import Benchmark, Run, add_flags, say
 from harness.checker import check_load
 from harness.cluster import Cluster
 from harness.seen_workload import with_seen
 
 USERS = 500
 SEEN = 20_000
+STEP = 1.2  # between two rates
 
 
 def written(cluster: Cluster, requests: Iterable[Fields]) -> Path:
@@ -25,33 +26,46 @@ def written(cluster: Cluster, requests: Iterable[Fields]) -> Path:
     return path
 
 
+def near_peak(
+    benchmark: Benchmark, cluster: Cluster, rate: float, seconds: int, flags: list[object]
+) -> tuple[float, Run]:
+    """The highest rate that is served. Spare time goes into shorter passes, so a lower one shows no cost."""
+    served: tuple[float, Run] | None = None
+    overloaded = False
+    while not (served and overloaded):
+        run = benchmark.run(cluster, round(rate), seconds, sample=50, flags=flags)
+        if run.summary["refused"] > run.summary["sent"] / 100:
+            overloaded, rate = True, rate / STEP
+        else:
+            served, rate = (rate, run), rate * STEP
+    return served
+
+
 def measure(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> None:
     export = benchmark.exports[0]
     filters = Filters(parquet.read_table(export.attributes), benchmark.seed)
     kinds: dict[str, Callable[[], Fields]] = {
         "plain": dict,
         **filters.kinds,
+        "tenth_by_topic": partial(filters.by_topic, 0.1),
         "cap": partial(cap, "creator", 3),
+        "topic_cap": partial(cap, "topic", 3),
     }
     traffic = {name: [user | draw() for user in export.first_requests(USERS)] for name, draw in kinds.items()}
-    traffic["seen"] = list(with_seen(export, USERS, SEEN))
+    traffic["seen"] = list(with_seen(export, USERS, SEEN, evenly=True))
+    traffic["seen_top"] = list(with_seen(export, USERS, SEEN))
     for interface in flags.interfaces.split(","):
-        plain_us = 0.0
-        for name in ["plain", *(flags.kinds or list(traffic)[1:]), "plain"]:
-            more = [
-                "--requests",
-                written(cluster, traffic[name]),
-                *[f"--{interface}"] * (interface != "stream"),
-            ]
-            run = benchmark.run(cluster, flags.rate, flags.seconds, sample=50, flags=more)
+        plain_us, rate = 0.0, flags.rate
+        for name in ["plain", *(flags.kinds or [*list(traffic)[1:], "plain"])]:
+            more: list[object] = ["--requests", written(cluster, traffic[name])]
+            more += [f"--{interface}"] * (interface != "stream")
+            rate, run = near_peak(benchmark, cluster, rate, flags.seconds, more)
             check_load(cluster, run.load).require_pass()
-            if run.summary["refused"] > run.summary["sent"] / 100:
-                say(f"{interface}, {name}: overloaded, so lower --rate; {run}")
-                continue
-            plain_us = plain_us or sum(run.cpu_us.values())
+            own_us = sum(run.cpu_us.values())
+            plain_us = plain_us or own_us
             say(
-                f"{interface}, {name}: {sum(run.cpu_us.values()) / plain_us:.2f} of plain; {run}; "
-                f"gateway {run.cpu_us['gateway']:.0f} us, client {run.summary['generator_cpu_us']:.0f} us"
+                f"{interface}, {name}: {own_us / plain_us:.2f} of plain; {own_us:.0f} us, gateway "
+                f"{run.cpu_us['gateway']:.0f}; {rate:,.0f} a second, p99 {run.summary['p99_ms']:.0f} ms"
             )
 
 
@@ -81,9 +95,9 @@ def check(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_flags(parser)
-    parser.add_argument("kinds", nargs="*", help="of Filters, or cap or seen; by default all")
+    parser.add_argument("kinds", nargs="*", help="as they are printed; by default all")
     parser.add_argument("--seconds", type=int, default=4)
-    parser.add_argument("--rate", type=int, default=10_000)
+    parser.add_argument("--rate", type=int, default=10_000, help="of a check, or the first that is timed")
     parser.add_argument("--interfaces", default="stream", help="of stream, unary and http, with commas")
     parser.add_argument(
         "--check", type=int, metavar="ANSWERS", help="check at least so many, and time nothing"
