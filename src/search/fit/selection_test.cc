@@ -158,7 +158,7 @@ class Selecting : public testing::TestWithParam<Dealing> {
       EXPECT_EQ(Lost(list, 12), 0);
     }
     // The true ones lose an item of one answer in hundreds. The promise allows ten of each.
-    EXPECT_LE(Lost(list, 0), GetParam() == Dealing::kAtRandom ? 1 + (queries_.size() / 100) : 0);
+    EXPECT_LE(Lost(list, 0), GetParam() == Dealing::kAtRandom ? (queries_.size() < 100 ? 1 : 2) : 0);
     return static_cast<double>(index().cost.queries) / static_cast<double>(queries_.size());
   }
   double ScoredEach() const {
