@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "search/math/ranking.h"
 
 namespace genpin {
 namespace {
@@ -16,7 +17,6 @@ constexpr double kGrowthAfterTier = 1.3;
 // Any one of a tier's values can cause a second round. Finds are items of the catalog, so they also prove it
 // outright, but for those that are excluded.
 constexpr double kSurelyFull = 3.2;
-constexpr double kSpareFinds = 1;
 constexpr double kLeastSpared = 0.25;
 
 // What some finds say of the number of items that a cap leaves.
@@ -72,7 +72,10 @@ class CappedCount {
 
 // Of the values that the finds, best first, show to fill their cap, the first so many whose floor spares the
 // most. None unless that is a good part of the finds.
-Tier FullValues(std::span<const Sample::Find> finds, const Column& column, double most, double& hits) {
+Tier FullValues(std::span<const Sample::Find> finds, const Column& column, const CappedGoal& wanted,
+                double& hits) {
+  const double most = wanted.margin * wanted.cap.most;
+  const double spare_finds = wanted.exclusions ? 1 : 0;
   struct Group {
     HeadCount above;
     double finds = 0;
@@ -101,7 +104,7 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, doubl
       continue;
     }
     group.above.Add(find.weight);
-    group.full = std::max(++group.finds - kSpareFinds, group.above.AtLeast(kSurelyFull)) >= most;
+    group.full = std::max(++group.finds - spare_finds, group.above.AtLeast(kSurelyFull)) >= most;
     if (!group.full) continue;
     tier.values.push_back(value);
     above += group.above.estimate();
@@ -121,17 +124,19 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, doubl
 }  // namespace
 
 CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, CutSearch cut_at) {
-  const auto& [cap, goal, margin, tier_items] = wanted;
+  const auto& [cap, goal, margin, tier_items, exclusions] = wanted;
   const Column& column = attributes.columns[cap.attribute];
   thread_local std::vector<Sample::Find> finds;
+  thread_local Ranking ranking;
   CappedCut found;
   double in_tiers = 0;  // of the goal
   std::span<const Value> full;
   for (double items = kFirstDepth * goal.items;;) {
     const Sample::Cut deep = cut_at({items, goal.deviations}, std::exchange(full, {}));
-    finds.assign(deep.best.begin(), deep.best.end());
-    for (const Sample::Find& find : finds) __builtin_prefetch(column.AddressOf(find.item));
-    std::ranges::sort(finds, std::greater(), &Sample::Find::score);
+    for (const Sample::Find& find : deep.best) __builtin_prefetch(column.AddressOf(find.item));
+    finds.clear();
+    for (const uint32_t i : ranking.Of(deep.best, &Sample::Find::score)) finds.push_back(deep.best[i]);
+    for (const Sample::Find& find : finds) __builtin_prefetch(column[find.item].data());
     CappedCount count(cap.most);
     for (size_t size = 0; const Sample::Find& find : finds) {
       count.Add(column[find.item], find.weight);
@@ -145,7 +150,7 @@ CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, 
     if (deep.threshold == kNoThreshold) return found;
     Tier tier;
     if (items >= tier_items && found.tiers.size() < kMostTiers)
-      tier = FullValues(finds, column, margin * cap.most, found.tier_hits);
+      tier = FullValues(finds, column, wanted, found.tier_hits);
     if (tier.values.empty()) {
       items *= kGrowth;
       continue;

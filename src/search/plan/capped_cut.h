@@ -18,6 +18,7 @@ struct CappedGoal {
   double margin;      // of that over the answer's length, as for lost shards
   // A tier takes the replicas about as long as scoring so many items.
   double tier_items;
+  bool exclusions;  // whether the gateway may drop a find
 };
 
 struct CappedCut {

@@ -34,13 +34,15 @@ void Certificate::Take(const Hit& hit) {
 }
 
 void Certificate::PassOver(const Hit& hit) {
-  ++head_;
-  if (cap_ > 0 && hit.has_value) {
+  if (cap_ > 0 && hit.has_value && terms_.caution == Caution::kLoose) {
     OfAValue& own = values_[hit.value];
-    ++own.passed_over;
-    if (own.taken < cap_ && own.passed_over > kSpareOfAValue) spares_suffice_ = false;
-    if (own.passed_over > kSpareOfAValue) return;
+    // It lies outside such a round's ranking.
+    if (++own.passed_over > SpareOfAValue(cap_)) {
+      spares_suffice_ &= own.taken == cap_;
+      return;
+    }
   }
+  ++head_;
   Tally(hit);
 }
 

@@ -47,7 +47,7 @@ struct RoundTerms {
 
 // Under a cap, a query with exclusions tallies so many hits of each value besides those that the cap allows.
 // A loose round bears as many exclusions for each value.
-inline constexpr uint32_t kSpareOfAValue = 3;
+constexpr uint32_t SpareOfAValue(uint32_t cap) { return 3 + (cap / 4); }
 
 // Takes one query's hits best first, up to the last of its answer. Those that a takedown or a filter removes
 // are not in the catalog, and must not be given.

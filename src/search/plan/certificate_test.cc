@@ -64,6 +64,36 @@ TEST(Certificate, WithExclusionsSoAreThreeMoreOfEachValue) {
   EXPECT_FALSE(tallies(0, 4));
 }
 
+TEST(Certificate, AGreaterCapHasMoreSparesAndTalliesThemAll) {
+  RoundTerms terms = kLoose;
+  terms.exclusions = true;
+  const auto tallies = [&](uint32_t others, uint32_t excluded) {
+    return Of(terms,
+              {{50},
+               {others, kWorst},
+               {excluded, kWorst, false, 7},
+               {40, kNoChance, true, 7},
+               {50, kWorst, false, 7},
+               {110 - others}},
+              200, 40)
+        .Tallies();
+  };
+  EXPECT_TRUE(tallies(1, 13));
+  EXPECT_FALSE(tallies(2, 0));
+  EXPECT_FALSE(tallies(0, 14));
+}
+
+TEST(Certificate, WhatACapSkipsBeyondTheSparesDeepensOnlyAStrictRound) {
+  const auto shallow = [](Caution caution) {
+    return Of({.caution = caution, .exclusions = true},
+              {{2, kNoChance, true, 7}, {kMostHead, kNoChance, false, 7}, {198}}, 200, 2)
+        .Shallow();
+  };
+  EXPECT_TRUE(shallow(Caution::kLoose));
+  EXPECT_FALSE(shallow(Caution::kFirstRound));
+  EXPECT_FALSE(shallow(Caution::kAnyLook));
+}
+
 TEST(Certificate, ExcludedHitsCountAmongThem) {
   EXPECT_FALSE(Of(kLoose, {{15, kWorst, false}, {200}}).Tallies());
   EXPECT_FALSE(Of(kLoose, {{189}, {15, kWorst, false}, {11}}).Tallies());

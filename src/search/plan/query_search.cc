@@ -74,8 +74,9 @@ bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
   }
   // A cap leaves only a share of the finds.
   const bool capped = selection_ && selection_->capped();
-  const double head =
-      capped ? all.estimate() + selection_->tier_hits() : wanted() + all.estimate() - left.estimate();
+  // Of what it skips, a loose round ranks only a few spares.
+  const double head = capped && caution_ != Caution::kLoose ? all.estimate() + selection_->tier_hits()
+                                                            : wanted() + all.estimate() - left.estimate();
   if (head + FatalFor(wanted()) > kMostFirstHead) return false;
   const double needed = capped ? all.AtLeast(goal.deviations) : goal.items;
   return left.estimate() == all.estimate() || left.AtLeast(kDeviationsAfterExclusions) >= needed;

@@ -144,7 +144,8 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
                                      ? FindCappedCut({.cap = *selection_.cap,
                                                       .goal = goal,
                                                       .margin = goal.items / static_cast<double>(wanted_),
-                                                      .tier_items = tier_items},
+                                                      .tier_items = tier_items,
+                                                      .exclusions = duties_.counts_capped},
                                                      sample.attributes().attributes(), cut_at)
                                      : CappedCut{cut_at(goal, {})};
   duties_.tiers = std::move(tiers);
