@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/filter/tiled/mask_program.cc"
@@ -30,9 +31,11 @@ HWY_INLINE void ForEachTile(const Body& body) {
 
 // For one vector's width of kTogether tiles, which stay in registers.
 HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidden, Words* listed) {
-  const auto items = [&](size_t i) HWY_ATTR { return hn::Load(kWords, &step.items[tile + i].words[word]); };
+  const uint64_t* first = &step.items[tile].words[word];
+  asm("" : "+r"(first));  // or GCC keeps an offset for each tile, on the stack
+  const auto items = [&](size_t i) HWY_ATTR { return hn::Load(kWords, first + (i * kTileWords)); };
   // Other queries run, and the tiles are scanned, before the next ones are wanted.
-  ForEachTile([&](size_t i) HWY_ATTR { __builtin_prefetch(step.items + tile + kTogether + i); });
+  ForEachTile([&](size_t i) HWY_ATTR { __builtin_prefetch(first + ((kTogether + i) * kTileWords)); });
   if (step.kind == Step::Kind::kHide)
     return ForEachTile([&](size_t i) HWY_ATTR { hidden[i] = hn::Or(hidden[i], items(i)); });
   if (step.kind == Step::Kind::kList)
@@ -43,8 +46,10 @@ HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidd
   const uint64_t addend = (uint64_t{1} << digits) - step.bound;
   for (size_t digit = std::countr_zero(addend); digit < digits; ++digit) {
     const Words added = hn::Set(kWords, -((addend >> digit) & 1U));
+    const uint64_t* numbers = &step.numbers[(tile * digits) + digit].words[word];
     ForEachTile([&](size_t i) HWY_ATTR {
-      const Words own = hn::Load(kWords, &step.numbers[((tile + i) * digits) + digit].words[word]);
+      asm("" : "+r"(numbers));
+      const Words own = hn::Load(kWords, std::exchange(numbers, numbers + (digits * kTileWords)));
 #if HWY_TARGET <= HWY_AVX3
       listed[i].raw = _mm512_ternarylogic_epi64(listed[i].raw, added.raw, own.raw, 0xe8);
 #else
@@ -86,8 +91,11 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, const Bits
 void RunSteps(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
               const MaskProgram::Output& out) {
   for (size_t done = 0; done < base.size(); done += kTogether) {
-    RunTogether(steps, tile + done, &base[done], base.size() - done,
-                {out.hidden + (done * out.stride), out.shown + (done * out.stride), out.stride});
+    const MaskProgram::Output own{out.hidden + (done * out.stride), out.shown + (done * out.stride),
+                                  out.stride};
+    if (base.size() - done < kTogether)
+      return RunTogether(steps, tile + done, &base[done], base.size() - done, own);
+    RunTogether(steps, tile + done, &base[done], kTogether, own);
   }
 }
 
