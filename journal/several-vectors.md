@@ -84,3 +84,9 @@ The gateway estimates the rank from its sample instead, and the command pages do
 `examples/two_tower --interests 4` was trained twice on MovieTweetings in PyTorch, sealed, and published with no flag. 14,883 requests ran through the second rollout and a killed replica,
 half of them with `min_per_vector`. All were complete, all were checked against brute force, and the worst recall was 1.0. The cluster's hit rate was the offline one, 0.5820,
 for every one of 11,927 users. That catalog has only 12,611 items.
+
+On 2M reference items, dealt at random, 5,854 answers mixed a tower with four interests, up to 16 liked items or own vectors (near copies, short ones and zeros among them), filters, caps,
+Bloom filters, pages, counts from 48 to 1,000, and for 1,352 of them lost shards. None was wrong, and the worst recall was 0.995. 3% took a further round, nearly all for the tally.
+Seven more requests missed their deadline, on two cores that held the whole cluster.
+
+`vector_index` at first counted only the `query_vectors` of the serving run. It now gives the place in the request, so that a caller need not know which run answered.

@@ -105,8 +105,9 @@ def test_publish_judges_a_tower_by_all_of_its_vectors(shared, runs, tmp_path):
     assert "held for quality" in publish(shared, Export(tmp_path), "--dry-run")["error"]
 
 
-def test_each_interface_gives_the_same_answer(shared, runs):
-    vectors = own_vectors(runs[0], [7, 70, 700])
+def test_each_interface_gives_the_same_answer(shared, runs, tmp_path):
+    vectors = own_vectors(runs[1], [7]) + own_vectors(runs[0], [7, 70, 700])
+    assert set(shared.query({"query_vectors": vectors, "min_per_vector": 9})[1]["vectorIndex"]) == {1, 2, 3}
     for request, flags, asked in [
         ({"item_ids": HISTORY}, ["--history", ",".join(map(str, HISTORY))], {"item_ids": HISTORY}),
         (
@@ -125,7 +126,11 @@ def test_each_interface_gives_the_same_answer(shared, runs):
             list(map(int, posted["itemIds"])),
             posted["vectorIndex"],
         )
-    check_load(shared, shared.start_load(runs[0], 50, 1, "--http")).require_pass()
+    parquet.write_table(
+        pa.Table.from_pylist([request | {"routing_key": "user #1"}]), tmp_path / "own.parquet"
+    )
+    for more in ["--http"], ["--unary", "--requests", tmp_path / "own.parquet"]:
+        check_load(shared, shared.start_load(runs[0], 50, 1, *more)).require_pass()
 
 
 def test_the_checker_knows_each_vector_s_share_and_index(shared):

@@ -140,9 +140,11 @@ def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndar
     _require(np.all(rows >= 0), "one generation", f"an item is not in {named}")
     vectors = reference.vectors(rows)
     _check_item_vectors(exchange, vectors)
-    index = np.array(response.vector_index, int)
+    runs = [each.training_run for each in exchange.request.query_vectors]
+    places = [place for place, run in enumerate(runs) if run == reference.training_run] or range(len(user))
+    _require(set(response.vector_index) <= set(places), "form", "vector_index names no vector that was used")
+    index = np.searchsorted(places, response.vector_index)
     _require(len(index) == (len(rows) if len(user) > 1 else 0), "form", "vector_index has a wrong length")
-    _require(np.all(index < len(user)), "form", "vector_index names no vector")
     index = index if len(user) > 1 else np.zeros(len(rows), int)
     scores = vectors @ user.T
     exact = scores.max(1)

@@ -50,8 +50,10 @@ std::string Object(const arrow::StructScalar& fields) {
     const auto* bytes = dynamic_cast<const arrow::BaseBinaryScalar*>(fields.value[i].get());
     const bool is_bitset = bytes != nullptr && !arrow::is_string(type) && type != arrow::Type::STRING_VIEW &&
                            PlainName(name) == "excludebloom";
+    const bool is_key = bytes != nullptr && PlainName(name) == "routingkey";
     members.push_back(absl::StrCat(
-        Quoted(name), ":", is_bitset ? Quoted(absl::Base64Escape(bytes->view())) : Json(*fields.value[i])));
+        Quoted(name), ":",
+        is_bitset || is_key ? Quoted(absl::Base64Escape(bytes->view())) : Json(*fields.value[i])));
   }
   return absl::StrCat("{", absl::StrJoin(members, ","), "}");
 }
@@ -112,7 +114,8 @@ absl::StatusOr<std::vector<std::string>> RequestColumns(const arrow::Schema& sch
       return absl::InvalidArgumentError(absl::StrFormat(
           "column %s is %s, which rounds ids; keep ids as integers", column->name(), type.ToString()));
     }
-    has_history |= field->number() == v1::CandidatesRequest::kItemIdsFieldNumber;
+    has_history |=
+        field->name() == "item_ids" || field->name() == "like_item_ids" || field->name() == "query_vectors";
     columns.push_back(column->name());
   }
   if (!has_history) {

@@ -261,6 +261,21 @@ TEST_P(SeveralVectors, OnlyTheQueriesThatAskGetTheirItemsVectors) {
   }
 }
 
+TEST_P(SeveralVectors, AMeanRecallHoldsForThemToo) {
+  constexpr Eigen::Index kUsers = 50;
+  const Matrix vectors = catalog().topics.replicate(40, 1) + Gaussians(40 * kTopics, kDim, 3);
+  TestIndex hasty(index().items(), {.users = vectors, .mean_recall = 0.9F, .dealing = GetParam()});
+  ASSERT_GT(hasty.settings.mean_recall(), 0);
+  size_t found = 0;
+  for (Eigen::Index user = 0; user < kUsers; ++user) {
+    const Query query{Flat(vectors).subspan(4 * user * kDim, 4 * kDim)};
+    const auto truth = Truth(query, hasty.items() * vectors.middleRows(4 * user, 4).transpose(), IdSet());
+    found += std::ranges::count_if(hasty.Search({&query, 1})[0].ids,
+                                   [&](int64_t id) { return truth.contains(id); });
+  }
+  EXPECT_GE(found, 180 * kUsers);
+}
+
 TEST(SiblingQueries, RefusesAMalformedSection) {
   const auto parses = [](std::vector<std::pair<uint32_t, std::vector<float>>> families, char hits = 0) {
     SectionsBuilder sections;

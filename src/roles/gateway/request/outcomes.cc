@@ -9,6 +9,7 @@
 #include "roles/gateway/generation.h"
 #include "roles/gateway/request/explanation.h"
 #include "roles/gateway/request/item_look_up.h"
+#include "roles/gateway/request/request_vectors.h"
 
 namespace genpin {
 namespace {
@@ -57,6 +58,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
         Explain(request, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer},
                 ticket.found->Find(request.explain_item_id()), ticket.found->missing_shards);
   }
+  if (!ticket.request->query_vectors().empty()) NumberAsRequested(*ticket.request, response);
   write_by_ = std::min(write_by_, ticket.deadline);
 
   latencies_.Add(now_ - call_->arrived);

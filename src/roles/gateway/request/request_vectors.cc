@@ -34,6 +34,16 @@ absl::Status CheckMinPerVector(const v1::CandidatesRequest& request, size_t vect
       request.min_per_vector(), vectors, CountOf(request), CountOf(request) / vectors));
 }
 
+void NumberAsRequested(const v1::CandidatesRequest& request, v1::CandidatesResponse& response) {
+  std::vector<uint32_t> places;
+  for (int place = 0; place < request.query_vectors_size(); ++place) {
+    if (request.query_vectors(place).training_run() == response.training_run()) places.push_back(place);
+  }
+  for (uint32_t& index : *response.mutable_vector_index()) index = places[index];
+  if (response.explanation().has_vector_index())
+    response.mutable_explanation()->set_vector_index(places[response.explanation().vector_index()]);
+}
+
 std::vector<absl::StatusOr<Query>> RequestVectors::Queries(std::span<const Ticket> tickets,
                                                            std::span<double> seconds, double rest) {
   std::vector<const v1::CandidatesRequest*> users;

@@ -20,6 +20,9 @@ size_t MostVectors(const v1::CandidatesRequest& request, const Tower& tower);
 // Whether the request's `min_per_vector` fits its answer, with so many vectors.
 absl::Status CheckMinPerVector(const v1::CandidatesRequest& request, size_t vectors);
 
+// A search numbers only the `query_vectors` of its training run. This gives them their places in the request.
+void NumberAsRequested(const v1::CandidatesRequest& request, v1::CandidatesResponse& response);
+
 // One thread at a time. The generation and the validated requests must outlive it.
 class RequestVectors {
  public:
