@@ -29,3 +29,12 @@ def test_a_gateway_that_answers_nothing_is_left_with_few_calls():
     for _ in range(300):
         shares[0].owed += next_in_turn(shares, 0) == 0
     assert shares[0].owed < 10
+
+
+def test_equal_gateways_take_strict_turns_through_retries():
+    for _ in range(100):
+        shares, order = [Share() for _ in range(4)], []
+        for attempts in (3, 3, *[1] * 10):
+            untried = shares.copy()
+            order += [untried.pop(next_in_turn(untried, 0)) for _ in range(attempts)]
+        assert order == 4 * order[:4]

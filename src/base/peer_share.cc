@@ -75,7 +75,7 @@ void PeerShare::Settle(Instant sent, Instant now) {
 }
 
 double PeerShare::LogSlowness(Instant now) const {
-  return log_slowness_ / (1 + ((now - last_reply_) / kHalfForgotten));
+  return log_slowness_ * std::exp2((last_reply_ - now) / kHalfForgotten);
 }
 
 double PeerShare::Slowness(Instant now) const { return std::exp(LogSlowness(now)); }

@@ -47,8 +47,7 @@ TEST(PeerShare, SlownessIsForgotten) {
   Instant now;
   Answer(peers[0], 200, 100ms, now);
   EXPECT_LE(Turns(peers, now)[0], 3);
-  EXPECT_GT(Turns(peers, now + 50s)[0], 120);
-  EXPECT_NEAR(Turns(peers, now + 1h)[0], 200, 3);
+  EXPECT_NEAR(Turns(peers, now + 50s)[0], 200, 3);
 }
 
 TEST(PeerShare, AReplyThatIsLateAloneHardlyCountsButTwoInARowDo) {
@@ -74,15 +73,15 @@ TEST(PeerShare, NoMoreThanAThirdAreLeftOutOrShunned) {
   EXPECT_NEAR(Turns(peers, now)[2], 360, 2);
 }
 
-// Both take a part of all work, and the first has a third of its speed. Latency grows steeply with load, and
-// follows three rounds late.
-TEST(PeerShare, SharesSettleWherePeersTakeAboutEquallyLong) {
+// Both take a part of all work, and the first has a third of its speed for 6 s. Latency grows steeply with
+// load, and follows three rounds late.
+TEST(PeerShare, SharesSettleWherePeersTakeAboutEquallyLongAndComeBack) {
   std::array<PeerShare, 2> peers;
   UsualLatency usual;
   std::deque<double> parts(3, 0.5);
-  for (int round = 0; round < 3000; ++round, parts.pop_front()) {
+  for (int round = 0; round < 4000; ++round, parts.pop_front()) {
     const Instant now = AtMs(1000 + (2 * round));
-    const std::array loads{3 * parts.front(), 1 - parts.front()};
+    const std::array loads{(round < 3000 ? 3 : 1) * parts.front(), 1 - parts.front()};
     for (const int i : {0, 1}) {
       const Duration took = AtMs(3 / std::max(0.05, 1 - loads[i])).time_since_epoch();
       peers[i].Owe(now - took);
@@ -92,8 +91,9 @@ TEST(PeerShare, SharesSettleWherePeersTakeAboutEquallyLong) {
     const PeerShare::Weights shares = PeerShare::Shares(std::array{peers.data(), &peers[1]}, now);
     parts.push_back(shares[0] / (shares[0] + shares[1]));
     // A quarter would make them equal. But the first has less only while it is somewhat slower.
-    if (round > 150) ASSERT_NEAR(parts.back(), 0.26, 0.002) << round;
+    if (round > 150 && round < 3000) ASSERT_NEAR(parts.back(), 0.26, 0.002) << round;
   }
+  EXPECT_NEAR(parts.back(), 0.5, 0.01);
 }
 
 // The first of six runs 10 ms in 100, from the third second to the sixth.

@@ -67,6 +67,29 @@ TEST(Balancer, AGatewayThatStopsIsLeftWithFewSends) {
   EXPECT_LE(traffic.Run(1h, 1s), 0.007);
 }
 
+TEST(Balancer, OnePauseIsNoEvidence) {
+  Balancer balancer(3);
+  Instant now = kStart;
+  for (const Duration latency : {10ms, 10ms, 10ms, 10ms, 10ms, 90ms}) {
+    now += 300ms;
+    for (size_t gateway = 0; gateway < 3; ++gateway) {
+      const Instant sent = now - (gateway == 1 ? latency : 10ms);
+      balancer.Sent(gateway, sent);
+      balancer.Took(gateway, sent, now);
+      balancer.Answered(gateway, now);
+    }
+  }
+  std::multiset<size_t> choices;
+  for (int i = 0; i < 300; ++i) choices.insert(balancer.Choose({}, now));
+  EXPECT_EQ(choices.count(1), 100);
+  EXPECT_EQ(balancer.ToProbe(now + 1s), std::nullopt);
+
+  Traffic traffic;
+  traffic.Run(10ms, 2s);
+  EXPECT_GT(traffic.Run(90ms, 3ms), 0);
+  EXPECT_NEAR(traffic.Run(10ms, 300ms), 1. / 3, 0.01);
+}
+
 TEST(Balancer, ASlowerGatewayGetsLessButNotForItsFirstResponses) {
   Traffic traffic;
   EXPECT_GT(traffic.Run(12ms, 1s), 0.28);

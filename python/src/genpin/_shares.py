@@ -3,6 +3,7 @@
 The rule and its constants are those of src/base/peer_share.cc, which gives the reasons.
 """
 
+import itertools
 import math
 import random
 
@@ -14,6 +15,8 @@ SLOWEST_REPLY, SLOWEST_GATEWAY = 2.5, 0.8  # logarithms
 MOST_FAVOUR = 3.0
 LATENCIES_REMEMBERED = 128
 WARMING_UP_SECONDS = 1.0  # First answers include the connecting.
+
+_choices = itertools.count(1)
 
 
 class UsualLatency:
@@ -32,13 +35,14 @@ class UsualLatency:
 class Share:
     def __init__(self) -> None:
         self.owed = 0
-        self.turn = random.random() / 1000  # At 1 it is next. Clients differ in their order.
+        self.turn = 0.0  # At 1 it is next.
+        self.last_choice = -random.random()  # breaks ties, at first differently in each client
         self._log_slowness = 0.0
         self._warm_at = self._last_reply = math.inf
         self._last = 0.0, 0.0  # that reply's slowness and part, which count once the next is known
 
     def log_slowness(self, now: float) -> float:
-        return self._log_slowness / (1 + max(0, now - self._last_reply) / HALF_FORGOTTEN_SECONDS)
+        return self._log_slowness * math.pow(0.5, max(0, now - self._last_reply) / HALF_FORGOTTEN_SECONDS)
 
     def answered(self, seconds: float, usual: float, now: float) -> None:
         self._warm_at = min(self._warm_at, now + WARMING_UP_SECONDS)
@@ -62,8 +66,8 @@ def next_in_turn(shares: list[Share], now: float) -> int:
         for share, part in zip(shares, parts, strict=True)
     ]
     waits = [(1 - share.turn) / pace for share, pace in zip(shares, paces, strict=True)]
-    chosen = waits.index(waited := min(waits))
+    chosen = min(range(len(shares)), key=lambda each: (waits[each], shares[each].last_choice))
     for share, pace in zip(shares, paces, strict=True):
-        share.turn += waited * pace
-    shares[chosen].turn = 0
+        share.turn += waits[chosen] * pace
+    shares[chosen].turn, shares[chosen].last_choice = 0, next(_choices)
     return chosen
