@@ -1,5 +1,7 @@
 # How clients avoid a slow gateway
 
+> These rules are gone: see [choosing-by-latency](choosing-by-latency.md). The last commit with them is 4fb23a0.
+
 A gateway that ran a tenth of the time cost more than a paused one (B820). It still answered, so neither client counted it as failed. The Python client gave it every third call.
 The C++ client chose by unanswered requests, and so gave it, in each pause, as many as another gateway has in flight.
 
