@@ -1,6 +1,7 @@
 #include "rollout/operator/operator.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "absl/strings/cord.h"
 #include "base/status.h"
@@ -72,6 +73,8 @@ absl::Status CheckMayBeCanary(const StageOptions& options, const pb::Record& rec
     return absl::FailedPreconditionError(
         "a canary needs a serving generation for the other requests; publish the first without --canary");
   }
+  if (std::isnan(options.canary->percent() + options.canary->bake_seconds()))
+    return absl::InvalidArgumentError("--canary and --bake each take a number");
   return CheckUpgraded(record, "a canary");
 }
 

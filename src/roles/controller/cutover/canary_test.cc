@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <random>
 
 #include "roles/controller/test_cluster.h"
@@ -178,6 +179,12 @@ TEST_F(Canary, IsRefusedWhileAnEarlierReleaseMayRun) {
   record.set_format(kControlFormat);
   etcd->values[keys::kRecord] = record.SerializeAsString();
   EXPECT_THAT(Publish(3, {.canary = pb::CanaryTerms()}).message(), HasSubstr("finish the upgrade"));
+}
+
+TEST_F(Canary, NeedsAShareThatIsANumber) {
+  pb::CanaryTerms terms;
+  terms.set_percent(std::nan(""));
+  EXPECT_THAT(Publish(3, {.canary = terms}).message(), HasSubstr("take a number"));
 }
 
 TEST(FaresWorse, NotByChanceHoweverOftenItLooks) {

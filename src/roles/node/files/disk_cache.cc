@@ -154,9 +154,10 @@ absl::Status DiskCache::Hold(uint64_t generation, const std::string& digest) con
 
 void DiskCache::MarkServed(uint64_t generation, std::string_view model) const {
   // Without the mark, a rollback only takes longer.
-  const absl::StatusOr<File> mark =
-      File::Open(DirectoryOf(generation) / kServedMark, O_WRONLY | O_CREAT | O_EXCL);
-  if (mark.ok() && !model.empty()) mark->Write(0, model.data(), model.size()).IgnoreError();
+  const absl::StatusOr<File> mark = File::Open(DirectoryOf(generation) / kServedMark, O_WRONLY | O_CREAT);
+  std::error_code unknown;
+  if (mark.ok() && !model.empty() && fs::is_empty(mark->path(), unknown))
+    mark->Write(0, model.data(), model.size()).IgnoreError();
 }
 
 void DiskCache::Clean(uint64_t before, std::span<const uint64_t> in_use, size_t served_kept) const {
