@@ -76,7 +76,8 @@ It matches the 255 kB manifest being read once for each shard and once for the t
 - A reboot of 90 s moves 657 copies in 40 runs, where it moved 324, since sets are now evened out after 60 s.
 - After a real loss of over half, the sets become fewer after 5 minutes and not 60 s. Shards may have one copy until then.
 - Replicas that join before a change in the number of sets start to fetch shards that they will not keep.
-- With 100 seeds, 2 of the 3,600 small runs failed, for [B1080](bugs/B1080-restart-behind-a-firewall.md) and [B1081](bugs/B1081-restarts-look-like-crashes.md). Now none does, and with 400 seeds 5 of 14,400 do.
-  In three (`Restarts_Quartered`: 292, 312, 356) a shard is not served again within 30 s. In the two that we traced, an election delays its one stand-in, and churn restarts that as it loads.
-  In two (`Restarts_Firewall`: 177, 387) one or two replicas move 17 s after the firewall is lifted. We have not traced why.
+- With 100 seeds, 2 of the 3,600 small runs failed, for [B1080](bugs/B1080-restart-behind-a-firewall.md) and [B1081](bugs/B1081-restarts-look-like-crashes.md). With 400 seeds 5 of 14,400 then failed, and now none does.
+  Three were [B1422](bugs/B1422-a-lost-shard-waited-too-long.md). In two (`Restarts_Firewall`: 177, 387) the story was wrong. It lets each replica through with a chance of a half each second,
+  so one stayed cut off for over 15 s after the firewall was lifted, and was rightly made up for. It still allows no move until then, and afterwards two for each replica that was still cut off.
+  A longer grace would have passed too, but a real gateway dials a listed replica every second, so nothing else calls for one.
 - [B343](bugs/B343-very-uneven-zones.md) stays. Nothing here tells a small zone from a mistyped one.

@@ -138,6 +138,8 @@ class ChurningFleet final : FleetWorld {
     reach_checks_ = 20;
     // No move could help, so none is owed.
     excused_until_ = second_ + kLongOutage;
+    // Rarely one stays cut off for so long after the rest that its place is rightly filled.
+    int stragglers = 0;
     while (second_ < excused_until_ + kServedWithin && outcome_.violation.empty()) {
       for (FleetMachine* machine : Staying()) {
         const bool cut = machine->trouble() == Trouble::kUnreachable;
@@ -150,9 +152,14 @@ class ChurningFleet final : FleetWorld {
       Run(1);
       if (second_ <= excused_until_ && AssignedCopies() > most)
         Fail(absl::StrCat("replicas with ", before, " copies were told to hold ", AssignedCopies()));
+      if (!starved && second_ == excused_until_ + kPlaceKeptFor.count()) {
+        LimitMoves(0);
+        stragglers =
+            static_cast<int>(std::ranges::count(machines_, Trouble::kUnreachable, &FleetMachine::trouble));
+      }
     }
     AwaitRows();
-    if (story_.upheaval == Upheaval::kFirewall) LimitMoves(0);
+    if (!starved) LimitMoves(2 * stragglers);  // there, and back
   }
 
   // Replacements come in any zone, so that some have to trade places.

@@ -62,6 +62,10 @@ TEST(Fleet, RollingRestartsUnderChangingLeadersAreNotTakenForCrashes) {
   Check({0, Churn::kRestarts, Upheaval::kHalved}, 69, 1);
 }
 
+TEST(Fleet, ALostShardIsServedInTimeThoughAnElectionAndARestartDelayIt) {
+  for (const uint64_t seed : {292, 312, 356}) Check({0, Churn::kRestarts, Upheaval::kQuartered}, seed, 1);
+}
+
 TEST(Fleet, AThousandMachinesThatComeAndGoMakeUpForALostSet) {
   Check({1000, Churn::kReplacements, Upheaval::kLostSet}, 1, 1);
 }

@@ -17,6 +17,8 @@ constexpr std::chrono::seconds kStep = 5s;
 // A replica that has come back so often, with no such run between, is flapping.
 constexpr uint32_t kFlaps = 3;
 constexpr Duration kSteadyRun = 60s;
+// In place of kPlaceKeptFor, while each second costs partial answers.
+constexpr Duration kLastCopyAwaitedFor = 10s;
 
 enum class Work : uint8_t { kFails, kLoads, kServes };
 
@@ -108,6 +110,22 @@ Standing StandingOf(const Machine& machine, bool most_fail) {
   return failed < kExpectedFor ? Standing::kExpected : Standing::kAwaited;
 }
 
+// Those that are gone lose their places sooner if no other replica has one of their shards.
+void HastenLostShards(uint32_t shards, std::vector<Machine>& machines) {
+  const auto is_late = [](const Machine& one) { return one.gone && one.standing == Standing::kPlaceKept; };
+  if (absl::c_none_of(machines, is_late)) return;
+  absl::flat_hash_set<uint32_t> held;
+  for (const Machine& machine : machines) {
+    if (machine.gone) continue;
+    for (const uint32_t shard : HeldShards(machine.plan->assignment(), shards)) held.insert(shard);
+  }
+  const auto is_held = [&](uint32_t shard) { return held.contains(shard); };
+  for (Machine& machine : machines) {
+    if (is_late(machine) && !absl::c_all_of(HeldShards(machine.plan->assignment(), shards), is_held))
+      machine.standing = Standing::kExpected;
+  }
+}
+
 // Of one that etcd no longer lists. One that had been restarting may be back, and must then be known.
 bool IsMissed(const Machine& machine, const pb::Record& record) {
   const pb::NodePlan& plan = *machine.plan;
@@ -155,6 +173,7 @@ std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& n
   // Gateways find them again one by one, too.
   if (MostFail(machines, most_fail())) most_fail_until_ = now + kPlaceKeptFor;
   for (Machine& machine : machines) machine.standing = StandingOf(machine, most_fail());
+  HastenLostShards(ShardCount(record), machines);
   return machines;
 }
 
@@ -226,6 +245,8 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
           .standing = works ? Standing::kWorks : Standing::kGivenUp,
           .reachable = reachable,
           .out_of_reach = now_ < seen.out_of_reach_until,
+          .gone = node == nullptr && FailedFor(plan) >= kLastCopyAwaitedFor &&
+                  now_ + (kPlaceKeptFor - kLastCopyAwaitedFor) >= seen.out_of_reach_until,
           .trusted = trusted,
           .proven = trusted && now_ - seen.since >= kReachKnownWithin && version == seen.version,
           .starting = !seen.served};

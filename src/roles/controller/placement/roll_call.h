@@ -25,6 +25,7 @@ struct Machine {
   bool drained = false;
   bool reachable = false;
   bool out_of_reach = false;  // it runs and is not reachable, or was so until a restart that is under way
+  bool gone = false;          // it has been away for longer than most restarts take
   bool trusted = false;       // it works, and has no trouble on record
   bool proven = false;    // and its status is no old one, and gateways have had time to find it out of reach
   bool starting = false;  // it has not yet been seen to serve all its shards
