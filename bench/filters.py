@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import time
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
@@ -13,10 +12,13 @@ from harness.attribute_workload import Fields, Filters, cap
 from harness.benchmark import Benchmark, Run, add_flags, say
 from harness.checker import check_load
 from harness.cluster import Cluster
+from harness.program import wait_until
+from harness.record import read_events
 from harness.seen_workload import with_seen
 
 USERS = 500
 SEEN = 20_000
+SETS = 8  # of replicas that hold the same shards, in a check
 STEP = 1.2  # between two rates
 
 
@@ -70,20 +72,32 @@ def measure(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -
 
 
 def check(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> None:
-    """A third of the time each: the first generation, the second, and the second with shards lost."""
+    """A quarter each: the first generation, the second, an eighth of the shards lost, and three eighths.
+
+    On a dealt index the last takes strict rounds.
+    """
     first, second = benchmark.exports
     requests = list(map(json.loads, first.filtered_requests.read_text().splitlines()))
     for number, user in enumerate([*with_seen(first, USERS, SEEN), *with_seen(second, USERS, SEEN)]):
         requests[number] = (requests[number] if number % 2 else {}) | user
-    third = flags.check / flags.rate / 3
     more = "--requests", written(cluster, requests), "--sample", 2 * flags.check
     load = benchmark.start_load(cluster, flags.rate, 3600, *more)
     cluster.wait_for_traffic(load)
-    time.sleep(third)
+
+    def answers() -> int:
+        return int((read_events(load.record)["code"] == 0).sum())
+
+    def answer_a_quarter() -> None:
+        goal = answers() + flags.check / 4
+        wait_until(lambda: answers() >= goal, "more answers", timeout=30 + 2 * flags.check / flags.rate)
+
+    answer_a_quarter()
     cluster.publish(second)
-    time.sleep(third)
-    cluster.kill(*cluster.nodes("replica", shard=0))
-    time.sleep(third)
+    answer_a_quarter()
+    sets = sorted({node.shards[0] for node in cluster.nodes("replica")})
+    for lost in sets[:1], sets[1:3]:
+        cluster.kill(*(node for shard in lost for node in cluster.nodes("replica", shard=shard)))
+        answer_a_quarter()
     load.stop()
     say(str({name: load.summary()[name] for name in ("sent", "complete", "partial", "refusals")}))
     audits = (cluster.total("gateway", f"genpin_{name}_total") for name in ("audited", "answers_under_floor"))
@@ -103,6 +117,8 @@ def main() -> None:
         "--check", type=int, metavar="ANSWERS", help="check at least so many, and time nothing"
     )
     flags = parser.parse_args()
+    if flags.check:
+        flags.hosts = SETS * flags.replicas
     benchmark = Benchmark(flags, attributes=True)
     with benchmark.cluster() as cluster:
         (check if flags.check else measure)(benchmark, cluster, flags)
