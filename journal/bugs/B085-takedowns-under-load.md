@@ -32,6 +32,9 @@ and 0, 23 and 10% took over 100 ms. A shorter fourth had no refusal. None was re
 **A third fix.** With [one writer](../one-writer.md#what-it-costs), the stream makes one version a second, and takes 0.2 cores in etcd. `TakedownTest.AStreamMakesAVersionASecond` covers that.
 In three runs in turn with 0.5.0, p99 was 44, 30 and 27 ms against 78, 35 and 59, and 1.4, 0 and 0% took over 40 ms against 21, 0.7 and 3.7%. Neither release had a refusal on that day, or 1% over 100 ms.
 
+**Later runs were worse.** In three, on different commits, 2, 1 and 0% of requests timed out and 15, 18 and 9% took over 100 ms. In the last, the two cores were 95% busy: 43% scanning, 20% in the gateway's workers, lanes and towers,
+and 14% in etcd. So the stream still fills what the requests leave, and no one function takes over 8%.
+
 **What remains.** With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). On c38bc63 it was 148 against 84, and 0.5%. A profile shows the cost in looking each hit up in the long list,
 which exactness needs. In a run at 7,000 requests/s, all 34 misses were in the first 50 ms of traffic, and the next 5 s had none. A count of work would show neither fault, so neither has an expected failure.
 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
