@@ -79,6 +79,16 @@ Reading the index from the store could explain a past generation, but needs all 
 every client then has, and the verdict comes from the same pin as the answer. Counting all better items at the replicas would let one request score the whole catalog.
 The gateway estimates the rank from its sample instead, and the command pages down to it where exclusions reach that far.
 
+## What it costs on a cluster
+
+[performance.md](../docs/performance.md#several-vectors) has the figures, from a seed that nothing was tuned on. In a profile of plain requests, the new functions together take under 0.1% of the CPU.
+No build without them was timed beside it.
+
+At 40 requests a second on those two cores, the median was 6 to 7 ms for a plain request through each interface, 7 to 9 ms for four vectors, and 8 to 9 ms for a liked item. Item vectors took 7 to 8 ms,
+and 10 ms as JSON.
+
+Left to do: every vector is rotated for every group, however high its threshold, which is 12% of a request with four. A vector that can reach no tile could skip that, as could a look-up's query.
+
 ## What was checked
 
 `examples/two_tower --interests 4` was trained twice on MovieTweetings in PyTorch, sealed, and published with no flag. 14,883 requests ran through the second rollout and a killed replica,
