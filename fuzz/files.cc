@@ -1,6 +1,7 @@
 // The files that training hands over, and the manifest.
 #include <numeric>
 
+#include "absl/base/no_destructor.h"
 #include "absl/strings/str_format.h"
 #include "base/sha256.h"
 #include "commands/input/id_list.h"
@@ -73,6 +74,10 @@ Seeds Graphs() {
 }
 
 void ReadGraph(std::string_view bytes) {
+  // As in a tower's process. Without one, ONNX Runtime aborts where it would log, as on a size that
+  // overflows.
+  [[maybe_unused]] static const int no_telemetry = setenv("ORT_DISABLE_TELEMETRY", "1", 1);
+  static const absl::NoDestructor<Ort::Env> environment(ORT_LOGGING_LEVEL_FATAL, "fuzz");
   static const Path table = AsFile("table.data", std::string(32, '\0'));
   Graph::Read(AsFile("fuzzed.onnx", bytes), nullptr).IgnoreError();
 }
