@@ -65,7 +65,7 @@ over the whole canary, and over the last 30 to 60 s, so that good hours do not h
 With equal chances, 900 simulated runs of 100 looks each never found it worse. Real failures come in batches, so it must also stay worse for 5 s. Latency under 40 ms is not judged.
 
 Promotion needs positive evidence: the whole bake under one epoch, 20 answers from C, and the judge's consent to a question asked after both. Keeping the elapsed time in the record would spare a new leader the repeat,
-but a restore could then bring back time from before an objection. The guards also watch a canary without a bake. One caller can end a canary with one request that only its tower refuses, as one can hold a trial.
+but a restore could then bring back time from before an objection. The guards also watch a canary without a bake. One caller can end a canary with one request that only its tower refuses, as one can hold a trial. `accept --for refusals` does not waive that.
 
 ## The simulation
 
@@ -81,10 +81,12 @@ The checker takes every gateway with a permit to be answering from the canary th
 | The leader does not see the gateways' failures | A bake passes a canary that fails | 3 of 100 |
 | A silent judge counts as consent | A bake passes without consent | 5 of 100 |
 
-The first row's count includes ordinary publishes in the same storms. The unchanged code broke no promise in 1,500 seeds, with 488 promotions, 1,061 retreats and 5,508 restores or wipes of etcd. Runs without canaries have the same totals as before, to the digit.
+The first row's count includes ordinary publishes in the same storms. The unchanged code broke no promise in 12,000 seeds, with 3,912 promotions, 8,437 retreats and 43,416 restores or wipes of etcd. Runs without canaries have the same totals as before, to the digit.
 
 Two guesses were wrong. A storm twice as long with 80% canaries opened only 24 in 300 runs, since faults and later publishes end most rollouts early. So the storm now begins at a random moment of a canary's life: 1,185 opened in 1,500 runs.
 And clearing the field breaks no promise at once, as we had expected: gateways never unlearn C, so the leader restores it again and again.
+
+The simulated nodes do not share memory. So the limit of two generations excuses a canary beside any later one, and only a cluster test shows that a retreat loads nothing.
 
 ## On a cluster
 

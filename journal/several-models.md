@@ -53,6 +53,17 @@ The manual's backup copied only `default/`, and so would have lost every other m
 The arm's means are 9% and 4% higher, and the canary's 4% and 2%. All of that is within the spread, so this only rules out a large cost at this size. We had expected far more, since each generation needs passes of its own.
 The cost should be highest where many requests share a pass, at the peak rate over 40M items, and that is not measured. The shares were 4.81% to 5.25%, and the checker passed every run.
 
+## What one model costs
+
+The commits before and after each change took six turns at 4,000 requests/s on 20,000 items, where the request path is most of the cost. They ran on the same two cores of a busy machine. CPU microseconds a request:
+
+| Change | Before | After |
+|---|---|---|
+| Canaries | 258 (249 to 268) | 265 (258 to 273) |
+| Models and routes | 242 (209 to 258) | 249 (235 to 257) |
+
+Each is 3% higher, which is within the spread. The replica's part rose as much with canaries, which changed nothing on its path, so we take this for noise. A quiet machine has not confirmed that.
+
 ## What remains
 
 - The holds for cost give each model its present share of the day's peak, and all of the cores. They do not add up the models, and a first generation or a larger share meets no hold.

@@ -59,7 +59,7 @@ class Chaos:
     """One gateway and one zone's replicas lie behind the cable, and suffer its cuts instead of kills."""
 
     def __init__(
-        self, cluster: Cluster, cable: Cable, exports: list[Export], seed: int, canaries: bool
+        self, cluster: Cluster, cable: Cable, exports: list[Export], seed: int, canaries: bool = False
     ) -> None:
         self._canaries = canaries
         self._cluster, self._cable, self._exports, self._draw = cluster, cable, exports, random.Random(seed)

@@ -244,7 +244,8 @@ void SimulatedNode::Load(uint64_t id) {
   }
   copying_.reset();
   resident_[key.id] = key;
-  // A retreat shares the floor's memory, and its canary stays beside the two.
+  // A canary stays beside the floor and whatever is to end it. That is a third manifest only if another
+  // rollback has replaced the retreat, or a restored etcd has let a publish through.
   world_.checker.Require(
       resident_.size() - (resident_.rbegin()->first > ids_.canary ? resident_.count(ids_.canary) : 0) <= 2,
       "a node held three generations");
