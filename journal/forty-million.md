@@ -71,3 +71,6 @@ That `publish` took 118 s. Replicas were ready 35 s after staging, and the gatew
 
 Since the first, hedges are budgeted by set, the scan yields less to a loader, batches are spaced by a round's width, and small passes are cheaper. The first two were tried only in simulation and on one machine.
 **Is the 2M run now sustained?** That takes the same 32 replicas and about 28 gateways. We repeat the slice only if the machines are faster or quieter than before.
+
+They were: all Zen 5. The slice then had 0.8% to 2.7% late, and hedging more freely made it worse. **Is that tail made by sets of three with a sick member, which more copies would pool?**
+Half of the cluster, at 100,000 requests/s, is the smallest that tells. If it has under 0.5% late, we go on to the whole.
