@@ -74,3 +74,4 @@ Since the first, hedges are budgeted by set, the scan yields less to a loader, b
 
 They were: all Zen 5. The slice then had 0.8% to 2.7% late, and hedging more freely made it worse. **Is that tail made by sets of three with a sick member, which more copies would pool?**
 Half of the cluster, at 100,000 requests/s, is the smallest that tells. If it has under 0.5% late, we go on to the whole.
+With four hedges saved in place of two it had 0.2%, so we run the whole: 192 replicas and 56 gateways.

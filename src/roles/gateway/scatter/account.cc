@@ -14,7 +14,7 @@ constexpr Duration kTurnOnACore = std::chrono::milliseconds(4);
 constexpr double kHedgesForReply = 0.25;
 // After a hiccup all gateways spend what they have saved at once. So that is in proportion to the work in
 // flight, and about enough for the frames of one copy that stops.
-constexpr double kHedgesSaved = 2, kHedgesSavedForFrame = 0.4;
+constexpr double kHedgesSaved = 4, kHedgesSavedForFrame = 0.4;
 constexpr int kMostRenewals = 2;
 constexpr Duration kDropRemembered = std::chrono::milliseconds(250);
 
