@@ -32,9 +32,9 @@ class Cluster {
         const size_t i = (now_ + turn) % gateways_.size();
         Offer(gateways_[i], static_cast<int>(offered * (i + 1) / shares));
       }
-      for (int i = 0; i < capacity && !ledger_.empty(); ++i, ledger_.pop_front()) {
-        ledger_.front().served = now_;
-        leaving_.push_back(ledger_.front());
+      for (int i = 0; i < capacity && !queue_.empty(); ++i, queue_.pop_front()) {
+        queue_.front().served = now_;
+        leaving_.push_back(queue_.front());
       }
       for (; !leaving_.empty() && leaving_.front().served + least_latency <= now_; leaving_.pop_front())
         Finish(leaving_.front());
@@ -75,7 +75,7 @@ class Cluster {
       admission.Admit(1, {}) ? waiting.push_back(now_) : void(++counts.refused);
     for (; !waiting.empty() && (admission.HasRoom() || admission.overloaded()); waiting.pop_back()) {
       admission.Start(1);
-      ledger_.push_back({&gateway, waiting.back(), now_});
+      queue_.push_back({&gateway, waiting.back(), now_});
     }
     if (milliseconds(now_) % Admission::kStep != Duration::zero()) return;
     admission.Step({.waiting = !waiting.empty(), .stalled = stalled});
@@ -94,7 +94,7 @@ class Cluster {
 
   int now_ = 0;
   std::vector<Gateway> gateways_;
-  std::deque<Request> ledger_;
+  std::deque<Request> queue_;
   std::deque<Request> leaving_;
 };
 

@@ -23,17 +23,17 @@ class Port {
   Counts Run(int steps, int rate, int stride = 1) {
     Counts counts;
     for (int step = 1; step <= steps; ++step, now_ += 1ms) {
-      for (int i = 0; i < rate; ++i) ledger_.push_back({.sender = {1, ++connections_}, .arrived = now_});
-      if (step % 10 == 0) ledger_.push_back({.sender = {2, 0}, .arrived = now_});
+      for (int i = 0; i < rate; ++i) queue_.push_back({.sender = {1, ++connections_}, .arrived = now_});
+      if (step % 10 == 0) queue_.push_back({.sender = {2, 0}, .arrived = now_});
       if (step % stride != 0) continue;
-      for (int left = 50 * stride; left > 0 && !ledger_.empty(); ledger_.pop_front()) {
-        const bool admitted = shedder_.Admit(ledger_.front(), now_);
+      for (int left = 50 * stride; left > 0 && !queue_.empty(); queue_.pop_front()) {
+        const bool admitted = shedder_.Admit(queue_.front(), now_);
         left -= admitted ? 10 : 1;
         cpu_seconds_ += (admitted ? 10 : 1) * cost;
         if (admitted) shedder_.NoteLife(life_);
-        counts.prompt += admitted && now_ - ledger_.front().arrived <= 20ms ? 1 : 0;
+        counts.prompt += admitted && now_ - queue_.front().arrived <= 20ms ? 1 : 0;
         counts.refused += admitted ? 0 : 1;
-        EXPECT_TRUE(admitted || ledger_.front().sender.machine == 1);
+        EXPECT_TRUE(admitted || queue_.front().sender.machine == 1);
       }
     }
     return counts;
@@ -48,7 +48,7 @@ class Port {
   Instant now_ = BootClock::now();
   double cpu_seconds_ = 0;
   uint64_t connections_ = 0;
-  std::deque<Unparsed> ledger_;
+  std::deque<Unparsed> queue_;
   PortShedder shedder_{[this] { return cpu_seconds_; }};
 };
 
