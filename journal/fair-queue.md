@@ -48,3 +48,20 @@ Only the rows in bold were built. The others were reasoned through.
 At three times the rate, 118% of it was complete within 40 ms. At a lower load the old mechanisms met the first three rows as well, so the gain is not in these figures.
 With only costly requests, at over twice what could be served, 41, 44, 34, 41 and 41% were on time before, and 38, 35, 37, 31 and 39% now. That may be the price of the short wait.
 When compilers took half of the cores, the same load was near the peak, and the others had 88 to 98%.
+
+The chosen design, run once at the same rates, left 100% of the others on time beside the first three kinds and the Bloom filter, and answered 93, 98, 94 and 0% of those. At 30,000/s, 14,100/s were on time.
+Other parts had become faster meanwhile. With the heap, `bench/peak_faults.py --cases overload` gave 115% of 13,800/s over 60 s, on three cores and 200,000 items. Refusals ended within 0.25 s,
+but one late quarter of a second made it report 2.0 s.
+
+## Two aims that were missed
+
+**It is not less code.** `overload/` had 888 lines without its tests, and has about 1,010. Some 35 of those came with other features, and `gateway.cc` lost about 20. The ledger has 160 lines, where shares and debts had 209.
+But batching and tickets have files of their own now, and `Admission` knows two classes. The next to go would be `PortShedder`, with 130 lines, if the window could see each port's backlog.
+
+**A plain request costs no less,** and there was nothing to gain. Screening, admitting, batching, charging and finishing took these nanoseconds a request on one thread, in three alternated runs. A request takes a gateway 50,000.
+
+| Requests in a call | Before | Now |
+|---|---|---|
+| 1 | 225, 238, 228 | 210, 191, 209 |
+| 8 | 95, 109, 108 | 109, 102, 112 |
+| 64 | 48, 64, 64 | 76, 70, 73 |

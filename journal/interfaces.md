@@ -52,3 +52,24 @@ All 247 million floats up to 10^8 read back exactly, both directly and through a
 **Groups.** Waiting adds 1 ms to the median at these rates, up to 1 ms to p99, and nothing to the median at 300/s. It first seemed useless: 136 fell to 124 for JSON, and unary calls gained nothing.
 But `genpin load` sends in ticks of 1 ms, so its calls came in groups already. The table's rows have that tick removed, as with independent callers. Streams' batches do not wait, so the main job's latency is unchanged.
 These rows are from before the gap between batches grew with a frame's round trip. Where that takes 8 ms or more, the gap is already 1 ms, and this rule adds nothing.
+
+## A second profile, on Zen 5
+
+A gateway on one core, near its limit, under `perf`. Single runs.
+
+| | Port, µs | The rest, µs | Of the port's time |
+|---|---|---|---|
+| Stream, 15,000/s | 7.3 | 46 | Kernel 65%, mostly switching and waking; protobuf 5%; copies 5% |
+| Unary, 12,000/s | 12.7 | 45 | Kernel 37%; nghttp2 18%; allocator 14% |
+| JSON, 8,000/s | 41.5 | 49 | Kernel 44%; writing numbers 16% |
+
+With two cores and 8,000/s a stream's port takes 20 µs, since it then sleeps and wakes for every few requests. So only JSON's numbers were worth changing.
+
+| Writing an answer of 200 items, µs | Before | After |
+|---|---|---|
+| Digits from a table of 1,000 triples, inlined and without recursion | 5.7 | 2.3 |
+| Also eleven fixed decimals from 2^-13 to 1/8, on such scores and 63-bit ids | 8.8 | 2.1 |
+
+All 348 million floats from 2^-14 to 2·10^8 read back exactly, directly and through a double. The whole port took 39.0, 41.7 and 49.5 µs before, and 35.4, 47.2 and 37.3 after, in turn, so the gain is within that noise.
+
+Not done: reading a body takes 2 to 3 µs. Asio's wait makes one `epoll_ctl` for each read, which is 1 to 3% of a port. Writing answers from the thread that merges them would save a wake-up for each group, but needs a lock around nghttp2.
