@@ -76,10 +76,49 @@ The rotations in float64 are 8% at 2M. In float32, about two coordinates of each
 
 ## The scan by runs
 
-It had become 6% slower than 0.5.0. No single cause was found, but two changes make up for it.
+It had become 6% slower than 0.5.0. No single cause was found, but two changes made up for it on the catalogs that were tried.
 
 | Against 0.5.0, in 25 alternated turns | Dominant dimensions | Series | Duplicates |
 |---|---|---|---|
 | Before | 0.91 | 0.98 | 0.97 |
 | `prefetcht0` in place of `prefetcht1` | 0.96 to 0.97 | 1.02 | 0.98 to 0.99 |
 | And a score with four sums, from halves that are loaded apart | 0.99 | | 1.02 |
+
+On a fresh seed and a later commit, twelve of the 14 hard cases gained 0.98 to 1.08 in 11 turns. **Dominant dimensions had 0.89 (worst 0.83) and duplicates 0.92 (0.86).** Those two have the most hits. Whether the seed or the commits between did that was not found out.
+
+## Where it stands
+
+Replicas' µs a query at f08bdb2 or a little later, as medians of 5 to 11 turns with 0.5.0. The catalogs are those that this was tuned on, and 40M is scaled from 8 shards. "Before" has the fix of B1300. **None of it has been timed on Zen 3 or Zen 4.**
+
+| Catalog, and queries in a pass | 0.5.0 | Before | Now | Gain, and worst |
+|---|---|---|---|---|
+| 40M, 128 | 4,377 | 2,606 | 2,511 | 1.76, 1.66 |
+| 40M, 64 | 5,544 | 2,945 | 2,966 | 1.90, 1.77 |
+| 40M, 24 | 10,487 | 7,138 | 5,937 | 1.77, 1.61 |
+| 40M, 128, AVX2 | 9,708 | 5,354 | 5,466 | 1.80, 1.77 |
+| 40M, 24, AVX2 | 14,988 | 10,333 | 8,070 | 1.84, 1.82 |
+| 2M, 128 | 432 | 348 | 325 | 1.35, 1.18 |
+| 2M, 24 | 875 | 537 | 465 | 1.84, 1.72 |
+| 2M, 128, AVX2 | 855 | | 586 | 1.44, 1.36 |
+| 2M, 128, `--mean-recall 0.95` | 173 | | 175 | 0.98, 0.86 |
+| 40M, likewise | 899 | | 1,555 | **0.59**, 0.53 |
+| 2M, 128 second pages | 558 | | 1,010 | **0.63**, 0.49 |
+
+A line through passes of 24 and 128 gives 100 core-ms for a pass over 40M items, and 1.7 ms for each query. Streaming its codes alone would take 42 ms. With lines at 0.4 ns, the floor in passes of 128 is about 1,130 µs, or 45% of the time.
+
+On one thread at 2M, in three turns, genpin took 282, 310 and 290 µs with its planning. Tuned until every answer had 0.95, Faiss took 1,720, 1,538 and 1,564, and ScaNN 1,812, 1,465 and 1,681. An hour earlier, Faiss had once taken 1,175.
+For a mean of 0.95, the medians were 169, 282 and 275.
+
+| Against brute force, on fresh seeds | Answers | Worst recall | Second rounds |
+|---|---|---|---|
+| The reference workload at 2M | 110,000 | 0.99 | 0.11% |
+| 14 hard cases, dealt at random by force | 448,000 | 0.99 | Up to 0.70%, and 1.4% at 256 dimensions |
+| The same queries, by runs | 448,000 | 1 | Up to 0.21% |
+
+A timed slice is now audited. In 8 shards of 40M, 96,806 items reached the thresholds of 2,048 queries. The scan lost 46, never two for one query, and no score was wrong.
+
+## What is left
+
+- On Zen 4 a pass cost 300 core-ms before these changes. Race the densities and the share of the bursts there, and on Zen 3.
+- A cap of 0.1, with a worst chance that follows the answer's last score, is worth about 6%.
+- `--mean-recall` at 40M visits 3,200 tiles where runs visit 960. Only dealing again at publish would mend that.
