@@ -84,7 +84,7 @@ It had become 6% slower than 0.5.0. No single cause was found, but two changes m
 | `prefetcht0` in place of `prefetcht1` | 0.96 to 0.97 | 1.02 | 0.98 to 0.99 |
 | And a score with four sums, from halves that are loaded apart | 0.99 | | 1.02 |
 
-On a fresh seed and a later commit, twelve of the 14 hard cases gained 0.98 to 1.08 in 11 turns. **Dominant dimensions had 0.89 (worst 0.83) and duplicates 0.92 (0.86).** Those two have the most hits. Whether the seed or the commits between did that was not found out.
+On a fresh seed and a later commit, twelve of the 14 hard cases gained 0.98 to 1.08 in 11 turns. **Dominant dimensions had 0.89 (worst 0.83) and duplicates 0.92 (0.86).** Those two have the most hits. With dominant dimensions, 15% more rows are scored in float32 than 0.5.0 scores, against 3% on the first seed. So the weighted sample probably sets a lower threshold there.
 
 ## Where it stands
 
