@@ -71,6 +71,19 @@ Of 6,037 requests, 3 were refused and 115 were partial, all of those while that 
 Each rollout read 2.2 times the generation's 14 MB from the store, and 2.5 with the zone killed. We first took the excess for every node reading the manifest, but it was the same at 140 nodes.
 It matches the 255 kB manifest being read once for each shard and once for the tower, which does not grow with the catalog. With 80,000 items on 112 nodes it was 1.3, as that predicts.
 
+A later survey had 14 gateways and 86 replicas on one core of a busy machine, with 6,400 items and 20 requests/s. It is one run, and did not check the answers' contents.
+That core was mostly 80 to 100% busy, and half of the requests timed out in one step with no fault at all. So the counts of readers and moves hold, and the times and failures say little.
+
+| Step | Seconds | Most readers of the store | Requests that failed |
+|---|---|---|---|
+| Publish | 86 | 8 | 176 of 1,788 |
+| Publish with no controller for 30 s; with its leader killed; with etcd's | 84; 61; 49 | 8 | 179 of 4,210 |
+| Rollback; takedown | 42; 7.5 | 0 | 634 of 976; 0 |
+| Publish, rollback and takedown while a node is killed and restarted every 3 s | 61, 34, 7.5 | 8 | 376 of 2,444 |
+| A zone killed for 75 s; all ready after its restart | 26 | 0 | 0 of 1,553; 185 of 907 |
+
+No answer was partial, and no step needed an operator. Each of those publishes opened 133 or 134 of the store's files, with a controller or without. The restarts moved no copy, and 7 of the zone's replicas came back to another set.
+
 ## Costs and what is open
 
 - A reboot of 90 s moves 657 copies in 40 runs, where it moved 324, since sets are now evened out after 60 s.
