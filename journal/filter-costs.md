@@ -55,7 +55,13 @@ Times a plain request of the same build, as medians of five turns with the worst
 | Three for each topic | | 6.00 (7.21) | 5.53 (6.20) |
 | Three for each language | | 9.17 (10.49) | 7.58 (8.13) |
 
-`bench/filters.py` now seeks each kind's own peak rate on a cluster. Its first run, on three crowded cores, showed nothing: plain requests took 662 µs at its start and 458 at its end.
+`bench/filters.py` now seeks each kind's own peak rate on a cluster. These are its only two runs, on three crowded cores, as multiples of the first plain figure. They are too noisy to settle a goal of 1.5, but both miss that for seen lists.
+A cluster's passes may be smaller than 128 at such rates, which would cost sweeps the most. We did not measure that.
+
+| Plain, first and last, µs | Four conditions | 10% by topic | Followed | Three for each creator | Seen, evenly |
+|---|---|---|---|---|---|
+| 662, 458 | 1.53 | 1.42 | 1.23 | 1.21 | 3.17 |
+| 482, 559 | 1.44 | 1.73 | 2.08 | 1.67 | 5.38 |
 
 Callgrind counted 212,059,249 instructions for 128 plain searches of 100,000 dealt items in 64 shards, with AVX2. With two attributes and the same seed it counted 0.03% more.
 Of either, 0.3% sets up masks and Bloom filters that no query has. The gateway's handling of the request is not in those counts.
