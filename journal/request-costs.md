@@ -74,7 +74,23 @@ Larger batches and groups are kept only where replicas share their cores. A gate
 That test is now used only for what it was meant for, whether copies stand by. On the Zen 5 cores at 9,000/s, hedges after a kill fell from 7.3% of frames to 1.5%; p99 was too noisy there to show anything.
 `cluster up` also gives its replicas a quarter more threads.
 
+## All changes together
+
+[performance.md](../docs/performance.md#the-main-job) has three turns of e230597 and of 0.5.0 on Zen 3. That commit also has other changes to the scan, to hedging and to admission, so the gain is not these alone.
+
+| | Measured | Wanted |
+|---|---|---|
+| The sustained rate: 13,829 against 8,678/s | 1.59 times | 2 |
+| As a share of the peak | 58% | 60% |
+| The gateway at 12,000/s: 208 against 259 µs | 0.80 | 0.7 |
+| The gateway at 200/s: 1,055 against 933 µs | 1.13 | |
+| JSON's share of the streams' peak, in one run | 60% | 70% |
+
+Both builds missed their highest rate in a run with over 1% stolen, and held the next with next to none. So both limits may be higher.
+The three peaks were 23,788, 23,781 and 23,781/s, where 0.5.0's differed by 15%. We did not find why they agree so closely, and the method should be checked before that figure is relied on.
+
 ## What is left
 
+- **192 processes** were not run through the main job again.
 - **Cores stand idle while scanning threads wait for one.** On Zen 3, 2.5 of 32 were idle at the peak, and 5 to 7 below it. On the seven Zen 5 cores, 2.8 scanning threads were runnable but waiting, on average, with about one core idle. Pinning each thread to a core was not tried on one machine.
 - A gateway still switches about ten times for each group. Asio also wakes a loop while it holds the loop's lock, which can cost two switches for nothing.
