@@ -89,6 +89,9 @@ That test is now used only for what it was meant for, whether copies stand by. O
 Both builds missed their highest rate in a run with over 1% stolen, and held the next with next to none. So both limits may be higher.
 The three peaks were 23,788, 23,781 and 23,781/s, where 0.5.0's differed by 15%. We did not find why they agree so closely, and the method should be checked before that figure is relied on.
 
+With 1% of replies 100 ms late, e7983ba and 0.5.0 took three turns on seven Zen 5 cores, with 600,000 items and seed 77123. p99 was 5.6 to 5.9 ms against 4.6 to 6.4 at 200/s, and 11.7 to 14.5 against 12.7 to 14.5 at 5,000/s.
+An earlier series ran beside the test suite, and both builds were then overloaded at 5,000/s.
+
 ## What is left
 
 - **192 processes** were not run through the main job again.
