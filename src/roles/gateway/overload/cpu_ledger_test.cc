@@ -6,13 +6,10 @@
 #include <numeric>
 #include <random>
 
+#include "roles/gateway/api/test_call.h"
+
 namespace genpin {
 namespace {
-
-struct SilentCall final : Call {
-  std::span<const v1::CandidatesRequest* const> requests() const override { return {}; }
-  void Deliver(v1::ResponseBatch&, Instant) override {}
-};
 
 constexpr net::Peer kSender{1, 1};
 

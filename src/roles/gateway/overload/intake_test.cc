@@ -2,15 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "roles/gateway/api/test_call.h"
+
 namespace genpin {
 namespace {
-
-struct SilentCall final : Call {
-  std::span<const v1::CandidatesRequest* const> requests() const override { return all; }
-  void Deliver(v1::ResponseBatch&, Instant) override {}
-
-  std::vector<const v1::CandidatesRequest*> all;
-};
 
 // Before a server that finishes 100 requests in each step, in order.
 class Intakes : public testing::Test {

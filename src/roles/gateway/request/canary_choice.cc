@@ -36,6 +36,8 @@ Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally) {
 }
 
 bool FallsBack(Ticket& ticket, const absl::Status& why, uint64_t floor) {
+  // Such a request fails for its caller's vectors or a missing shard, and must not change sides over that.
+  if (!ticket.request->query_vectors().empty() || !ticket.request->like_item_ids().empty()) return false;
   // These are a tower's and a filter's. Any other tells the caller that it must follow the new training run.
   const bool of_model =
       absl::IsInvalidArgument(why) || absl::IsUnavailable(why) || absl::IsResourceExhausted(why);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "absl/strings/str_cat.h"
+#include "roles/gateway/api/test_call.h"
 
 namespace genpin {
 namespace {
@@ -24,6 +25,23 @@ TEST(PlaceOfKey, GivesEachDrawItsShareOfOtherKeys) {
 }
 
 TEST(PlaceOfKey, IsTheSameInEveryRelease) { EXPECT_NEAR(PlaceOfKey("user-17", 8), 31.304738, 1e-6); }
+
+TEST(FallsBack, OnlyIfTheCanarysTowerWasAsked) {
+  prometheus::Registry registry;
+  CanaryTally tally(registry, "default");
+  const auto falls_back = [&](const v1::CandidatesRequest& request, const absl::Status& why) {
+    Ticket ticket(std::make_shared<SilentCall>(), &request, std::chrono::seconds(1));
+    ticket.arm = &tally.canary;
+    return FallsBack(ticket, why, /*floor=*/1);
+  };
+  EXPECT_TRUE(falls_back({}, absl::InvalidArgumentError("the tower fails on this value")));
+  v1::CandidatesRequest similar;
+  similar.add_like_item_ids(7);
+  EXPECT_FALSE(falls_back(similar, absl::UnavailableError("it may be on a missing shard")));
+  v1::CandidatesRequest own;
+  own.add_query_vectors();
+  EXPECT_FALSE(falls_back(own, absl::InvalidArgumentError("it has another length")));
+}
 
 TEST(CanaryTally, BeginsAnewWithEachCanary) {
   prometheus::Registry registry;

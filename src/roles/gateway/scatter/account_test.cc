@@ -56,7 +56,7 @@ TEST(HedgeBudget, AllowsAQuarterOfTheFramesAndNoneWhileHalfAreLate) {
 }
 
 TEST(HedgeBudget, SavesUpOnlyAPartOfWhatIsInFlight) {
-  for (const auto& [in_flight, saved] : {std::pair(0, 2), std::pair(3, 3), std::pair(20, 10)}) {
+  for (const auto& [in_flight, saved] : {std::pair(0, 4), std::pair(3, 5), std::pair(20, 12)}) {
     HedgeBudget budget;
     for (int i = 0; i < in_flight; ++i) budget.Sent();
     for (int i = 0; i < 1000; ++i) budget.Sent(), budget.Replied(/*in_time=*/true);
