@@ -19,7 +19,10 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [certifying-answers](certifying-answers.md) | When does a gateway accept an answer, and what is promised for a short one? |
 | [scan-avx2](scan-avx2.md) | What does the tallied scan do without AVX-512? |
 | [scan-figures](scan-figures.md) | What does the tallied scan cost, against 0.5.0 and the roofline? |
+| [scan-limits](scan-limits.md) | What binds the tallied scan, and what made small passes cheaper? |
 | [filters](filters.md) | How do filters, caps and Bloom filters act inside the scan? |
+| [filter-costs](filter-costs.md) | Why do seen lists, long lists and caps cost so much, and what helped? |
+| [several-vectors](several-vectors.md) | How does one search serve several vectors, liked items and explanations? |
 | [added-parts](added-parts.md) | What do added items cost a scan, and how are they grouped? |
 | [matrix-unit](matrix-unit.md) | What do sweeps gain on Intel's matrix unit? |
 | [gpu-scan](gpu-scan.md) | Could a GPU scan exactly? |
@@ -31,6 +34,9 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [one-machine](one-machine.md) | Where did one machine's rate go in 0.5.0, and what is the hardware's limit? |
 | [sustained-rate](sustained-rate.md) | What keeps the tail short near the peak? |
 | [main-job-tail](main-job-tail.md) | What made the main job's tail, and its slow publish? |
+| [request-costs](request-costs.md) | Where does a request's time go in a serving cluster? |
+| [small-towers](small-towers.md) | Why are small towers run without ONNX Runtime? |
+| [wide-rows](wide-rows.md) | What does a frame cost, and how far apart are batches? |
 | [filter-interface](filter-interface.md) | How do attributes and filters reach the search, and how do they fail closed? |
 | [frame-sections](frame-sections.md) | How do frames grow without another version? |
 | [interfaces](interfaces.md) | What do JSON and unary calls cost a gateway? |
@@ -38,7 +44,11 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [slow-gateways](slow-gateways.md) | How do clients avoid a slow gateway? |
 | [circular-scan](circular-scan.md) | Which copy gets a frame, when is it scanned, and when is it hedged? |
 | [two-hundred-thousand](two-hundred-thousand.md) | Which layouts and passes hold the target on separate machines, and what made the tail? |
+| [forty-million](forty-million.md) | Does the tallied scan hold the target at 2M and 40M items? |
 | [load-control](load-control.md) | When does a request start, wait, get hedged or get refused? |
+| [choosing-by-latency](choosing-by-latency.md) | How are replicas and gateways chosen? |
+| [hedge-storms](hedge-storms.md) | Why did hedges prolong a hiccup? |
+| [fair-queue](fair-queue.md) | Who waits, and who is refused, under overload? |
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
 | [client-budget](client-budget.md) | How is memory charged to connections, whom does a gateway close, and when did a request arrive? |
 | [json](json.md) | Why did our JSON reader go, and the writer stay? |
@@ -63,9 +73,11 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [proofs-and-guesses](proofs-and-guesses.md) | Which checks refuse an export, which hold it, and which guesses went? |
 | [one-writer](one-writer.md) | Why has the takedown log one writer and a queue? |
 | [item-log](item-log.md) | How is a video served within seconds, and never by another run? |
+| [item-packs](item-packs.md) | How does a restart stay short, and work without the store? |
+| [large-publish](large-publish.md) | What made a publish of 40M items slow? |
 | [keeping-generations](keeping-generations.md) | How is a generation kept, or forgotten, on purpose? |
 | [several-models](several-models.md) | What belongs to a model, and what do models share? |
-| [canary-commit-rule](canary-commit-rule.md) | How would a canary fit the commit rule? |
+| [canary-commit-rule](canary-commit-rule.md) | How does a canary fit the commit rule? |
 | [input-files](input-files.md) | Which columns, directories and lists were misread in silence? |
 | [pairing-check](pairing-check.md) | How is a wrong pair of tower and index told from a right one? |
 | [answer-quality](answer-quality.md) | How are broken item vectors told from a sound retraining? |

@@ -72,6 +72,61 @@ That `publish` took 118 s. Replicas were ready 35 s after staging, and the gatew
 Since the first, hedges are budgeted by set, the scan yields less to a loader, batches are spaced by a round's width, and small passes are cheaper. The first two were tried only in simulation and on one machine.
 **Is the 2M run now sustained?** That takes the same 32 replicas and about 28 gateways. We repeat the slice only if the machines are faster or quieter than before.
 
-They were: all Zen 5. The slice then had 0.8% to 2.7% late, and hedging more freely made it worse. **Is that tail made by sets of three with a sick member, which more copies would pool?**
+They were: all Zen 5. The slice then had 0.7% to 2.7% late, and hedging more freely made it worse. **Is that tail made by sets of three with a sick member, which more copies would pool?**
 Half of the cluster, at 100,000 requests/s, is the smallest that tells. If it has under 0.5% late, we go on to the whole.
 With four hedges saved in place of two it had 0.2%, so we run the whole: 192 replicas and 56 gateways.
+
+### 2M items, seed 7730519, at e230597
+
+| Run | p50, p99 in ms | Late in the worst 10 s | Stolen: replicas, gateways, load |
+|---|---|---|---|
+| 200,000/s for 10 s, from all 16 load machines | 9.2, 25.2 | 0.18% | 3%, 3%, 6% |
+| For 130 s from 12 of them, with a `publish` and a killed replica | 9.4, 22.1 | **0.25%** | 2%, 3%, 4% |
+| For 10 s on 16 replicas, as they came | 13.6, 30.1 | 0.16% | 5%, 4%, 4% |
+
+The second is the first run that was sustained. The processors changed along with the code, so it does not tell how much the code gained.
+Its rollout took 40 s in place of 71, with a gateway's files now fetched in one step. We did not run 16 replicas through a rollout.
+
+### 40M items, seed 6208843
+
+| Copies, gateways | Offered | p50, p99 in ms | Late | Until the hedge that answered, in the slowest 1% |
+|---|---|---|---|---|
+| 3, 10; the load machines began 3 to 4 s apart | 25,000 | 15.9, 34.9 | 0.5% | |
+| The same | 50,000 | 18.2, 38.1 | 0.7% | 13 ms |
+| 3, 10 | 50,000 | 20.7, 47.8 | 2.3% | 26 |
+| 3, 20 | 50,000 | 19.0, 48.3 | 2.7% | 26 |
+| 6, 28 | 100,000 | 18.0, 39.6 | 0.95% | 24 |
+
+A hedge is due after about 10 ms, so we took the new budget for too tight. Trials differ by more than the effects that we sought, so variants took turns every 2 s within one trial of 48 s.
+`experiments/choice/hedges-*.patch` have them, against e230597. The figures are percentages of late answers.
+
+| Trial | Variant | Late |
+|---|---|---|
+| 1, with 3 copies | As built | 1.8 |
+| | No budget | 10.8 |
+| | That, and hedges go to copies that queue too | 23.9 |
+| | That, and a fifth sooner | 44.0 |
+| | A frame is lost after two patiences, not four | 2.8 |
+| | With the budget, hedges go to copies that queue too | 2.6 |
+| 2, with 6 copies | As built | 0.74 |
+| | A hedge has half the patience; a quarter | 0.96; 0.86 |
+| | Half, and hedges go to the quicker copies | 0.94 |
+| | Half, and a set saves four; and also the quicker copies | 0.55; 0.60 |
+| 3, with 6 copies | As built, saving two | 0.53 |
+| | **Saving four**; eight | **0.20**; 0.28 |
+| | The same two, where late replies forfeit nothing | 0.23; 0.35 |
+| | Four with no forfeit, and a tenth sooner | 0.63 |
+
+So [the storms](hedge-storms.md) are real, and the budget is what prevents them. Sooner second hedges only spent it faster. It merely needed a little more in reserve: we suppose that one stall of a gateway makes all of its frames late and empties every set's.
+We took the best of six variants on the trial that chose it, so 0.20% is likely a little kind. The storms' simulation was not run again with four.
+
+### The whole cluster, at 62285e4
+
+A trial of 8 s from all 16 load machines had a p99 of 35.2 ms and 0.49% late. The run of 270 s used the ten least stolen, and [the manual](../docs/performance-hosts.md) has its figures.
+All 53,994,553 answers were complete, and p99 was 32.6 ms. **It was not sustained.** The median window had 0.30% late, but the ten that begin at 106 to 115 s had over 1%, and the worst 1.42%.
+
+In their worst seconds, one load machine had 1.9 to 2.2 of its 4 cores stolen, and 77% to 91% of the late answers. It had been among the quietest two minutes before. Over the whole run it had 62,000 late answers, and the other nine 12,000 to 20,000 each.
+A replica was killed at 120 s, and their counts did not show it. That explains the miss, and does not undo it. Choosing load machines beforehand does not work, since stolen time moves. More of them, each with a smaller share, would bound what one can do.
+
+`publish` took 239.8 s, which is no margin against four minutes. The last shard was first ready about 125 s after staging, where the quarter, loaded for most of that time, had needed 79. The store's machine had 18% of its time stolen.
+Shards became ready in the order of their numbers, where the quarter had taken one of each set in turn. So the last sets began late, and then had all four shards to copy. Giving the store's turns to the set that lacks most is the next thing to try.

@@ -41,6 +41,6 @@ With six copies at 72%, leaving it out tripled the late share. So both stay.
 
 ## What is left
 
-- **That the cluster's bursts were such storms is shown only in this simulation.**
+- That the cluster's bursts were such storms is shown only in this simulation. [Later trials on machines](forty-million.md) made storms by taking the budget away, and raised the savings from two to four.
 - Dropping the frame that lost is the next gain, and is not built. An inquiry could name it in a section, which earlier replicas ignore, and the replica would let it expire. Its `kDropped` must then not count as a lack of room.
   It costs two packets for each hedge, which the simulation does not charge.

@@ -37,4 +37,4 @@ The listed items follow the sample of that generation's own publish, where a who
 ## Three passes
 
 `publish` reads its own index three times: for checksums, for a sketch, and for the excerpt. On a machine with about 17 GB of cache for 21 GB, that took 26 s and then 36 s for the other two, since each pass
-evicted what it was about to need. The second now runs backward.
+evicted what it was about to need. The second now runs backward. They then took 8 and 19 s, but on a faster machine, so we do not know what that gains alone.

@@ -122,3 +122,5 @@ A timed slice is now audited. In 8 shards of 40M, 96,806 items reached the thres
 - On Zen 4 a pass cost 300 core-ms before these changes. Race the densities and the share of the bursts there, and on Zen 3.
 - A cap of 0.1, with a worst chance that follows the answer's last score, is worth about 6%.
 - `--mean-recall` at 40M visits 3,200 tiles where runs visit 960. Only dealing again at publish would mend that.
+
+`experiments/scan_race/fetching_knobs.patch`, against c86b7a0, has switches for tuning the fetching on Zen 3 and Zen 4. It has not been run there.

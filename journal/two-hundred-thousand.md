@@ -76,3 +76,50 @@ What is left to try, in order: rows of 4 bits under a bound like the looks', rot
 | 3 | 4,300, 59 ms | 14,300, 47 ms |
 
 On a Zen 4 machine, without faults, four replicas answered at most 42,000/s and three 46,000/s, at about 590 and 530 µs in the replicas. Nearly all cores were then busy, with a quarter of the scan in sweeps.
+
+## The long runs of 0.3.0 and 0.4.0
+
+### 2M items
+
+200,000 requests/s for 300 s, with a `publish` and a killed replica. There are 32 replicas in 2 sets and 29 gateways, with seed 546501. The load machines are the least stolen of 40.
+
+| Commit | Within 40 ms | p50, ms | p99, ms | Worst 10 s: late, and p99 | Stolen: replicas, gateways, load | Cores in use: replicas, gateways |
+|---|---|---|---|---|---|---|
+| e51afe0 | 99.88% | 14.3 | 27.9 | 1.09%, 40.9 | 0.8%, 1.9%, 2.7% | 162 of 256, 27 of 116 |
+| cbc1ed4 | 99.52% | 16.5 | 35.0 | 1.32%, 43.4 | 2.8%, 4.5%, 6.4% | 153, 27 |
+| e51afe0, with 32 gateways and load machines as they came | 98.92% | 14.9 | 41.0 | 6.07%, 74.2 | 0.6%, 2.1%, 7.1% | 162, 29 |
+
+One more run, of an earlier commit, had a p99 of 30.7 ms and 2.08% late in its worst window. In each run all 60 million answers were complete and kept the cutover, and the 10,395 or more that were checked by brute force lacked no item.
+
+The misses follow stolen time. The first run missed in one of its 291 sliding windows, the last, when a load machine had 29% of its time stolen. The worst window of its rollout had 0.07% late.
+In the third, gateways measured a p99 of 23 ms, and one starved load machine had four fifths of the late answers. The second also had over 1% late early in its rollout.
+
+With a further 15% of the servers' time stolen on purpose, a trial of 6 s had a p99 of 48 ms. On half as many replicas, one of an earlier commit refused a sixth of the requests.
+
+| ms in the first run | Gather | Plan and join | Until the hedge | Network | Replica | Merge |
+|---|---|---|---|---|---|---|
+| A gateway's slowest 1% | 0.7 | 1.6 | 9.7 | 4.3 | 6.2 | 0.5 |
+
+The way between client and gateway adds about 4 ms.
+
+### 40M items
+
+**With `--mean-recall 0.95`**, 64 replicas in 8 sets and 40 gateways took 200,000 requests/s for 300 s, with a killed replica. That is commit cbc1ed4 and seed 546501, with float16 vectors in the export.
+A `publish` ran throughout, but its cutover came after the load had ended.
+
+| Complete | Within 40 ms | p50, ms | p99, ms | Worst 10 s: late, and p99 | Stolen: replicas, gateways, load | Cores in use: replicas, gateways |
+|---|---|---|---|---|---|---|
+| All 59,997,078 | 98.9% | 20.1 | 40.7 | 2.4%, 48.1 | 3.7%, 3.2%, 4.7% | 304 of 512, 49 of 160 |
+
+The 10,395 answers that were checked by brute force had a mean recall of 0.967, and the worst 0.5. They broke no other rule.
+
+**With the guarantee**, the last measurement is of release 0.3.0, on 192 replicas and 40 gateways, with seed 854675. These are trials of 8 to 12 s, with no rollout and no lost replica.
+The scan has since become 1.2 times cheaper.
+
+| Sets × copies | At 80,000/s: p50 and p99, ms | At 200,000/s: answered | p50 and p99, ms |
+|---|---|---|---|
+| 16 × 12 | 29, 53 | 93% | 50, 99 |
+| 32 × 6 | 28, 54 | 83% | 50, 126 |
+| 64 × 3 | 37, 110 | 70% | 53, 142 |
+
+Narrow rows are limited by the scan, and wide ones by the gateways' network.

@@ -44,7 +44,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 |---|---|
 | [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster, fixed in part (open) |
 | [B229](B229-old-request-newer-arrival.md) | A request on a stream takes a later one's time of arrival (open) |
-| [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open) |
+| [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open without a canary) |
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
 | [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
 
@@ -465,3 +465,11 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1082](B1082-a-cut-off-zone-tries-every-peer.md) | A zone that was cut off tried every peer before the store |
 | [B1200](B1200-later-rounds-overspend-the-bound.md) | Later rounds could spend more than their share of the bound |
 | [B1201](B1201-growing-uploads-leave-holes.md) | Uploads that grew together kept the memory of their earlier steps |
+| [B820](B820-sick-node-cost-more-than-a-dead-one.md) | A node that ran a tenth of the time cost more than a dead one |
+| [B1300](B1300-an-answer-depended-on-its-crowd.md) | On a dealt index, an answer depended on the queries that shared its pass |
+| [B1340](B1340-hedges-fed-their-own-storm.md) | In a fleet, hedges turned a hiccup into hundreds of milliseconds of overload |
+| [B1360](B1360-loaders-take-most-of-a-busy-core.md) | Loaders took most of a busy core |
+| [B1420](B1420-a-change-of-several-columns-was-torn.md) | An `items set` of several columns was applied one column at a time |
+| [B1421](B1421-a-value-was-lost-under-another-type.md) | A value in the item log counted as none where a generation had another type |
+| [B1422](B1422-a-lost-shard-waited-too-long.md) | A shard with no copy left waited as long as one that had some |
+| [B1480](B1480-a-canarys-key-changed-sides.md) | A canary's key changed sides when its liked item or its own vector failed |
