@@ -1,6 +1,6 @@
 # Replicas choose their own lists
 
-> The choice of lists by replicas is gone: [search.md](../docs/search.md) has what replaced it.
+> The choice of lists by replicas is gone: [search.md](../docs/concepts/search.md) has what replaced it.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Which shard gets which list
 
-> The index whose lists this deals out is gone: [search.md](../docs/search.md) has what replaced it.
+> The index whose lists this deals out is gone: [search.md](../docs/concepts/search.md) has what replaced it.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

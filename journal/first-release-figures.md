@@ -134,7 +134,7 @@ By that, 200,000/s needs 220 cores at full use, and more to keep the tail. That 
 
 On 2M items, 156 serving cores sustained **200,000 requests/s for 10 minutes with a p99 of 20.6 ms**, through two
 rollouts, a rollback, stragglers, a killed replica and a killed gateway. At 40M items, and at 1,000,000/s, the target has
-**not been shown**. [sizing.md](../docs/sizing.md) turns these runs into rules.
+**not been shown**. [sizing.md](../docs/tasks/sizing.md) turns these runs into rules.
 
 ### The machines
 

@@ -1,6 +1,6 @@
 # Small topics, and the answers nearest the floor
 
-> The calibrated search, with its focus and boost, is gone: [search.md](../docs/search.md) has what replaced it.
+> The calibrated search, with its focus and boost, is gone: [search.md](../docs/concepts/search.md) has what replaced it.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

@@ -1,6 +1,6 @@
 # One index for the generation, planned at the gateway
 
-> The index described here, with its routing table and lists by direction, is gone: [search.md](../docs/search.md) has what replaced it.
+> The index described here, with its routing table and lists by direction, is gone: [search.md](../docs/concepts/search.md) has what replaced it.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

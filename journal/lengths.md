@@ -1,6 +1,6 @@
 # Direction times length
 
-> The search by direction and length is gone: [search.md](../docs/search.md) has what replaced it.
+> The search by direction and length is gone: [search.md](../docs/concepts/search.md) has what replaced it.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

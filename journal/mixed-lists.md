@@ -1,6 +1,6 @@
 # Lists that hold several topics
 
-> The calibrated search that needed this test of lists is gone: [search.md](../docs/search.md) has what replaced it.
+> The calibrated search that needed this test of lists is gone: [search.md](../docs/concepts/search.md) has what replaced it.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

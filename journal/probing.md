@@ -1,6 +1,6 @@
 # How far to probe, and how to know that it was enough
 
-> Calibrated probing is gone: [search.md](../docs/search.md) has what replaced it.
+> Calibrated probing is gone: [search.md](../docs/concepts/search.md) has what replaced it.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

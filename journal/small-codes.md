@@ -1,6 +1,6 @@
 # Small codes, and scanning everything
 
-> The index against which this was measured is gone: [search.md](../docs/search.md) has what replaced it.
+> The index against which this was measured is gone: [search.md](../docs/concepts/search.md) has what replaced it.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

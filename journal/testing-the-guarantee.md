@@ -5,7 +5,7 @@ These figures are of signatures, last in 3368a36. [rotated-codes.md](rotated-cod
 ## The problem
 
 The previous search passed every test that we had, and broke on the first data that its tests had not imagined. The new one claims
-a bound for all data ([search.md](../docs/search.md)). Counting good answers cannot confirm it: a bar that is wrong by one, or picks
+a bound for all data ([search.md](../docs/concepts/search.md)). Counting good answers cannot confirm it: a bar that is wrong by one, or picks
 that repeat, raise the chance of a miss a few times, and it is still never seen. So each link of the argument is tested where it can fail.
 All figures are from shared, busy Zen 5 virtual machines.
 

@@ -86,4 +86,4 @@ def test_the_list_of_flags_is_current():
 
 def test_the_pages_agree_on_whether_a_client_can_crowd_out_others():
     promised = "no client can crowd out the others" in (ROOT / "docs/reference/api.md").read_text()
-    assert promised != ("can take a gateway's capacity" in (ROOT / "docs/limits.md").read_text())
+    assert promised != ("can take a gateway's capacity" in (ROOT / "docs/reference/limits.md").read_text())

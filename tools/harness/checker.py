@@ -1,4 +1,4 @@
-"""Judges what clients sent and got against the promises in docs/guarantees.md."""
+"""Judges what clients sent and got against the promises in docs/concepts/guarantees.md."""
 
 import time
 from collections import defaultdict

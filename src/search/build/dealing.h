@@ -1,4 +1,4 @@
-// Which items go to which shard. There are two ways, and docs/search.md compares them.
+// Which items go to which shard. There are two ways, and docs/concepts/search.md compares them.
 #pragma once
 
 #include <cstdint>
