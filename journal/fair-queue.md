@@ -8,7 +8,7 @@ a price stopped at 16, and among senders beyond their share the newest request w
 
 ## The design
 
-One account for each address and connection holds what it has lately used, and what its requests of each kind take. [The manual](../docs/concepts/overload.md) has the rules.
+One account for each address and connection holds what it has lately used, and what its requests of each kind take. [The manual](../docs/concepts/requests.md#overload) says what clients see.
 A request that finds room never enters the queue, and one that takes no more than usual is never settled.
 
 Only the rows in bold were built. The others were reasoned through.

@@ -1,63 +1,39 @@
 """Runs the code blocks that the README and the guides mark with `<!-- tested -->`, and checks their links."""
 
-import os
 import re
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
+from manual import MANUAL, follow, marked_blocks
 
 import generate_reference
-from harness.program import GENPIN, ROOT, genpin
+from genpin.v1 import candidates_pb2 as pb
+from harness.program import ROOT
 
-MANUAL = ROOT / "docs"
 PAGES = [ROOT / "README.md", *sorted(MANUAL.rglob("*.md"))]
 TUTORIAL = MANUAL / "tutorial.md"
 
 
-def marked_blocks(page):
-    return re.findall(r"<!-- tested -->\n```(sh|python)\n(.*?)```", page.read_text(), re.DOTALL)
+def test_the_tutorial_works(tmp_path):
+    follow(marked_blocks(TUTORIAL), tmp_path)
 
 
-@pytest.fixture(scope="module")
-def reader(tmp_path_factory):
-    """Runs blocks in a directory that looks like the top of a checkout."""
-    directory = tmp_path_factory.mktemp("docs")
-    for name in ("tools", "examples", "proto"):
-        (directory / name).symlink_to(ROOT / name)
-    path = os.pathsep.join([str(GENPIN.parent), str(Path(sys.executable).parent), os.environ["PATH"]])
-    env = os.environ | {"PATH": path, "PYTHONPATH": str(ROOT / "python/src")}
-
-    def run(blocks):
-        assert blocks
-        for language, code in blocks:
-            shell = ["bash", "-euo", "pipefail"] if language == "sh" else [sys.executable]
-            subprocess.run([*shell, "-c", code], cwd=directory, env=env, check=True, timeout=900)
-
-    yield run
-    for description in directory.glob("**/cluster.json"):
-        genpin("cluster", "down", "--dir", description.parent)
-
-
-@pytest.fixture(scope="module")
-def after_quick_start(reader):
-    """The guides start from the README's first block. Its later ones end by stopping the cluster."""
-    first, *later = marked_blocks(PAGES[0])
-    reader([first])
-    yield reader
-    reader(later)
-
-
-def test_the_tutorial_works(reader):
-    reader(marked_blocks(TUTORIAL))
+def steps_assumed_by(blocks):
+    """Those of the tutorial's first three that make what the blocks use."""
+    start, export, publish, *_ = marked_blocks(TUTORIAL)
+    code = "".join(code for _, code in blocks)
+    if "cluster up --dir out/cluster" in code:
+        return []
+    if "out/cluster" in code:
+        return [start, export, publish]
+    return [export] if "out/run" in code else []
 
 
 @pytest.mark.parametrize(
-    "page", [page for page in PAGES[1:] if page != TUTORIAL and marked_blocks(page)], ids=lambda p: p.name
+    "page", [page for page in PAGES if page != TUTORIAL and marked_blocks(page)], ids=lambda page: page.name
 )
-def test_commands_work(after_quick_start, page):
-    after_quick_start(marked_blocks(page))
+def test_commands_work(tmp_path, page):
+    blocks = marked_blocks(page)
+    follow(steps_assumed_by(blocks) + blocks, tmp_path)
 
 
 def anchors(page):
@@ -82,6 +58,12 @@ def test_the_manual_lists_every_page():
 
 def test_the_list_of_flags_is_current():
     assert generate_reference.PAGE.read_text() == generate_reference.page(), "run tools/generate_reference.py"
+
+
+def test_the_api_page_has_every_field():
+    page = (MANUAL / "reference/api.md").read_text()
+    fields = [*pb.CandidatesRequest.DESCRIPTOR.fields, *pb.CandidatesResponse.DESCRIPTOR.fields]
+    assert [field.name for field in fields if f"`{field.name}`" not in page] == []
 
 
 def test_the_pages_agree_on_whether_a_client_can_crowd_out_others():

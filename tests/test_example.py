@@ -6,12 +6,14 @@ import subprocess
 import sys
 
 import pytest
+from manual import MANUAL, follow, marked_blocks
 from towers import histories
 
 from harness.export import Export
 from harness.program import ENVIRONMENT, GENPIN, ROOT
 
 PYTHON = os.environ.get("GENPIN_TORCH_PYTHON")
+needs_torch = pytest.mark.skipif(not PYTHON, reason="set GENPIN_TORCH_PYTHON to a python with PyTorch")
 
 
 def run(script, *args):
@@ -20,7 +22,12 @@ def run(script, *args):
     return subprocess.run(command, env=env, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-@pytest.mark.skipif(not PYTHON, reason="set GENPIN_TORCH_PYTHON to a python with the example's packages")
+@needs_torch
+def test_the_manual_exports_a_pytorch_model(tmp_path):
+    follow(marked_blocks(MANUAL / "tasks/seal.md", "tested with PyTorch"), tmp_path, PYTHON)
+
+
+@needs_torch
 @pytest.mark.parametrize("interests", [1, 4])
 def test_hit_rates_match(cluster, tmp_path, interests):
     lines = (

@@ -12,7 +12,7 @@ HEAD = """# Flags
 
 <!-- Written by tools/generate_reference.py. Change the help texts in src/commands/cli/, and run it. -->
 
-[Commands](commands.md) says what the commands do. Flags that several take are listed once, at the end.
+Flags that several commands take are listed once, at the end.
 """
 TEXT_COLUMN = 30  # Where --help puts the descriptions.
 IN_A_GROUP = " " * 12  # Such flags are indented by two more.
