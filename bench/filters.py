@@ -2,22 +2,19 @@
 
 import argparse
 import json
-from collections.abc import Callable, Iterable
-from functools import partial
+from collections.abc import Iterable
 from pathlib import Path
 
-from pyarrow import parquet
-
-from harness.attribute_workload import Fields, Filters, cap
+from harness.attribute_workload import Fields
 from harness.benchmark import Benchmark, Run, add_flags, say
 from harness.checker import check_load
 from harness.cluster import Cluster
 from harness.program import wait_until
 from harness.record import read_events
 from harness.seen_workload import with_seen
+from harness.selection_workload import KINDS, SEEN, requests_of
 
 USERS = 500
-SEEN = 20_000
 SETS = 8  # of replicas that hold the same shards, in a check
 STEP = 1.2  # between two rates
 
@@ -44,22 +41,11 @@ def near_peak(
 
 
 def measure(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> None:
-    export = benchmark.exports[0]
-    filters = Filters(parquet.read_table(export.attributes), benchmark.seed)
-    kinds: dict[str, Callable[[], Fields]] = {
-        "plain": dict,
-        **filters.kinds,
-        "tenth_by_topic": partial(filters.by_topic, 0.1),
-        "cap": partial(cap, "creator", 3),
-        "topic_cap": partial(cap, "topic", 3),
-    }
-    traffic = {name: [user | draw() for user in export.first_requests(USERS)] for name, draw in kinds.items()}
-    traffic["seen"] = list(with_seen(export, USERS, SEEN, evenly=True))
-    traffic["seen_top"] = list(with_seen(export, USERS, SEEN))
     for interface in flags.interfaces.split(","):
         plain_us, rate = 0.0, flags.rate
-        for name in ["plain", *(flags.kinds or [*list(traffic)[1:], "plain"])]:
-            more: list[object] = ["--requests", written(cluster, traffic[name])]
+        for name in ["plain", *(flags.kinds or [*KINDS, "plain"])]:
+            requests = requests_of(name, benchmark.exports[0], USERS, benchmark.seed)
+            more: list[object] = ["--requests", written(cluster, requests)]
             more += [f"--{interface}"] * (interface != "stream")
             rate, run = near_peak(benchmark, cluster, rate, flags.seconds, more)
             check_load(cluster, run.load).require_pass()

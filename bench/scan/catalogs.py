@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -14,6 +13,7 @@ import onnxruntime
 
 from hard_cases import CASES
 from harness.export import Export
+from harness.selection_workload import requests_of
 
 ROOT = Path(__file__).resolve().parents[2]
 HARD = [name for name in CASES if name != "tiny"]
@@ -28,10 +28,11 @@ class Catalog:
     seed: int
     data: Path
     requests: int
+    attributes: bool = False
 
     @property
     def directory(self) -> Path:
-        return self.data / f"{self.name}-{self.seed}"
+        return self.data / f"{self.name}-{self.seed}{'-attributed' * self.attributes}"
 
     @property
     def export(self) -> Export:
@@ -54,24 +55,20 @@ class Catalog:
             if self.reference_items:
                 command = [ROOT / "tools/make_export.py", "--items", self.reference_items]
                 command += ["--float16"] if self.large else []
+                command += ["--attributes"] if self.attributes else []
             command += [self.export.directory, "--seed", self.seed, "--requests", self.requests]
             subprocess.run([sys.executable, *map(str, command)], check=True)
         self._embed(self.export.histories, self.directory / "histories.f32")
         self._embed_requests(self.export.requests, self.directory)
 
-    def embed_file(self, requests: Path) -> Path:
-        """Returns a directory from which scan_lab takes those requests, with their filters."""
-        directory = self.directory / "files" / requests.stem
-        link, done = directory / "requests.jsonl", directory / "exclusions.i64"
-        if (
-            link.resolve() != requests.resolve()
-            or not done.exists()
-            or done.stat().st_mtime < link.stat().st_mtime
-        ):
-            shutil.rmtree(directory, ignore_errors=True)
-            directory.mkdir(parents=True)
-            link.symlink_to(requests.resolve())
-            self._embed_requests(requests, directory)
+    def of_kind(self, kind: str) -> Path:
+        """Returns a directory from which scan_lab takes the requests, with that kind of selection."""
+        directory = self.directory / kind
+        if not (directory / "exclusions.i64").exists():
+            directory.mkdir(exist_ok=True)
+            requests = requests_of(kind, self.export, self.requests, self.seed)
+            (directory / "requests.jsonl").write_text("".join(json.dumps(each) + "\n" for each in requests))
+            self._embed_requests(directory / "requests.jsonl", directory)
         return directory
 
     def _embed_requests(self, source: Path, directory: Path) -> None:
