@@ -39,7 +39,7 @@ def main() -> None:
     index = catalog.directory / "index"
     if not (index / "index.json").exists():
         catalog.export.build_index(SHARDS, index)
-    command = [ROOT / "build/bin/scan_lab", index, catalog.directory, *lab_flags]
+    command: list[str | Path] = [ROOT / "build/bin/scan_lab", index, catalog.directory, *lab_flags]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as lab:
 
         def run(kind: str, verb: str, queries: int) -> Figures:

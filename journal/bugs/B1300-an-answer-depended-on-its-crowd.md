@@ -14,6 +14,6 @@
 
 **Options not taken.** Sieving every tile whole would have a lone query read 256 lines of it in place of about 30. Sieving only the hits, from the tile, would add about half to such a query's lines at 2M items. Both are by arithmetic.
 
-**What is left.** A replica whose frame has no room for a cap's tiers makes the gateway ask again strictly, and that round may find an item which a loose one loses.
+**What was left** concerned caps, and is [B1520](B1520-capped-answers-depend-on-neighbours.md).
 
 **Tests.** `AQueryLosesTheSameItemsInAnyBatchAndOnAnyProcessor` and `AllCountsUpTo200NeedLowChancesAboveEachHeadOfTheAnswer`. Both failed before. `AllPassTheSameItems` now asks for equality.

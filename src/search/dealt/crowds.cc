@@ -18,7 +18,7 @@ void Grow(Vector& vector, size_t size) {
 
 }  // namespace
 
-void Crowds::Gather(const DealtShard& shard, std::span<const ScanReader> readers) {
+void Crowds::Gather(const DealtShard& shard, std::span<const ScanReader> readers, size_t skipped) {
   shard_ = &shard;
   readers_ = readers;
   kernels_ = &DealtKernelsHere();
@@ -31,11 +31,12 @@ void Crowds::Gather(const DealtShard& shard, std::span<const ScanReader> readers
       if (std::ranges::count(kinds, &RulesOf(reader, query)) == 0) kinds.push_back(&RulesOf(reader, query));
     }
   }
-  for (const LookRules* const rules : kinds) {
+  for (size_t met = 0; const LookRules* const rules : kinds) {
     for (uint32_t reader = 0; reader < readers.size(); ++reader) {
       for (uint32_t query = 0, alike = 0; query < readers[reader].job->size(); ++query) {
-        if (&RulesOf(reader, query) == rules)
-          Add({reader, query, alike++, &(*derived_[reader])[query]}, *rules);
+        if (&RulesOf(reader, query) != rules) continue;
+        const Member member{reader, query, alike++, &(*derived_[reader])[query]};
+        if (met++ >= skipped && size < kMostQueries) Add(member, *rules);
       }
     }
   }

@@ -23,8 +23,8 @@ struct Crowds {
     size_t first;  // among the members
   };
 
-  // `readers` have at most kMostQueries together.
-  void Gather(const DealtShard& shard, std::span<const ScanReader> readers);
+  // Takes up to kMostQueries of their queries, after the `skipped` ones that earlier passes took.
+  void Gather(const DealtShard& shard, std::span<const ScanReader> readers, size_t skipped);
   // Gets the crowds ready for the tiles of a group. If others will scan more of it, the work is `kept`.
   // Returns how many queries it had to rotate.
   size_t Rotate(uint32_t group, bool kept);

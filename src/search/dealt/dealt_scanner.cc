@@ -26,16 +26,16 @@ constexpr size_t kTouchedTiles = 8;
 
 class DealtScanner::Pass {
  public:
-  // `readers` have at most kMostQueries together.
+  // For the queries that Crowds::Gather takes.
   ScanStats Scan(const DealtShard& shard, size_t first_run, size_t end_run,
-                 std::span<const ScanReader> readers) {
+                 std::span<const ScanReader> readers, size_t skipped) {
     shard_ = &shard;
     tiles_ = &shard.tiles();
     readers_ = readers;
     kernels_ = &DealtKernelsHere();
     stats_ = {};
     attributes_ = shard.attributes().Current();
-    crowds_.Gather(shard, readers);
+    crowds_.Gather(shard, readers, skipped);
     usual_lines_ = std::min(tile_lines(), 32 * crowds_.size);
     usual_work_ = (shard.rules().lossy() ? kUsualWork / 4 : kUsualWork) * crowds_.size;
     plans_.resize(crowds_.all().size());
@@ -219,12 +219,14 @@ ScanStats DealtScanner::Scan(const LoadedShard& shard, size_t first_run, size_t 
                              std::span<const ScanReader> readers) {
   ScanStats stats;
   while (!readers.empty()) {
-    size_t count = 0;
-    for (size_t queries = 0;
-         count < readers.size() && (queries += readers[count].job->size()) <= kMostQueries;)
-      ++count;
-    stats +=
-        pass_->Scan(static_cast<const DealtShard&>(shard), first_run, first_run + runs, readers.first(count));
+    size_t count = 1;
+    size_t queries = readers[0].job->size();
+    while (count < readers.size() && queries + readers[count].job->size() <= kMostQueries)
+      queries += readers[count++].job->size();
+    for (size_t done = 0; done < queries; done += kMostQueries) {
+      stats += pass_->Scan(static_cast<const DealtShard&>(shard), first_run, first_run + runs,
+                           readers.first(count), done);
+    }
     readers = readers.subspan(count);
   }
   return stats;

@@ -231,10 +231,35 @@ TEST_P(Selecting, ACapOnFewValuesScoresLittleOfTheCatalog) {
   EXPECT_LT(ScoredEach(), kItems / 5);
 }
 
-TEST_P(Selecting, ACapIsRightInAFrameWithNoRoomForItsTiers) {
+TEST_P(Selecting, ACapIsRightInAFrameWhoseTiersTakeASecondPass) {
   for (size_t user = 0; user < 4; ++user) Ask(user, {.cap = Cap{kTopic, 5}});
   while (queries_.size() < kMostQueries - 2) Ask(0, {{{.attribute = kTags, .any_of = {1}}}}, {}, 1);
   ExpectTheTruth();
+}
+
+// Equal chances show that it met the same bars, also where those lose nothing.
+TEST_P(Selecting, ACappedAnswerIsTheSameAloneAndInAFullFrame) {
+  using Answers = std::map<size_t, std::vector<std::pair<int64_t, int>>>;
+  const auto search = [&](size_t first, size_t count, Answers& answers) {
+    const auto keep = [&](size_t query, const Answer& answer) {
+      for (const Hit& hit : answer.hits) answers[first + query].emplace_back(hit.id, hit.chance);
+    };
+    SearchBatch batch(*index().search.searcher, std::span(queries_).subspan(first, count), nullptr);
+    while (!batch.finished()) index().search.RunRound(batch, keep, index().cost);
+  };
+  std::mt19937 random(5);
+  const Matrix users = Normal(kMostQueries, random);
+  for (uint32_t i = 0; i < kMostQueries; ++i) {
+    Ask(0, {.cap = i % 2 == 0 ? Cap{kTopic, 5} : Cap{kLanguage, 15}});
+    queries_.back().vector = RowOf(users, i);
+  }
+  Answers together;
+  search(0, kMostQueries, together);
+  Answers alone;
+  for (size_t i = 0; i < kMostQueries; i += 31) {
+    search(i, 1, alone);
+    ASSERT_EQ(alone.at(i), together.at(i)) << i;
+  }
 }
 
 // As after `items set`, which the gateway's sample does not follow.

@@ -195,7 +195,6 @@ ScanPrice SelectionPlan::Price(const Sample& sample, uint32_t shards) const {
 bool SelectionPlan::TiersHold(std::span<const Hit> answer) const {
   return std::ranges::all_of(duties_.tiers, [&](const Tier& tier) {
     if (answer.size() == wanted_ && answer.back().score >= tier.floor) return true;
-    // One under the floor is from a replica that had no room for the tier, and proves nothing of the others.
     const auto fills = [&](const Hit& hit) {
       return hit.has_value && hit.score >= tier.floor && std::ranges::binary_search(tier.values, hit.value);
     };

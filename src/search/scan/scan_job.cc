@@ -26,16 +26,13 @@ ScanJob::ScanJob(Selections selections, std::vector<Part> parts, size_t dim)
       hits_(asked_),
       last_kept_(asked_, INT64_MAX) {}
 
-// Tiers only save time, so those that find no room are not obeyed. They stay in their selection.
 std::vector<ScanJob::Part> ScanJob::Split(const Selections& selections) {
   std::vector<Part> parts;
   for (uint32_t query = 0; query < selections.size(); ++query) {
     ScanSelection* const selection = selections[query].get();
-    if (selection == nullptr || selections.size() + parts.size() + selection->tiers.size() > kMostQueries)
-      continue;
+    if (selection == nullptr) continue;
     for (size_t tier = 0; Filter& masked : selection->SplitByTier())
       parts.emplace_back(query, selection->tiers[tier++].floor, std::move(masked));
-    selection->tiers.clear();
   }
   return parts;
 }
@@ -69,8 +66,6 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
         !(Dot(vector, vector, dim) < kNearlyUnit)) {
       return nullptr;
     }
-    // Its hits' chances would depend on the replica that they lie on, so a loose round must be doubted.
-    if (job->selections_[i] != nullptr && !job->selections_[i]->tiers.empty()) job->PassOver(i, 1);
     job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
     job->most_bytes_ += MostHits(header.limit) * sizeof(Hit);
   }
@@ -134,8 +129,10 @@ void ScanJob::Trim(size_t query) {
   std::vector<Hit>& all = hits_[query];
   const size_t limit = headers_[query].limit;
   if (all.size() <= limit) return;
-  if (const ScanSelection* const selection = selections_[query].get();
-      selection != nullptr && selection->cap) {
+  const ScanSelection* const selection = selections_[query].get();
+  // The count depends on the order of the hits, and any count fails a loose round.
+  if (selection != nullptr && selection->cap &&
+      !(selection->counts_capped && headers_[query].caution == Caution::kLoose)) {
     const size_t capped = KeepBestOfEachValue(all, selection->cap->most);
     if (selection->counts_capped) PassOver(query, capped);
   }

@@ -31,6 +31,7 @@ class ScanJob {
                                         const Schema& schema = {});
 
   // The request's queries, and then one more for each Tier of theirs, whose hits go to the query that has it.
+  // That may be more than kMostQueries.
   size_t size() const { return headers_.size(); }
   // What it takes with as many hits as it may hold.
   size_t most_bytes() const { return most_bytes_; }
