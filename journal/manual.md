@@ -1,0 +1,63 @@
+# How was the manual made short again?
+
+## The problem
+
+Each feature's author had added pages and rules, and the manual had grown from 26,187 words at 769a8c3 to 43,872 at d9bc4c20 (`wc -w` of the Markdown).
+A trial by a new user had already found it hard to follow at the smaller size. It gave constants without reasons, and words such as *floor*, *marker* and *record*
+were used long before any page explained them. Of 16 task pages, 6 had a command that the docs' test ran, and the PyTorch export was a fragment with `...` in it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Shorten the sentences | Not tried. Earlier cuts of that kind had made the passages that readers could not follow. |
+| Move the mechanics to a part on internals | Not tried. It saves no words, and a second copy of the code's constants goes stale with each change. |
+| **Keep what a user can observe or act on, and say it once** | Chosen. The pages concerned went from 36,117 words to about 25,000. |
+| Go on to the old total | Rejected. The list of flags, the figures and the proof take 7,755 words, so another 6,600 would have had to go. Most of what remains is a promise, a limit, a format or a procedure. |
+
+The concept pages lost most, from about 9,900 words to 4,900 with the new overview. The task pages hardly shrank, since runnable examples took the room of the rules that went.
+
+The glossary became an overview in prose, which defines only the words that every page needs. Any other term is defined in bold on the page that explains it.
+The five pages that [layout](layout.md) had left at the top of `docs/` went into their parts after all, at the price of links from outside.
+
+Each task page now starts from the tutorial's first three steps, on a cluster of its own. One shared cluster was cheaper, but its generation ids depended on the order of the pages, so no page could show a canary or a real rollback.
+The docs' test takes four minutes on two cores.
+
+## Where the mechanics are now
+
+| Dropped from the manual | See |
+|---|---|
+| Markers, epochs and verdicts | [cutover-fence](cutover-fence.md), `src/rollout/record/store/store_layout.h` |
+| The waits of the commit rule, and the trial's attempts | [cutover-under-churn](cutover-under-churn.md), `src/roles/controller/cutover/`, `src/roles/gateway/trial/` |
+| Versions and checkpoints of the takedown list | [one-writer](one-writer.md), `src/rollout/record/takedowns/takedown_log.h` |
+| Shares, budgets of hedges, divided sets and apertures | [choosing-by-latency](choosing-by-latency.md), [hedge-storms](hedge-storms.md), [gateways-times-replicas](gateways-times-replicas.md) |
+| Windows, prices and the priorities of scans | [fair-queue](fair-queue.md), [circular-scan](circular-scan.md) |
+| The clients' memory, and malformed gRPC calls | [client-budget](client-budget.md), [uploads](uploads.md), [client-protocols](client-protocols.md) |
+| Fetching, retries and the priority of loads | [node-cache](node-cache.md), [rollouts-without-idle-cores](rollouts-without-idle-cores.md) |
+| Reservations and the clean-up's races | [store-clean-up](store-clean-up.md) |
+| Guesses at CSV columns and Parquet directories | `src/commands/input/`, whose errors name the remedy |
+| The sections of index files | [scan-seams](scan-seams.md), `src/search/format/section_table.h` |
+
+## Towards 5,000 nodes
+
+The page on sizing had this extrapolation, which is recorded nowhere else. The first two columns are single runs of `bench/many_nodes.py` on 32 cores.
+
+| | 250 nodes | 1,000 nodes | 5,000, extrapolated |
+|---|---|---|---|
+| Publish; rollback; takedown | | 37 s; 20 s; 7 s | |
+| Publish with a zone, a controller or etcd's leader killed | | 33 to 38 s | |
+| Generations read from the store | 1.1 | 1.1, and 1.2 with no controller for 30 s | The same |
+| A gateway's sockets; its cores when idle | 156; 0.011 | 179; 0.016 | About the same |
+| etcd's leader, cores: idle; in a rollout | 0.23; 0.46 | 0.85; 1.5 | 4; 8 |
+| Leading controller, cores | 0.05 | 0.22 | 1 |
+| `/status.json` | | 0.5 MB | 2.5 MB |
+
+On ten machines, with TLS and etcd on disks, the same 1,000 nodes published in 30 s, and in 29 to 45 s with a zone cut off. An etcd member took up to 0.6 GB of memory and 0.4 GB of disk.
+A real catalog adds the time to fetch and load it.
+
+What would limit 5,000 nodes, the nearest first:
+
+1. **etcd's leader.** Every node calls it, so its load grows with the fleet. Give each member a core and 0.6 GB for every 1,000 nodes, and twice that for rollouts. The Kubernetes manifests allow 2 GB. If its replies take seconds, leases end and sound replicas count as lost.
+2. **Nodes that come and go.** Every gateway hears of each one, about five times. A zone's return brings 200,000 watch events at 1,000 nodes and 5 million at 5,000, so start such a zone in batches.
+3. **The controller's turns.** Each reads all nodes: placement takes 9 to 13 ms on 5,000 simulated machines. Turns then come less often, so a rollout's copies spread more slowly.
+4. **The status page.** A browser takes half a second to draw 5,000 nodes, and polls less often.
