@@ -1,0 +1,143 @@
+"""Checks where one answer comes from, and what it says of itself."""
+
+from collections import Counter
+
+import numpy as np
+import wire
+from check_items import LEAD, Findings, Listing, fenced
+from hashes import Array
+from history import History
+from trouble import Trouble
+from wire import Message, Row
+
+_UNCONFIRMED_FIELDS = {15, 18}
+_RETURNED = 1  # an explanation's reason
+_FRESH = 5  # seconds in which an addition is served
+
+
+def queries_of(
+    history: History, row: Row, request: Message, response: Message
+) -> tuple[Array, list[int]] | None:
+    """The vectors to search with and their numbers, or None if this generation must refuse the request."""
+    if response.generation not in history.export_of or row.kind == "invalid":
+        return None
+    generation = history.generation(response.generation)
+    if request.query_vectors:
+        numbers = [
+            n for n, one in enumerate(request.query_vectors) if one.training_run == generation.run.name
+        ]
+        vectors = np.array([request.query_vectors[number].values[:] for number in numbers], np.float32)
+        return (vectors, numbers) if numbers else None
+    if request.like_item_ids:
+        places = generation.place[history.world.rows(request.like_item_ids)]
+        known = (places >= 0).all() and (generation.allowed_since[places] < row.received).all()
+        return (generation.vectors[places], list(range(len(places)))) if known else None
+    run = generation.run
+    return None if run.fails_on(request) else (run.user(request), list(range(len(run.interests))))
+
+
+def _check_origin(history: History, row: Row, request: Message, response: Message) -> Findings:
+    number, export = response.generation, history.export_of[response.generation]
+    floor = history.floor(export["model"], fenced(row))
+    if number < floor:
+        yield "cutover", f"generation {number} after {floor} was acknowledged"
+    if number in history.dead:
+        yield "dead-stays-dead", f"generation {number} was reported refused or aborted"
+    if (response.model, response.training_run) != (export["model"], export["run"]):
+        yield "names", f"generation {number} is not of {response.model} and {response.training_run}"
+    if export["model"] not in history.models(
+        request.model, row.sent, row.received, bool(request.routing_key)
+    ):
+        yield (
+            "arms",
+            f"{export['model']} answered for {request.model!r}, with the key {request.routing_key.hex()}",
+        )
+    lasts = row.sent + response.currency.current_ms / 1000
+    if number < history.floor(export["model"], lasts):
+        yield "currency", f"a cutover was acknowledged within its {response.currency.current_ms} ms"
+
+
+def _check_demands(request: Message, response: Message, shards: int) -> Findings:
+    missing = set(response.missing_shards)
+    if (
+        response.partial != bool(missing)
+        or len(missing) != len(response.missing_shards)
+        or not missing < set(range(shards))
+    ):
+        yield "coverage", f"partial is {response.partial} with {missing} missing of {shards}"
+    if response.generation < request.min_generation or response.position < request.min_position:
+        yield "demands", "under min_generation or min_position"
+    if missing and request.require_complete:
+        yield "demands", "partial despite require_complete"
+    fields = {field.number for field, _ in request.ListFields() if field.number >= 12} - _UNCONFIRMED_FIELDS
+    if set(response.applied_fields) != fields:
+        yield "echoes", f"applied_fields is {response.applied_fields}, and not {fields}"
+    if response.tag != request.tag or bool(response.user_vector) != request.return_user_vector:
+        yield "echoes", "another tag, or a user vector that is not as asked"
+    returned = request.HasField("explain_item_id") and request.explain_item_id in response.item_ids
+    if returned != (response.explanation.reason == _RETURNED):
+        yield "echoes", f"the explanation is untrue: {response.explanation.message}"
+
+
+def _check_service(history: History, trouble: Trouble, row: Row, response: Message) -> Findings:
+    """Whether an answer that is right in itself is as whole, fresh and prompt as the faults allowed."""
+    sent, received, gateway = row.sent, row.received, row.gateway
+    behind = response.position < history.position_by(sent - _FRESH)
+    if not (response.partial or behind or received - sent > 0.5):
+        return
+    if trouble.strained(sent - 1, received) or trouble.out(gateway, sent - 3, received):
+        return
+    if response.partial and not trouble.replicas_failed(sent - 30, received):
+        yield "needless-gaps", f"no replica had failed, but {response.missing_shards} are missing"
+    for shard in response.missing_shards[:3]:
+        if copy := trouble.usable_copy(row, response.model, response.generation, shard):
+            yield (
+                LEAD,
+                f"partial, although shard {shard} of generation {response.generation} was ready on {copy}",
+            )
+            break
+    if behind and not trouble.any_fault(sent - _FRESH - 3, received):
+        yield "freshness", f"position {response.position} was passed {_FRESH} s ago"
+    if received - sent > 0.5 and not trouble.any_fault(sent - 3, received):
+        yield LEAD, f"an answer took {received - sent:.2f} s"
+
+
+def check_answer(
+    history: History,
+    trouble: Trouble,
+    row: Row,
+    request: Message,
+    response: Message,
+    tally: Counter[str],
+    exact: Array | None = None,
+) -> Findings:
+    """`exact` has every item's score for each query, if the caller has worked that out for many at once."""
+    if response.generation not in history.export_of:
+        yield "dead-stays-dead", f"nobody published a generation {response.generation}"
+        return
+    generation = history.generation(response.generation)
+    yield from _check_origin(history, row, request, response)
+    yield from _check_demands(request, response, generation.export["shards"])
+    yield from _check_service(history, trouble, row, response)
+    if response.position > history.position_before(row.received):
+        yield "positions", f"position {response.position} had not been written yet"
+    searched = queries_of(history, row, request, response)
+    if searched is None:
+        yield "refusals", f"generation {response.generation} should have refused it"
+        return
+    queries, numbers = searched
+    given = np.array(response.user_vector[:])
+    if given.size and (
+        given.size != queries.size
+        or np.linalg.norm(given - queries.ravel()) > 1e-3 * np.linalg.norm(queries.astype(float))
+    ):
+        yield "user-vector", "it is not this generation's"
+    exact = queries @ generation.vectors.T if exact is None else exact
+    yield from Listing(history, row, request, response, queries, exact).findings(numbers, tally)
+
+
+def parse(history: History, row: Row) -> tuple[Message, Message]:
+    request = wire.Request.FromString(row.request)
+    if row.seen is not None:
+        request.exclude_bloom = history.world.seen[row.seen]
+    return request, wire.Response.FromString(row.response)

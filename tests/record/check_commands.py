@@ -1,0 +1,109 @@
+"""Checks what commands and writers were told, against each other and against the answers."""
+
+import itertools
+import math
+
+from check_arms import Draw, Timed
+from check_items import LEAD
+from events import Event
+from history import History, flag
+from trouble import Trouble
+
+_FENCE = 6.6
+_OUTCOMES = ("staged", "held", "canary", "acknowledged", "retreated", "refused", "unknown")
+
+
+def _check_report(history: History, roll: Event) -> Timed:
+    outcome, at = roll["outcome"], roll["began"]
+    unbaked = flag(roll, "--canary") and not flag(roll, "--bake")
+    success = "staged" if flag(roll, "--no-wait") else "canary" if unbaked else "acknowledged"
+    if not roll["signalled"] and (outcome not in _OUTCOMES or (roll["code"] == 0) != (outcome == success)):
+        yield "reports", at, f"{roll['verb']} {roll['flags']} said {outcome}, with exit {roll.get('code')}"
+    if "--timeout ran out" in roll.get("error", "") and not flag(roll, "--timeout"):
+        yield LEAD, at, f"a rollout did not end: {roll['error']}"
+    staged = [
+        s["began"]
+        for s in history.events["status"]
+        if s["model"] == roll["model"] and (s["serving"] or 0) < roll["generation"]
+    ]
+    lost = any(loss["ended"] > at for loss in history.events["etcd lost"])
+    if outcome == "acknowledged" and not lost and roll["ended"] - max([at, *staged]) < _FENCE:
+        yield "fence", at, f"generation {roll['generation']} was acknowledged too soon"
+
+
+def _check_canary(history: History, roll: Event) -> Timed:
+    number, at = roll["generation"], roll["began"]
+    promoted = [status["ended"] for status in history.events["status"] if status["serving"] == number]
+    ordered = any(promotion["generation"] == number for promotion in history.events["promote"])
+    if promoted and not ordered:
+        opening = max(at, history.canary_seen(number, "opening")[1])
+        if promoted[0] - opening < float(flag(roll, "--bake") or math.inf):
+            yield "bakes", at, f"canary {number} was promoted before its time"
+        if flag(roll, "--judge").endswith(("object", "silent")):
+            yield "bakes", at, f"canary {number} was promoted without its judge's consent"
+
+
+def _check_gap(history: History, roll: Event, first_answer: float) -> Timed:
+    """Nobody accepts `fresh-gap` here, so a new generation has all that was added before its `publish`."""
+    number, model = roll["generation"], roll["model"]
+    before = max(
+        (
+            s["serving"]
+            for s in history.events["status"]
+            if s["model"] == model and 0 < (s["serving"] or 0) < number
+        ),
+        default=0,
+    )
+    if before not in history.export_of or before != history.floor(model, roll["began"]):
+        return
+    old, new = history.generation(before), history.generation(number)
+    due = (old.owed_from > new.export["position"]) & (old.owed_from <= history.position_by(roll["began"]))
+    rows = old.rows[due & (history.takedown_group[old.rows] == len(history.takedowns))]
+    dropped = (new.place[rows] < 0) | (new.allowed_since[new.place[rows]] > first_answer)
+    if dropped.any():
+        yield (
+            "fresh-gap",
+            first_answer,
+            f"generation {number} lacked {dropped.sum()} items that {before} was given",
+        )
+
+
+def _check_writes(history: History, trouble: Trouble) -> Timed:
+    of = history.events
+    for write in of["add"] + of["set"] + of["set failed"]:
+        at, error = write["began"], write.get("error", "")
+        if write.get("position", math.inf) < history.position_by(at):
+            yield "positions", at, f"position {write['position']} came after {history.position_by(at)}"
+        slow = write["kind"] == "add" and write["ended"] - at > 2
+        own_fault = "rollback target" in error or (
+            write["kind"] == "set failed" and error.startswith(("DEADLINE", "exit -9"))
+        )
+        if (slow or (error and not own_fault)) and not trouble.any_fault(at - 10, write["ended"]):
+            yield LEAD, at, f"{write['kind']} after {write['ended'] - at:.1f} s: {error}"
+    for change in of["takedown"] + of["set"]:
+        if change["ended"] - change["began"] < _FENCE:
+            yield "fence", change["began"], f"a {change['kind']} was acknowledged too soon"
+
+
+def check_commands(history: History, trouble: Trouble, draws: list[Draw]) -> Timed:
+    of = history.events
+    first_answers = {draw.generation: draw.received for draw in reversed(draws)}
+    for roll in of["roll"]:
+        yield from _check_report(history, roll)
+        if roll["generation"] in history.canaries:
+            yield from _check_canary(history, roll)
+        if roll["verb"] == "publish" and roll["generation"] in first_answers:
+            yield from _check_gap(history, roll, first_answers[roll["generation"]])
+    for one, later in itertools.combinations([roll for roll in of["roll"] if roll["generation"]], 2):
+        reused = later["generation"] == one["generation"] and later["run"] != one["run"]
+        if reused or (one["ended"] < later["began"] and later["generation"] < one["generation"]):
+            yield "ids-grow", later["began"], f"generation {later['generation']} after {one['generation']}"
+    yield from _check_writes(history, trouble)
+    for event in of["unattended"]:
+        if not event["decided"]:
+            yield "bakes", event["began"], f"the controller never ended canary {event['generation']}"
+    for event in of["listed"]:
+        if event["differences"]:
+            yield "takedowns", event["began"], "the list is not what was acknowledged"
+    for event in of["broken"]:
+        yield event["promise"], event["began"], event["text"]

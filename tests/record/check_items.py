@@ -1,0 +1,180 @@
+"""Checks the items of one answer against brute force."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import attributes
+import numpy as np
+from attributes import MISSING
+from hashes import Array
+from history import History
+from reference import capped_list, reserved_list
+from wire import Message, Row
+
+Findings = Iterator[tuple[str, str]]  # the promise, or LEAD, and what is wrong
+LEAD = "lead"  # breaks no promise, but wants an explanation
+
+
+def fenced(row: Row) -> float:
+    """What was acknowledged by then binds the answer. A client drops one that comes after a second."""
+    return row.received if row.received - row.sent <= 1 else row.sent
+
+
+class Listing:
+    """An answer's items. `queries` are the vectors that it should have searched with."""
+
+    def __init__(
+        self, history: History, row: Row, request: Message, response: Message, queries: Array, exact: Array
+    ) -> None:
+        self._history, self._row, self._request, self._response = history, row, request, response
+        self._generation = generation = history.generation(response.generation)
+        self._places = generation.place[history.world.rows(response.item_ids)]
+        self._sizes = np.linalg.norm(queries.astype(float), axis=1)
+        self._exact, self._best = exact, exact.max(axis=0) if len(exact) > 1 else exact[0]
+        self._count = request.count or 200
+        self._values = history.values(fenced(row), row.received, response.position)
+        self._conditions = [(one.attribute, attributes.passing(one)) for one in request.filter]
+        self._excluded = np.zeros(history.world.size + 1, bool)
+        self._excluded[history.world.rows([*request.exclude_item_ids, *request.like_item_ids])] = True
+        self._down, self._up = history.taken_down(row.sent, row.received, fenced(row))
+
+    def findings(self, numbers: list[int], tally: Counter[str]) -> Findings:
+        """`numbers` are those by which `vector_index` knows the queries."""
+        scores, places = np.array(self._response.scores[:]), self._places
+        if (places < 0).any() or (self._generation.allowed_since[places] > self._row.received).any():
+            yield "own-items", "an item is neither in the catalog nor added to this run"
+        elif (
+            len(scores) != len(places) or len(set(places.tolist())) < len(places) or len(places) > self._count
+        ):
+            yield "length", "too many items, or one twice"
+        else:
+            yield from self._check_scores(scores, numbers)
+            yield from self._check_eligibility()
+            yield from self._check_omissions(tally)
+
+    def _check_scores(self, scores: Array, numbers: list[int]) -> Findings:
+        response, places = self._response, self._places
+        lengths = self._generation.lengths[places]
+        slack = 0.005 * self._sizes.max() * lengths
+        if not (np.abs(self._best[places] - scores) <= slack).all():
+            yield "scores", "a score is not this generation's"
+        if (np.diff(scores) > 0).any():
+            yield "scores", "not best first"
+        if len(numbers) > 1 or response.vector_index:
+            lines = [numbers.index(number) for number in response.vector_index if number in numbers]
+            if len(lines) != len(places) or (np.abs(self._exact[lines, places] - scores) > slack).any():
+                yield "vector-index", "it does not name the vector that gave the score"
+        given = np.array(response.item_vectors[:])
+        wanted = self._generation.vectors[places if self._request.return_item_vectors else []]
+        if given.size != wanted.size or (
+            given.size
+            and (np.linalg.norm(given.reshape(wanted.shape) - wanted, axis=1) > 0.005 * lengths).any()
+        ):
+            yield "item-vectors", "they are not this generation's, or not as asked"
+
+    def _passes(self, rows: Array) -> Array:
+        """A line for each state that the attributes may be in."""
+        passes = np.ones((len(self._values), len(rows)), bool)
+        for line, values in zip(passes, self._values):
+            for name, table in self._conditions:
+                line &= table[values[name][rows]]
+        return passes
+
+    def _cap_values(self, rows: Array) -> tuple[Array, Array]:
+        """The values that the items may have, and whether each is certain."""
+        values = np.array([columns[self._request.cap.attribute][rows] for columns in self._values])
+        return values, (values == values[0]).all(axis=0)
+
+    def _check_eligibility(self) -> Findings:
+        request, rows = self._request, self._generation.rows[self._places]
+        if set(self._generation.shard[self._places].tolist()) & set(self._response.missing_shards):
+            yield "coverage", "an item of a missing shard"
+        if self._excluded[rows].any():
+            yield "exclusions", "an excluded or a liked item"
+        if self._row.seen is not None and self._history.seen(self._row.seen)[rows].any():
+            yield "seen-lists", "an item that is in the Bloom filter"
+        groups = self._history.takedown_group[rows]
+        if self._down[groups].any():
+            yield "takedowns", f"items of the groups {set(groups[self._down[groups]].tolist())}"
+        if len(failing := rows[~self._passes(rows).any(axis=0)]):
+            changed = np.isin(failing, np.concatenate(self._history.world.change_groups)).all()
+            yield (
+                "old-values" if changed else "filters",
+                f"{len(failing)} items fail the filter, as row {failing[0]}",
+            )
+        if request.HasField("cap"):
+            values, certain = self._cap_values(rows)
+            if np.bincount(values[0][certain & (values[0] != MISSING)]).max(initial=0) > request.cap.most:
+                yield "caps", f"over {request.cap.most} of one {request.cap.attribute}"
+
+    def _owed(self, places: Array) -> Array:
+        """Which of these items are eligible, whatever has become of the changes under way."""
+        generation, history = self._generation, self._history
+        rows = generation.rows[places]
+        owed = (generation.owed_from[places] <= self._response.position) & ~self._excluded[rows]
+        owed &= self._up[history.takedown_group[rows]] & self._passes(rows).all(axis=0)
+        if self._response.missing_shards:
+            owed &= ~np.isin(generation.shard[places], self._response.missing_shards[:])
+        if self._row.seen is not None:
+            owed &= ~history.seen(self._row.seen)[rows]
+        if self._request.HasField("cap"):
+            # Nothing is owed of a value whose places may have gone to items that were changing.
+            shown, settled = self._cap_values(generation.rows[self._places])
+            full = [
+                v
+                for v in np.unique(shown[:, ~settled])
+                if (shown == v).any(axis=0).sum() >= self._request.cap.most
+            ]
+            values, certain = self._cap_values(rows)
+            owed &= certain & ~np.isin(values[0], full)
+        return np.asarray(owed)
+
+    def _exact_list(self) -> Array:
+        """Of the owed items and the answer's own. Those win the ties."""
+        request, places, generation = self._request, self._places, self._generation
+        rivals = np.ones(len(self._best), bool)
+        if len(places) == self._count and not request.min_per_vector:
+            rivals = self._best > self._best[places].min()
+        rivals[places] = False
+        others = np.flatnonzero(rivals)
+        field = np.concatenate([places, others[self._owed(others)]])
+
+        def favoured(scores: Array) -> Array:
+            own = (scores := scores.astype(float))[..., : len(places)]
+            own += 1e-5 * np.abs(own) + 1e-6 * self._sizes.max() * generation.lengths[places] + 1e-300
+            return scores
+
+        scores = favoured(self._best[field])
+        if request.HasField("cap"):
+            values, certain = self._cap_values(generation.rows[field])
+            return np.asarray(
+                field[
+                    capped_list(scores, self._count, np.where(certain, values[0], MISSING), request.cap.most)
+                ]
+            )
+        reserving = np.flatnonzero(self._sizes * request.min_per_vector)
+        reserved = favoured(self._exact[reserving][:, field])
+        return np.asarray(field[reserved_list(scores, self._count, reserved, request.min_per_vector)])
+
+    def _check_omissions(self, tally: Counter[str]) -> Findings:
+        generation, wanted = self._generation, self._exact_list()
+        lacking = np.array(list(set(wanted.tolist()) - set(self._places.tolist())), int)
+        what = f"it lacks {len(lacking)} of {len(wanted)}, as rows {generation.rows[lacking[:4]].tolist()}"
+        tally["holding added items"] += bool(generation.added[self._places].any())
+        tally["of every eligible item"] += len(self._places) < self._count
+        if len(self._places) < len(wanted):
+            yield "length", what
+        if "--mean-recall=0.9" in generation.export["flags"]:
+            return
+        tally["lacking any exact item"] += bool(len(lacking))
+        if self._count < 200:
+            tally.update({"items of short lists": len(wanted), "items that short lists lack": len(lacking)})
+        if len(lacking) > (0.05 * len(wanted) if self._count >= 200 else 10):
+            yield "recall", what
+        elif len(lacking) and "--exact" in generation.export["flags"]:
+            yield "recall", f"despite --exact, {what}"
+        elif len(lacking) and generation.export["dealing"] == "runs":
+            yield LEAD, f"despite strict bars, {what}"
+        # The search loses an added item a few times in a billion, so any loss has another cause.
+        if generation.added[lacking].any():
+            yield "additions", f"at position {self._response.position}, {what}"

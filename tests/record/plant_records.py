@@ -1,0 +1,103 @@
+"""Errors to plant in a whole record: in who answered which keys, and in what commands said."""
+
+import copy
+from collections import Counter
+from collections.abc import Callable
+
+from check_arms import Draw, check_arms
+from check_commands import check_commands
+from events import Event
+from history import History, flag
+from trouble import Trouble
+
+_OTHER = {"default": "wide", "wide": "default"}
+
+
+def _swapped(draw: Draw, condition: object) -> Draw:
+    return draw._replace(model=_OTHER.get(draw.model, "wide")) if condition else draw
+
+
+def _in_canary(history: History, draw: Draw) -> int:
+    """The canary that was open for this answer, if it stayed so for some seconds."""
+    for number, roll in history.canaries.items():
+        opened, until = history.canary_seen(number, "open")
+        if roll["model"] == draw.model and opened < draw.sent < draw.received < until and until - opened > 3:
+            return int(number)
+    return 0
+
+
+def _side(draw: Draw, canary: int, condition: object) -> Draw:
+    return draw._replace(generation=canary) if canary and condition else draw
+
+
+_IN_DRAWS: list[tuple[str, str, Callable[[History, Draw], Draw]]] = [
+    (
+        "sticky-arms",
+        "a gateway draws otherwise",
+        lambda _, d: _swapped(d, d.asked == "split" and d.gateway == "g2"),
+    ),
+    (
+        "shares",
+        "an arm lacks a fifth of its keys",
+        lambda _, d: _swapped(d, d.asked == "split" and d.model == "wide" and sum(d.key) % 5 == 0),
+    ),
+    (
+        "moved-keys",
+        "each change draws anew",
+        lambda h, d: _swapped(d, d.asked == "feed" and h.routes["feed"].bounds(d.sent, d.sent)[0] % 2),
+    ),
+    (
+        "canary-keys",
+        "a gateway gives it all",
+        lambda h, d: _side(d, _in_canary(h, d), d.key and d.gateway == "g2"),
+    ),
+    ("canary-keys", "requests without a key", lambda h, d: _side(d, _in_canary(h, d), not d.key)),
+    ("shares", "a canary has all keys", lambda h, d: _side(d, _in_canary(h, d), d.key)),
+]
+
+
+def _acknowledged(roll: Event) -> bool:
+    return bool(roll["outcome"] == "acknowledged")
+
+
+# The promise, the error, the kind of event, and what to change in one.
+_IN_EVENTS: list[tuple[str, str, str, Callable[[Event], Event]]] = [
+    ("reports", "exit 1 on success", "roll", lambda e: {"code": 1}),
+    ("ids-grow", "an id is used again", "roll", lambda e: {"generation": 1} if e["generation"] == 2 else {}),
+    ("fence", "a takedown returns at once", "takedown", lambda e: {"ended": e["began"] + 1}),
+    ("positions", "positions fall", "add", lambda e: {"position": 10**6 - e.get("position", 0)}),
+    ("fresh-gap", "a cutover with a gap", "add", lambda e: {"run": "run-0" if e["id"] % 2 else "run-1"}),
+    (
+        "bakes",
+        "a judge is overruled",
+        "roll",
+        lambda e: (
+            {"flags": ["--judge=object", *e["flags"]]} if flag(e, "--bake") and _acknowledged(e) else {}
+        ),
+    ),
+    (
+        "bakes",
+        "a bake is cut short",
+        "roll",
+        lambda e: {"flags": ["--bake=600", *e["flags"]]} if flag(e, "--bake") and _acknowledged(e) else {},
+    ),
+    ("bakes", "a failing canary stays", "unattended", lambda e: {"decided": False}),
+    ("takedowns", "the list lacks an id", "listed", lambda e: {"differences": 1}),
+]
+NAMES = [f"{plant[0]}: {plant[1]}" for plant in [*_IN_DRAWS, *_IN_EVENTS]]
+
+
+def plant_in_record(history: History, trouble: Trouble, draws: list[Draw]) -> dict[str, bool]:
+    """Whether each error that the record has a place for was caught."""
+    caught, some = {}, draws[:: 1 + len(draws) // 100_000]
+    for promise, name, redraw in _IN_DRAWS:
+        if (spoilt := [redraw(history, draw) for draw in some]) != some:
+            found = check_arms(history, trouble, spoilt, Counter())
+            caught[f"{promise}: {name}"] = any(finding[0] == promise for finding in found)
+    for promise, name, kind, change in _IN_EVENTS:
+        events = copy.copy(history.events)
+        events[kind] = [event | change(event) for event in events[kind]]
+        if events[kind] != history.events[kind]:
+            found = check_commands(History(history.folder, events, history.world), trouble, some)
+            caught[f"{promise}: {name}"] = any(finding[0] == promise for finding in found)
+    return caught

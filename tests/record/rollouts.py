@@ -1,0 +1,218 @@
+"""The operator of one model: publishes, rollbacks, canaries and holds."""
+
+import itertools
+import json
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from typing import Any
+
+import exports
+import numpy as np
+from events import Event
+from exports import Snapshot
+from lab import Lab
+from tasks import spawn, until
+from world import TOWER_ROWS, World
+from writers import Writers
+
+PATIENCE = 150  # seconds for a rollout, through whatever faults it meets
+_NUMBERS = itertools.count()
+
+
+class Operator:
+    def __init__(self, lab: Lab, world: World, writers: Writers, model: str, judge_url: str) -> None:
+        self._lab, self._world, self._writers = lab, world, writers
+        self.model, self._judge_url = model, judge_url
+        self._rng = random.Random(f"{world.seed} {model}")
+        self._served: dict[int, str] = {}  # each generation's run
+        self._snapshots = [Snapshot(0, (0,) * len(world.change_groups), world.catalog)]
+        self.retired = threading.Event()
+
+    @property
+    def _status(self) -> Event:
+        return self._lab.last.get(self.model, {})
+
+    def watch(self) -> None:
+        while not self.retired.wait(0.8):
+            self._lab.status(self.model)
+
+    def end_holds(self) -> None:
+        """Fills every gap in, and accepts all else."""
+        while not self.retired.wait(1):
+            status = self._status
+            reasons = set(status["held_for"]) if status.get("held") else set()
+            if others := ",".join(reasons - {"fresh-gap"}):
+                self._lab.admin(
+                    "accept", status["staged"], "--for", others, "--no-wait", "--model", self.model, limit=10
+                )
+            for entry in status["history"] if "fresh-gap" in reasons else []:
+                if entry["id"] == status["staged"]:
+                    self._writers.fill_gap(entry["training_run"])
+
+    def _export(self, name: str, run_name: str) -> list[object]:
+        """Builds an index as of a recent position of the item log, or of none. Returns `publish`'s flags."""
+        lab, rng, run, folder = self._lab, self._rng, self._writers.run(run_name), self._lab.disk(name)
+        self._snapshots.append(self._writers.snapshot())
+        snapshot = rng.choice([self._snapshots[0], *self._snapshots[-3:], self._snapshots[-1]])
+        uploads = np.arange(self._world.catalog, snapshot.uploaded)
+        rows = np.concatenate([exports.core_rows(run), uploads[~exports.droppable(uploads)]])
+        rows = np.random.default_rng(run.number).permutation(rows)
+        shards, dealing = rng.choice([1, 2, 3, 8, 8, 8, 8, 13, 32, 64]), rng.choice(["random", "runs"])
+        build = exports.write_items(folder, run, rows, self._world.values_after(snapshot.versions))
+        build += ["--shards", shards, "--dealing", dealing, "--out", folder / "index"]
+        build += ["--position", snapshot.position] if snapshot.position else []
+        subprocess.run([lab.program, "index", "build", *map(str, build)], check=True, capture_output=True)
+        np.savez(
+            lab.folder / f"record/{name}.npz", rows=rows, shards=np.load(folder / "index/item_shards.npy")
+        )
+        if not lab.disk(f"{run_name}.npy").exists():  # Clients make their own query vectors of these.
+            np.save(lab.disk(f"{run_name}.npy"), run.vectors[:TOWER_ROWS])
+        flags = rng.choice([[]] * 7 + [["--exact"], ["--batch-users"], ["--mean-recall=0.9"]])
+        facts = {
+            "run": run_name,
+            "position": snapshot.position,
+            "shards": shards,
+            "dealing": dealing,
+            "flags": flags,
+        }
+        lab.journal.note("export", name=name, model=self.model, **facts)
+        lab.journal.say(
+            f"  {self.model}: {name}", *facts.values(), len(rows), run.dim, run.shape, run.interests, run.uses
+        )
+        tower = exports.write_tower(folder, run)
+        if not lab.disk("histories.jsonl").exists():
+            shutil.copy(folder / "histories.jsonl", lab.disk("histories.jsonl"))
+        return [*tower, "--index", folder / "index", *flags]
+
+    def _roll(self, verb: str, flags: list[object], facts: Event, **mishap: Any) -> Event:
+        words = [str(flag) for flag in flags if str(flag).startswith("--")]
+        if not any(word.startswith("--timeout") for word in words):
+            flags = [*flags, f"--timeout={PATIENCE}"]
+        facts = facts | {"flags": words, "signalled": bool(mishap), "generation": 0, "outcome": "silent"}
+        with self._lab.journal.span("roll", verb=verb, model=self.model, **facts) as event:
+            done = self._lab.admin(verb, *flags, "--model", self.model, "--json", **mishap)
+            told = json.loads(done.stdout or "{}")
+            event |= {
+                "generation": int(told.get("generation") or 0),
+                "outcome": told.get("outcome", "silent"),
+            }
+            event |= {"code": done.returncode, "error": told.get("error") or "", "text": done.stderr[-500:]}
+        self._lab.journal.say(
+            f"  {self.model}: {verb}", event["generation"], event["outcome"], event["error"][:200]
+        )
+        if event["outcome"] == "acknowledged":
+            self._served[event["generation"]] = event["run"]
+        return event
+
+    def publish(self, *flags: object, run: str = "run-{}", **mishap: Any) -> Event:
+        number = next(_NUMBERS)
+        name, run = f"export-{number}", run.format(number)
+        event = self._roll(
+            "publish", [*self._export(name, run), *flags], {"export": name, "run": run}, **mishap
+        )
+        shutil.rmtree(self._lab.disk(name))
+        return event
+
+    def refresh(self) -> None:
+        self.publish(run=self._served[max(self._served)])
+
+    def rollback(self, *flags: object, to: int = 0, **mishap: Any) -> Event:
+        to = to or self._rng.choice(sorted(self._served)[-4:-1] or list(self._served))
+        runs = {entry["id"]: entry["training_run"] for entry in self._status["history"]} | self._served
+        return self._roll(
+            "rollback", ["--to", to, *flags], {"to": to, "run": runs.get(to, "run-{}")}, **mishap
+        )
+
+    def _either(self, *flags: object, **mishap: Any) -> None:
+        (self.publish if self._rng.random() < 0.6 else self.rollback)(*flags, **mishap)
+
+    def abort(self) -> None:
+        job = spawn(self._either)
+        until(lambda: self._status["staged"], 15)
+        time.sleep(self._rng.uniform(0, 2))
+        done = self._lab.admin("abort", "--model", self.model, limit=60)
+        self._lab.journal.note("abort", code=done.returncode, text=done.stdout + done.stderr)
+        job.join()
+
+    def race(self) -> None:
+        job = spawn(self._either)
+        time.sleep(self._rng.uniform(0, 4))
+        self._either(*self._rng.choice([[], [f"--if-serving={max(self._served)}"], ["--no-wait"]]))
+        job.join()
+
+    def hasty(self) -> None:
+        self._either(f"--timeout={self._rng.uniform(0.5, 5):.1f}")
+
+    def interrupted(self) -> None:
+        self._either(limit=self._rng.uniform(0.5, 8), then=self._rng.choice([signal.SIGTERM, signal.SIGSTOP]))
+
+    def _canary(self, *flags: object, **options: Any) -> Event:
+        return self.publish(f"--canary={self._rng.choice([5, 20, 20, 50, 80])}", *flags, **options)
+
+    def promoted_canary(self) -> None:
+        if (canary := self._canary())["outcome"] != "canary":
+            return
+        time.sleep(self._rng.uniform(3, 12))
+        with self._lab.journal.span("promote", model=self.model, generation=canary["generation"]) as event:
+            done = self._lab.admin("promote", canary["generation"], "--model", self.model)
+            event |= {"code": done.returncode, "text": done.stderr[-300:]}
+        self._lab.journal.say(
+            f"  {self.model}: promote", canary["generation"], done.stderr.strip().split("\n")[-1]
+        )
+        if not done.returncode:
+            self._served[canary["generation"]] = canary["run"]
+
+    def abandoned_canary(self) -> None:
+        """`work` then rolls it back."""
+        if self._canary()["outcome"] == "canary":
+            time.sleep(self._rng.uniform(3, 12))
+
+    def baked_canary(self) -> None:
+        judge = self._rng.choice(["", "consent", "consent", "object", "object", "silent"])
+        self._canary(
+            f"--bake={self._rng.randint(4, 10)}", *[f"--judge={self._judge_url}/{judge}"] * bool(judge)
+        )
+
+    def _await_decision(self, canary: Event) -> None:
+        def decided() -> bool:
+            return bool((self._status["serving"] or 0) >= canary["generation"])
+
+        if canary["outcome"] == "canary":
+            self._lab.journal.note(
+                "unattended", generation=canary["generation"], decided=until(decided, PATIENCE)
+            )
+
+    def orphaned_canary(self) -> None:
+        self._await_decision(self._canary("--bake=10", limit=16, then=signal.SIGTERM))
+
+    def flawed_canary(self) -> None:
+        self._await_decision(self._canary(run="flawed-{}"))
+
+    def _retreat(self) -> None:
+        while (status := self._lab.status(self.model)).get("canary") or not status:
+            if status and status["canary"]["state"] in ("opening", "open"):
+                self.rollback(to=self._rng.choice([status["serving"]] * 3 + [0]))
+            time.sleep(0.5)
+
+    def work(self) -> None:
+        plain = [
+            self.publish,
+            self.refresh,
+            self.rollback,
+            self.abort,
+            self.race,
+            self.hasty,
+            self.interrupted,
+        ]
+        canaries = [self.promoted_canary, self.abandoned_canary, self.baked_canary, self.baked_canary]
+        jobs: list[Any] = [*plain, *canaries, self.orphaned_canary, self.flawed_canary]
+        for job in itertools.cycle(self._rng.sample(jobs, len(jobs))):
+            if self._lab.ending.wait(self._rng.uniform(0, 4)):
+                return
+            self._lab.journal.say(f"  {self.model}: {job.__name__}")
+            job()
+            self._retreat()

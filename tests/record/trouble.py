@@ -1,0 +1,100 @@
+"""Which faults there were at some time, for telling refusals and gaps that have a cause from the others."""
+
+import bisect
+import math
+from collections import defaultdict
+
+from events import Event
+from lab import ETCD
+from wire import Row
+
+_DIALLING = 3  # seconds in which a gateway may not yet have found a replica that is back
+Spans = list[list[float]]
+
+
+def _meets(spans: Spans, since: float, until: float) -> bool:
+    return any(began <= until and ended >= since for began, ended in spans)
+
+
+class Trouble:
+    def __init__(self, of: dict[str, list[Event]]) -> None:
+        self._outages: dict[str, Spans] = {}
+        self._cuts: dict[frozenset[str], Spans] = defaultdict(list)
+        for event in sorted(of["up"] + of["down"], key=lambda event: event["began"]):
+            spans = self._outages.setdefault(event["node"], [[-math.inf, math.inf]])
+            if event["kind"] == "down":
+                spans.append([event["began"], math.inf])
+            else:
+                spans[-1][1] = event["began"]
+        for cut in of["cut"]:
+            for pair in set(map(frozenset, cut["pairs"])):
+                self._cuts[pair].append([cut["began"], cut["ended"]])
+        self._strains = [[strain["began"], strain["ended"] + 2] for strain in of["strain"]]
+        self._etcd_losses = [[loss["began"], loss["ended"]] for loss in of["etcd lost"]]
+        self._stalls = [[stall["ended"] - stall["seconds"], stall["ended"]] for stall in of["stall"]]
+        self._starts = [(up["node"], up["began"]) for up in of["up"] if not up.get("resumed")]
+        self._scenes, self._cpu = of["scene"], of["cpu"]
+        # A replica that has yet to join, or that was drained, has not failed.
+        outages = [span for name, spans in self._outages.items() if name[0] == "r" for span in spans]
+        self._replica_faults = [span for span in outages if math.isfinite(span[1] - span[0])]
+        self._replica_faults += [
+            [cut["began"], cut["ended"]]
+            for cut in of["cut"]
+            if any("r" in (a[0], b[0]) for a, b in cut["pairs"])
+        ]
+        self._statuses = defaultdict(list)
+        for status in of["status"]:
+            self._statuses[status["model"]].append(status)
+
+    def scene(self, at: float) -> str:
+        begun = [scene for scene in self._scenes if scene["began"] <= at]
+        return (
+            f"{'in' if at < begun[-1]['ended'] else 'after'} {begun[-1]['name']}" if begun else "at the start"
+        )
+
+    def busy(self, since: float, until: float) -> float:
+        """The highest percentage of the cores that was in use."""
+        return float(max((e["busy"] for e in self._cpu if since < e["began"] < until + 1), default=math.nan))
+
+    def out(self, node: str, since: float, until: float) -> bool:
+        return _meets(self._outages[node], since, until)
+
+    def apart(self, node: str, other: str, since: float, until: float) -> bool:
+        return self.out(other, since, until) or _meets(self._cuts[frozenset((node, other))], since, until)
+
+    def strained(self, since: float, until: float) -> bool:
+        """By an overload, by the loss of towers, or because the machine itself was starved."""
+        return _meets(self._strains, since, until) or _meets(self._stalls, since - 0.5, until)
+
+    def lacks_etcd(self, node: str, since: float, until: float) -> bool:
+        pairs = [(node, member) for member in ETCD] + list(zip(ETCD, ETCD[1:] + ETCD[:1]))
+        return _meets(self._etcd_losses, since, until) or any(
+            self.apart(*pair, since, until) for pair in pairs
+        )
+
+    def started_without_etcd(self, gateway: str, at: float) -> bool:
+        """And may not have reached it since. Such a gateway knows of no canary."""
+        start = max(began for name, began in self._starts if name == gateway and began < at + 1)
+        return all(self.lacks_etcd(gateway, t - 4, t + 1) for t in range(int(start) + 1, int(at) + 2, 2))
+
+    def replicas_failed(self, since: float, until: float) -> bool:
+        return _meets(self._replica_faults, since, until)
+
+    def any_fault(self, since: float, until: float) -> bool:
+        scenes = [[scene["began"], scene["ended"]] for scene in self._scenes if scene["name"] != "nothing"]
+        return (
+            _meets(scenes, since, until) or self.strained(since, until) or self.replicas_failed(since, until)
+        )
+
+    def usable_copy(self, row: Row, model: str, generation: int, shard: int) -> str | None:
+        """A replica that was ready with the shard and in the gateway's reach, all around the request."""
+        statuses, since = self._statuses[model], row.sent - _DIALLING
+        first, last = (
+            bisect.bisect(statuses, at, key=lambda s: s["began"]) for at in (since, row.received + 2)
+        )
+        around = statuses[max(0, first - 1) : last + 1]
+        for name in around[0]["ready"] if around[-1]["began"] > row.received else []:
+            ready = all(shard in status["ready"].get(name, {}).get(str(generation), []) for status in around)
+            if ready and not self.apart(row.gateway, name, since, row.received):
+                return str(name)
+        return None
