@@ -34,7 +34,12 @@ def test_status_works_while_etcd_is_over_its_quota_and_the_runbook_mends_it(star
         return subprocess.check_output(command, text=True)
 
     revision = json.loads(through_one_member("del", "--prefix", "/another-program/"))["header"]["revision"]
-    remedy = (program.ROOT / "docs/tasks/recover.md").read_text().partition("## etcd is full")[2].partition("##")[0]
+    remedy = (
+        (program.ROOT / "docs/tasks/recover.md")
+        .read_text()
+        .partition("## etcd is full")[2]
+        .partition("##")[0]
+    )
     for command in re.findall(r"`etcdctl (.*?)`", remedy):
         through_one_member(*command.replace("REVISION", str(revision)).split())
     sizes = [member["Status"]["dbSize"] for member in json.loads(etcdctl(cluster, "endpoint", "status"))]

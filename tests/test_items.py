@@ -188,4 +188,4 @@ def test_only_vectors_that_are_proved_to_be_of_the_run_are_added(
     vectors[-1, 0] = np.nan
     np.save(unsealed.vectors, vectors)
     assert str(late[-1]) in refusal(unsealed)
-    assert cluster.run("items position").stdout == "0\n"
+    assert cluster.run("items position").stdout == f"0@{cluster.status()['cluster_id']}\n"

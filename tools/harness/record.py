@@ -17,7 +17,7 @@ _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation requ
     query_vectors min_per_vector routing_key like_item_ids return_item_vectors explain_item_id"""
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
-    model applied_fields position vector_index item_vectors explanation"""
+    model applied_fields position vector_index item_vectors explanation cluster_id"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
 _CONFIRMED_FIELDS = {
     "filter": 12,
@@ -203,9 +203,13 @@ class Exchange:
 
 
 def read_exchanges(record: Path) -> Iterator[Exchange]:
+    clusters = {""}  # A gateway before 0.6 names none.
     with record.open() as lines:
         for number, entry in enumerate(map(json.loads, lines), 1):
             if "response" in entry:
+                clusters.add(_fields(entry["response"], _RESPONSE_FIELDS).get("cluster_id", ""))
+                if len(clusters) > 2:
+                    raise ValueError(f"line {number} is of a second cluster, and the checker judges one")
                 messages = Request.from_json(entry["request"]), Response.from_json(entry["response"])
                 yield Exchange(number, int(entry["sent_ns"]), int(entry["received_ns"]), *messages)
 

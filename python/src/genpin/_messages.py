@@ -46,6 +46,7 @@ class Request:
     return_item_vectors: bool = False
     explain_item_id: int | None = None
     routing_key: str | bytes = b""  # such as the user's id
+    cluster_id: str = ""  # whose numbers min_generation and min_position are
 
     def __repr__(self) -> str:
         # Requests end up in logs and tracebacks, where a viewing history must not.
@@ -68,6 +69,7 @@ class Candidates:
     item_vectors: list[list[float]] = field(default_factory=list)  # empty unless asked for
     explanation: "Explanation | None" = None  # if asked for
     model: str = "default"  # whose generation it is, also if the request named a route
+    cluster_id: str = ""  # Each cluster numbers its own generations and positions.
 
 
 @dataclass(frozen=True)
@@ -152,6 +154,7 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "return_item_vectors": (plain_value, "True or False"),
     "explain_item_id": (lambda item: int64s([item])[0], "a 64-bit integer"),
     "routing_key": (lambda key: key.encode() if isinstance(key, str) else key, "a string or bytes"),
+    "cluster_id": (plain_value, "a string"),
 }
 _UNSET = {each.name: each.default for each in fields(Request) if not each.default}
 # A gateway before 0.6 would ignore these, and not say so.
@@ -233,6 +236,7 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         _rows(response.item_vectors[:], len(response.item_ids)) if response.item_vectors else [],
         _decode_explanation(response.explanation) if response.HasField("explanation") else None,
         response.model or "default",
+        response.cluster_id,
     )
 
 

@@ -39,6 +39,7 @@ class LogState:
     runs: list[str]  # that take items: the next two, and the rollback targets
     serving: str | None
     staged: str | None
+    cluster_id: str  # whose position it is
 
     @property
     def live_runs(self) -> list[str]:
@@ -49,7 +50,7 @@ class LogState:
 def _decode(state: pb.ItemLogState) -> LogState:
     serving = next((run.name for run in state.runs if run.serving), None)
     staged = next((run.name for run in state.runs if run.staged), None)
-    return LogState(state.position, [run.name for run in state.runs], serving, staged)
+    return LogState(state.position, [run.name for run in state.runs], serving, staged, state.cluster_id)
 
 
 def _pieces(request_for: Callable[[slice], Any], first: int, end: int) -> Iterator[Any]:

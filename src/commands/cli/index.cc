@@ -9,6 +9,7 @@
 #include "commands/input/attribute_file.h"
 #include "commands/input/s3_copies.h"
 #include "commands/publish/index_directory.h"
+#include "commands/publish/index_position.h"
 #include "commands/publish/stored_index.h"
 #include "commands/seal/checked_items.h"
 #include "commands/seal/export_files.h"
@@ -22,6 +23,7 @@ struct Arguments {
   ItemFiles files;
   Path attributes;
   BuildOptions build;
+  std::vector<std::string> positions;
   Path out;
   std::string store;            // empty if `publish` is to store the index
   uint64_t expected_items = 0;  // 0 if not stated
@@ -100,7 +102,8 @@ absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments
   return absl::OkStatus();
 }
 
-absl::Status Build(const Arguments& arguments) {
+absl::Status Build(Arguments arguments) {
+  RETURN_IF_ERROR(ParsePositions(arguments.positions, arguments.build));
   const StopSignal stop;
   std::unique_ptr<Store> store;
   if (!arguments.store.empty()) {
@@ -154,10 +157,10 @@ const Command kIndex(20, [](CLI::App& app) {
       .add_option("--shards", arguments->build.shards, "Shards; another count than the cluster's reshards it")
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX));
-  build
-      .add_option("--position", arguments->build.position,
-                  "The export reflects the item log up to this position; without it, the whole log applies")
-      ->check(CLI::NonNegativeNumber);
+  build.add_option(
+      "--position", arguments->positions,
+      "How far the export reflects the item log, as `items position` printed it in each cluster; "
+      "without it, the whole log applies");
   // `runs` makes paging and --mean-recall cheaper. It is not the default, since first pages then cost up to
   // twice as much in a large catalog; give it where those two are most of the traffic. `random` gains only
   // where the build's estimate errs, and is for tests and measurements. See journal/dealt-scan.md.

@@ -8,6 +8,7 @@
 #include "commands/input/s3_copies.h"
 #include "commands/items/add_items.h"
 #include "commands/items/set_items.h"
+#include "commands/publish/index_position.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/item_log.h"
@@ -25,9 +26,9 @@ absl::Status PrintMissing(Operator& cluster, const std::string& training_run, co
 }
 
 absl::Status PrintPosition(Operator& cluster) {
-  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
-  std::cout << head.position() << '\n';
+  std::cout << PositionText(head.position(), config.cluster_id()) << '\n';
   return absl::OkStatus();
 }
 
@@ -117,7 +118,8 @@ const Command kItems(39, [](CLI::App& app) {
                      "Compare with this run, and not the serving one, as after a rollback");
   OnCluster(missing, [run, from](Operator& cluster) { return PrintMissing(cluster, *run, *from); });
 
-  OnCluster(*items.add_subcommand("position", "Print the log's position, for `index build --position`"),
+  OnCluster(*items.add_subcommand(
+                "position", "Print the log's position and the cluster's id, for `index build --position`"),
             PrintPosition);
   OnCluster(*items.add_subcommand("repair", "Give up the parts of the log that the store has lost"), Repair);
 });

@@ -12,6 +12,7 @@
 #include "commands/cli/command.h"
 #include "commands/cli/follow_rollout.h"
 #include "commands/cli/progress_bar.h"
+#include "commands/publish/index_position.h"
 #include "roles/controller/cutover/attribute_hold.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/node/loading/memory.h"
@@ -117,8 +118,8 @@ absl::Status CheckExists(const PublishOptions& options) {
   return absl::OkStatus();
 }
 
-absl::Status CheckIndexPosition(Operator& cluster, const Path& directory) {
-  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory));
+absl::Status CheckIndexPosition(Operator& cluster, std::string_view cluster_id, const Path& directory) {
+  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexFor(cluster_id, directory));
   if (!index.has_position()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
@@ -132,7 +133,7 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
   RETURN_IF_ERROR(CheckExists(arguments.publish));
   YieldToOthers();
   ProgressBar bar;
-  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
   RETURN_IF_ERROR(CheckNoCanary(cluster));
   if (absl::Status expected = cluster.CheckServing(rollout.stage_options()); !expected.ok()) {
     ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(arguments.publish.index));
@@ -141,8 +142,9 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
     };
     if (arguments.dry_run || !rollout.EarlierRun(cluster, same_run)) return expected;
   }
-  RETURN_IF_ERROR(CheckIndexPosition(cluster, arguments.publish.index));
-  ASSIGN_OR_RETURN(const CheckedPair pair, CheckPair(arguments.publish, cluster.catalog(), bar.AsProgress()));
+  RETURN_IF_ERROR(CheckIndexPosition(cluster, config.cluster_id(), arguments.publish.index));
+  ASSIGN_OR_RETURN(const CheckedPair pair,
+                   CheckPair(arguments.publish, config.cluster_id(), cluster.catalog(), bar.AsProgress()));
   bar.Print(Report(pair));
   ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
   if (const uint32_t shards = pair.manifest.index().shards_size(); shards != status.shards()) {

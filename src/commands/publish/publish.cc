@@ -10,6 +10,7 @@
 #include "commands/publish/guesses/guesses.h"
 #include "commands/publish/identity/earlier_runs.h"
 #include "commands/publish/identity/run_names.h"
+#include "commands/publish/index_position.h"
 #include "commands/publish/quality/judgement.h"
 #include "commands/publish/stored_index.h"
 #include "commands/publish/tower_checks/known_answers.h"
@@ -115,17 +116,17 @@ absl::Status RequireFilters(const std::vector<std::string>& names, pb::Manifest&
 
 }  // namespace
 
-absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
-                                      const Progress& progress) {
+absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string_view cluster_id,
+                                      const StoreLayout& catalog, const Progress& progress) {
   CheckedPair pair;
   pb::Manifest& manifest = pair.manifest;
-  ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexDescription(options.index));
+  ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexFor(cluster_id, options.index, &pair.notes));
   manifest.set_format(kManifestFormat);
   manifest.set_training_run(manifest.index().training_run());
   RETURN_IF_ERROR(RequireFilters(options.required_filters, manifest));
   progress("Trying the tower", 0);
   ASSIGN_OR_RETURN(TowerTrial trial, TryTower(options, manifest));
-  pair.notes = trial.notes;
+  pair.notes.insert(pair.notes.end(), trial.notes.begin(), trial.notes.end());
   progress("Trying the tower", 1);
   ASSIGN_OR_RETURN(pair.sources,
                    ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));

@@ -48,8 +48,8 @@ struct CheckedPair {
 };
 
 // Checks the pair and fits its search. Changes nothing.
-absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
-                                      const Progress& progress);
+absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string_view cluster_id,
+                                      const StoreLayout& catalog, const Progress& progress);
 
 // The pair's size and cost, for the operator to read.
 std::string Report(const CheckedPair& pair);

@@ -131,6 +131,8 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   absl::StrAppend(&json, R"(,"trainingRun":)", boost::json::serialize(response.training_run()));
   if (!response.model().empty())
     absl::StrAppend(&json, R"(,"model":)", boost::json::serialize(response.model()));
+  if (!response.cluster_id().empty())
+    absl::StrAppend(&json, R"(,"clusterId":)", boost::json::serialize(response.cluster_id()));
   if (!response.vector_index().empty()) AppendList("vectorIndex", response.vector_index(), json);
   if (!response.item_vectors().empty()) AppendList("itemVectors", response.item_vectors(), json);
   if (response.has_explanation()) {

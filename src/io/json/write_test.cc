@@ -19,6 +19,7 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   response.mutable_currency()->set_current_ms(3);
   response.mutable_currency()->set_takedown_version(2);
   response.set_model("exp");
+  response.set_cluster_id("00ab");
   response.set_training_run("\"ä\\\n");
   response.add_applied_fields(12);
   response.add_vector_index(15);

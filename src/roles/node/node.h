@@ -75,6 +75,7 @@ struct Pin {
   // begins.
   std::shared_ptr<const Resident> canary;
   double canary_percent = 0;  // of routing keys
+  std::string cluster_id;
 };
 
 struct ReplicaEntry {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -37,9 +38,10 @@ enum class Dealing : uint8_t { kCheaper, kByRuns, kAtRandom };
 struct BuildOptions {
   uint32_t shards = 64;
   std::string training_run;
-  std::optional<pb::IndexSeal> seal;  // only recorded: the source answers for it
-  Attributes attributes;              // by row
-  std::optional<uint64_t> position;   // of the item log; only recorded
+  std::optional<pb::IndexSeal> seal;          // only recorded: the source answers for it
+  Attributes attributes;                      // by row
+  std::optional<uint64_t> position;           // of the item log; only recorded
+  std::map<std::string, uint64_t> positions;  // the same by cluster id
   // The recall guarantee needs one that nobody knew beforehand. Only tests give their own.
   uint64_t seed = RealEnvironment().Random();
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.

@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CandidatesRequest(_message.Message):
-    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id")
+    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id", "cluster_id")
     class FeaturesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -38,6 +38,7 @@ class CandidatesRequest(_message.Message):
     MIN_PER_VECTOR_FIELD_NUMBER: _ClassVar[int]
     RETURN_ITEM_VECTORS_FIELD_NUMBER: _ClassVar[int]
     EXPLAIN_ITEM_ID_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     weights: _containers.RepeatedScalarFieldContainer[float]
     count: int
@@ -60,7 +61,8 @@ class CandidatesRequest(_message.Message):
     min_per_vector: int
     return_item_vectors: bool
     explain_item_id: int
-    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ...) -> None: ...
+    cluster_id: str
+    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ..., cluster_id: _Optional[str] = ...) -> None: ...
 
 class Vector(_message.Message):
     __slots__ = ("values", "training_run")
@@ -111,7 +113,7 @@ class Feature(_message.Message):
     def __init__(self, ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., strings: _Optional[_Iterable[str]] = ..., doubles: _Optional[_Iterable[float]] = ...) -> None: ...
 
 class CandidatesResponse(_message.Message):
-    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "model", "vector_index", "item_vectors", "applied_fields", "explanation")
+    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "model", "vector_index", "item_vectors", "applied_fields", "explanation", "cluster_id")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     SCORES_FIELD_NUMBER: _ClassVar[int]
@@ -127,6 +129,7 @@ class CandidatesResponse(_message.Message):
     ITEM_VECTORS_FIELD_NUMBER: _ClassVar[int]
     APPLIED_FIELDS_FIELD_NUMBER: _ClassVar[int]
     EXPLANATION_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     generation: int
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     scores: _containers.RepeatedScalarFieldContainer[float]
@@ -142,7 +145,8 @@ class CandidatesResponse(_message.Message):
     item_vectors: _containers.RepeatedScalarFieldContainer[float]
     applied_fields: _containers.RepeatedScalarFieldContainer[int]
     explanation: Explanation
-    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., model: _Optional[str] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ...) -> None: ...
+    cluster_id: str
+    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., model: _Optional[str] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ..., cluster_id: _Optional[str] = ...) -> None: ...
 
 class Explanation(_message.Message):
     __slots__ = ("reason", "message", "failed_conditions", "score", "vector_index", "shard", "rank", "rank_is")

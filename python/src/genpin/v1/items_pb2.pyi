@@ -53,12 +53,14 @@ class GetStateRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ItemLogState(_message.Message):
-    __slots__ = ("position", "runs")
+    __slots__ = ("position", "runs", "cluster_id")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     position: int
     runs: _containers.RepeatedCompositeFieldContainer[TrainingRun]
-    def __init__(self, position: _Optional[int] = ..., runs: _Optional[_Iterable[_Union[TrainingRun, _Mapping]]] = ...) -> None: ...
+    cluster_id: str
+    def __init__(self, position: _Optional[int] = ..., runs: _Optional[_Iterable[_Union[TrainingRun, _Mapping]]] = ..., cluster_id: _Optional[str] = ...) -> None: ...
 
 class TrainingRun(_message.Message):
     __slots__ = ("name", "serving", "staged", "dim", "checkpoint", "steps")

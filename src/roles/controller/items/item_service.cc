@@ -107,7 +107,8 @@ void ItemService::Answer(const Calls& calls, const absl::StatusOr<uint64_t>& pos
   if (!position.ok()) return EndAll(calls, AsOutage(position.status()));
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
-  const v1::ItemLogState state = StateOf(*position, (*kept)->generations);
+  v1::ItemLogState state = StateOf(*position, (*kept)->generations);
+  state.set_cluster_id((*kept)->record.config().cluster_id());
   for (const auto& call : calls) call->Reply(state);
 }
 

@@ -20,6 +20,8 @@ struct Ticket {
   // It lives no longer than `life`.
   Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life);
 
+  uint64_t min_generation() const { return foreign ? 0 : request->min_generation(); }
+
   std::shared_ptr<Call> call;  // keeps `request` valid; null once the outcome is delivered
   const v1::CandidatesRequest* request;
   Instant deadline;
@@ -28,6 +30,7 @@ struct Ticket {
   uint8_t kind;        // a bit each for being large, a filter, a cap and a Bloom filter
   bool costly = size >= kCostlyWork;
   bool started = false;
+  bool foreign = false;  // once pinned: whether the request's `cluster_id` is another cluster's
   std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up
   ModelTally* model = nullptr;              // once a request that names a model or a route has been given one
   ArmTally* arm = nullptr;                  // counts its outcome, while a canary is open

@@ -25,7 +25,7 @@ Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally) {
     const v1::CandidatesRequest& request = *ticket.request;
     // Only keys are drawn at random, so only their requests can be compared.
     const bool drawn = !request.routing_key().empty() && pin.canary_percent > 0 && ticket.canary_refusal.ok();
-    const bool canary = request.min_generation() > pin.generation->key.id ||
+    const bool canary = ticket.min_generation() > pin.generation->key.id ||
                         (drawn && PlaceOfKey(request.routing_key(), id) < pin.canary_percent);
     ticket.arm = nullptr;
     if (drawn) ticket.arm = canary ? &tally.canary : &tally.stable;
@@ -41,7 +41,7 @@ bool FallsBack(Ticket& ticket, const absl::Status& why, uint64_t floor) {
   // These are a tower's and a filter's. Any other tells the caller that it must follow the new training run.
   const bool of_model =
       absl::IsInvalidArgument(why) || absl::IsUnavailable(why) || absl::IsResourceExhausted(why);
-  if (!of_model || ticket.arm == nullptr || ticket.request->min_generation() > floor) return false;
+  if (!of_model || ticket.arm == nullptr || ticket.min_generation() > floor) return false;
   std::exchange(ticket.arm, nullptr)->Failed();
   ticket.canary_refusal = why;
   return true;

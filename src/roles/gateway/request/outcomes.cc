@@ -37,6 +37,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   response.set_tag(ticket.request->tag());
   response.set_generation(pin.generation->key.id);
   response.set_position(position);
+  response.set_cluster_id(pin.cluster_id);
   response.set_model(pin.generation->model.text());
   response.set_training_run(GatewayGeneration::Of(pin).training_run);
   for (const uint32_t field : FieldsToConfirm(*ticket.request)) response.add_applied_fields(field);

@@ -51,7 +51,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
     absl::StatusOr<Pin> pin = path.pin(tickets[0].model == nullptr ? ModelName() : tickets[0].model->name);
     if (!pin.ok() && path.node.reloading())
       AwaitReload(path, tickets, floor, [](const Ticket&) { return true; });
-    Refuse(path, tickets, [&](const Ticket& ticket) {
+    Refuse(path, tickets, [&](Ticket& ticket) {
+      const std::string& named = ticket.request->cluster_id();
+      ticket.foreign = !named.empty() && pin.ok() && named != pin->cluster_id;
       const absl::Status why = WhyNotServe(ticket, pin, now);
       return why.ok() && MakesWay(path, ticket, waited, now) ? Overload() : why;
     });
@@ -199,7 +201,11 @@ class Flight : public std::enable_shared_from_this<Flight> {
     const v1::CandidatesRequest& request = *ticket.request;
     if (absl::Status invalid = ValidateRequest(request); !invalid.ok()) return invalid;
     if (!pin.ok()) return pin.status();
-    if ((pin->canary ? pin->canary : pin->generation)->key.id < request.min_generation()) {
+    if (ticket.foreign && request.min_position() > 0) {
+      return WithReason(absl::UnavailableError("min_position is of another cluster's item log"),
+                        v1::Refusal::MIN_POSITION);
+    }
+    if ((pin->canary ? pin->canary : pin->generation)->key.id < ticket.min_generation()) {
       return WithReason(
           absl::UnavailableError(absl::StrCat("this gateway serves generation ", pin->generation->key.id,
                                               ", which is below min_generation ", request.min_generation())),

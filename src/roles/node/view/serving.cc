@@ -73,6 +73,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
           terms_.takedowns.Check(),
           restored,
           item_position};
+  pin.cluster_id = terms_.cluster_id;
   if (own.canary.id != 0) {
     pin.canary = FindLocked(own.canary.id, 0);
     if (pin.canary && pin.canary->key != own.canary) pin.canary = nullptr;
