@@ -15,7 +15,7 @@ from meter import measure
 from plan import Host, Plan, new_parser, read_plan
 from servers import Server, command_of, make_buckets, replacements_in, servers_of
 
-WARMUP_S = 3
+WARMUP_S = 8
 
 
 def start(plan: Plan, me: Host, flags: argparse.Namespace) -> None:

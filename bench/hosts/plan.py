@@ -6,9 +6,10 @@ import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
-ROLES = ("store", "volume", "etcd", "controller", "gateway", "replica", "straggler", "load", "operator")
+STORE_ROLES = ("store", "volume", "front")
+ROLES = (*STORE_ROLES, "etcd", "controller", "gateway", "replica", "straggler", "load", "operator")
 ETCD_PORT, ETCD_PEER_PORT, S3_PORT, MASTER_PORT = 2379, 2380, 8333, 9333
-PORTS = {"gateway": 7400, "replica": 7410, "controller": 7420, "straggler": 7409}
+PORTS = {"gateway": 7400, "replica": 7410, "controller": 7420, "straggler": 7409, "front": 8343}
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -48,7 +49,16 @@ class Plan:
         if len(self.names("store")) != 1:
             raise SystemExit(f"{path}: exactly one host must have the role store")
         self.s3 = f"http://{self.names('store')[0]}:{S3_PORT}"
-        self.store = f"s3://genpin/{prefix}".rstrip("/") + f"?endpoint={self.s3}"
+        self._bucket = f"s3://genpin/{prefix}".rstrip("/")
+        self.store = f"{self._bucket}?endpoint={self.s3}"
+
+    def store_for(self, host: Host) -> str:
+        """Replicas, which only read, divide among the fronts."""
+        fronts = self.names("front")
+        if not fronts or "replica" not in host.roles or "controller" in host.roles:
+            return self.store
+        front = fronts[self.names("replica").index(host.name) % len(fronts)]
+        return f"{self._bucket}?endpoint=http://{front}:{PORTS['front']}"
 
     def names(self, *roles: str) -> list[str]:
         return [host.name for host in self.hosts.values() if set(roles) & set(host.roles)]
@@ -67,8 +77,10 @@ class Plan:
         """`holder` is a directory that `genpin certs` makes."""
         return [f"--tls-dir={self.certs / holder}"] if self.certs else []
 
-    def cluster_flags(self, holder: str = "operator") -> list[str]:
-        return ["--etcd", self.addresses("etcd", ETCD_PORT), "--store", self.store, *self.tls_flags(holder)]
+    def cluster_flags(self, node: Host | None = None) -> list[str]:
+        """For a node on that host, or else for an operator."""
+        store, holder = (self.store_for(node), "node") if node else (self.store, "operator")
+        return ["--etcd", self.addresses("etcd", ETCD_PORT), "--store", store, *self.tls_flags(holder)]
 
     def put(self, key: str, path: Path) -> None:
         with path.open("rb") as body:

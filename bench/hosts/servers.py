@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from itertools import count, takewhile
 from pathlib import Path
 
-from plan import DIRECT, ETCD_PEER_PORT, ETCD_PORT, MASTER_PORT, S3_PORT, Host, Plan, port_of
+from plan import DIRECT, ETCD_PEER_PORT, ETCD_PORT, MASTER_PORT, S3_PORT, STORE_ROLES, Host, Plan, port_of
 
 ENVIRONMENT = os.environ | {"AWS_EC2_METADATA_DISABLED": "true"}
 
@@ -69,7 +69,7 @@ def replacements_in(me: Host, directory: Path) -> list[Server]:
 
 
 def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) -> list[str]:
-    if server.role in ("store", "volume"):
+    if server.role in STORE_ROLES:
         return _seaweed(server, plan, me)
     if server.role == "etcd":
         return _etcd(server, plan, me)
@@ -85,7 +85,7 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
     advertised = port
     if server.role == "replica" and "straggler" in me.roles:
         advertised = Server("straggler", server.directory, server.number).port
-    command = ["genpin", server.role, *plan.cluster_flags("node"), "--zone", me.zone]
+    command = ["genpin", server.role, *plan.cluster_flags(me), "--zone", me.zone]
     command += [] if plan.certs else ["--insecure"]
     command += [
         f"--listen=0.0.0.0:{port}",
@@ -103,6 +103,10 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
 
 
 def _seaweed(server: Server, plan: Plan, me: Host) -> list[str]:
+    if server.role == "front":
+        ports = [f"-port={server.port}", f"-port.grpc={server.port + 1}", "-port.iceberg=0"]
+        filer = f"-filer={plan.addresses('store', 8888)}.8889"
+        return ["weed", "s3", filer, *ports, "-iam=false", f"-localSocket={server.data}/socket"]
     common = [f"-dir={server.data}", f"-ip={me.name}", "-ip.bind=0.0.0.0"]
     if server.role == "volume":
         master = f"{plan.addresses('store', MASTER_PORT)}.{MASTER_PORT + 1}"

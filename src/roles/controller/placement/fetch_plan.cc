@@ -40,6 +40,7 @@ struct FetchPlanner::Need {
   std::span<Source* const> sources;  // the peers that have the files, which all of a group share
   size_t ready;                      // nodes that are ready with them
   bool stays_in_zone;                // so many peers have failed it that the zone may be cut off
+  size_t unread = 0;                 // of this and the node's later needs, those that no peer has either
   std::optional<pb::FetchOrder> order;
 
   const std::string& name() const { return node->member().name(); }
@@ -168,13 +169,18 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
       }
     }
   }
+  absl::flat_hash_map<const pb::NodeStatus*, size_t> unread;
+  for (Need& need : std::views::reverse(needs)) {
+    if (need.sources.empty()) need.unread = ++unread[need.node];
+  }
   // Serving comes before a rollout, then whoever has nobody ready, or no spare. The tower is the largest
   // file, so the gateways start first. A node that has had its turn goes behind one that has not.
+  // Then comes the set with the most left to read, so that all sets copy while the store is read.
   const auto rank = [&](const Need& need) {
     const auto reader = readers_.find(need.name());
-    return std::tuple(!records.IsFloor(need.id()), std::min(need.ready, kCopiesForACutover),
-                      !IsGateway(*need.node),
-                      reader == readers_.end() ? Instant::min() : reader->second.progressed);
+    return std::tuple(
+        !records.IsFloor(need.id()), std::min(need.ready, kCopiesForACutover), !IsGateway(*need.node),
+        reader == readers_.end() ? Instant::min() : reader->second.progressed, SIZE_MAX - need.unread);
   };
   std::ranges::stable_sort(needs, {}, rank);
   return needs;

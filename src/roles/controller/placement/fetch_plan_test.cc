@@ -88,9 +88,23 @@ TEST_F(FetchPlan, ProcessesWithManyShardsReadEachOnceAndQueueOnlySmallOnes) {
     for (State& held : *node.mutable_generations()) held.set_bytes_total(1000);
   }
   Set("0a", 2, State::FETCHED, 0);
-  EXPECT_EQ(Orders(), "0a<store 0b<0a 0b<store");
+  EXPECT_EQ(Orders(), "0a<store 0b<store 0b<0a");
   Set("0b", 2, State::WAITING, 0).set_bytes_total(1 << 30);
-  EXPECT_EQ(Orders(), "0a<store 0b<0a 0b<store") << "an order that is under way stays";
+  EXPECT_EQ(Orders(), "0a<store 0b<store 0b<0a") << "an order that is under way stays";
+}
+
+TEST_F(FetchPlan, EachSetGetsAShardFromTheStoreBeforeAnyGetsItsSecond) {
+  record.mutable_config()->set_shards(4);
+  std::erase_if(nodes, [](const auto& node) { return node.first[0] != '0' && node.first[0] != '2'; });
+  for (auto& [name, node] : nodes) {
+    pb::Assignment::Layout& layout = *node.mutable_member()->mutable_assignment()->mutable_layouts(0);
+    layout.set_shard_count(4);
+    layout.add_shards(layout.shards(0) + 1);
+  }
+  SetAll(2, State::WAITING);
+  EXPECT_EQ(Orders(), "0a<store 2a<store");
+  Set("0a", 2, State::FETCHED, 0);
+  EXPECT_EQ(Orders(), "0b<store 0c<0a 2a<store");
 }
 
 TEST_F(FetchPlan, ADeadReaderFreesItsSlot) {

@@ -29,7 +29,8 @@ constexpr Duration kFirstGiveWayPatience = 4s;
 constexpr Duration kLinger = 2s;
 // A low priority does not cover the network's work, and all copies of a set begin to fetch together. So a
 // node that answers this much rests after each metered fetch, for a few times as long. Few copies are then at
-// it at any moment, and gateways prefer the others. It loads meanwhile.
+// it at any moment, and gateways prefer the others. It loads meanwhile, and takes its turns at the
+// store, which are few and which its peers wait for.
 constexpr double kPacedFrom = 100;
 constexpr Duration kLongestRest = 8s;
 // Of one generation, or one part in so many if that is more. Each round of orders costs a whole status.
@@ -153,13 +154,13 @@ std::optional<Duration> Keeper::Load(Line& line, uint64_t id, const std::stop_to
   std::vector<LocalCopy*> due = line.NextCopies(id, /*resident=*/false);
   if (due.empty()) return std::nullopt;
   const Instant now = BootClock::now();
-  bool paced = due.front()->metered() && !line.heard.Urgent(id) && !line.heard.staged_is_rollback &&
-               node_.answers_a_second >= kPacedFrom;
-  if (paced && now < rest_until_) {
-    due = line.NextCopies(id, /*resident=*/false, /*metered=*/false);
+  const bool busy =
+      !line.heard.Urgent(id) && !line.heard.staged_is_rollback && node_.answers_a_second >= kPacedFrom;
+  if (busy && now < rest_until_) {
+    due = line.NextCopies(id, /*resident=*/false, /*resting=*/true);
     if (due.empty()) return std::min(rest_until_ - now, kWaitingPoll);
-    paced = false;
   }
+  const bool paced = busy && due.front()->metered();
   Advance(line, due, stop);
   const Instant done = BootClock::now();
   if (paced) rest_until_ = done + std::min(kLongestRest, RandomDelay(done - now, 4 * (done - now)));
@@ -296,13 +297,14 @@ bool Keeper::Line::UnderWay(uint64_t id) {
   return std::ranges::any_of(std::views::values(CopiesOf(id)), &LocalCopy::under_way);
 }
 
-std::vector<LocalCopy*> Keeper::Line::NextCopies(uint64_t id, bool resident, bool metered) {
+std::vector<LocalCopy*> Keeper::Line::NextCopies(uint64_t id, bool resident, bool resting) {
   std::vector<LocalCopy*> best;
   LocalCopy::Next least = LocalCopy::Next::kNothing;
   for (LocalCopy& copy : std::views::values(CopiesOf(id))) {
     if ((copy.resident() != nullptr) != resident) continue;
     const LocalCopy::Next next = copy.next();
-    if (next > least || next == LocalCopy::Next::kNothing || (!metered && copy.metered())) continue;
+    if (next > least || next == LocalCopy::Next::kNothing) continue;
+    if (resting && next == LocalCopy::Next::kCopy && copy.metered()) continue;
     if (std::exchange(least, next) != next) best.clear();
     best.push_back(&copy);
   }

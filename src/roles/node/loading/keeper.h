@@ -49,7 +49,7 @@ class Keeper {
     // Those of which any part is.
     std::vector<uint64_t> ResidentGenerations() const;
     // The generation's most pressing copies, of those that are resident or of those that are not.
-    std::vector<LocalCopy*> NextCopies(uint64_t id, bool resident, bool metered = true);
+    std::vector<LocalCopy*> NextCopies(uint64_t id, bool resident, bool resting = false);
     // Makes each copy ready whose manifest is resident under another id, before that can be unloaded.
     void ShareMemory();
     uint64_t ResidentBytes() const;

@@ -51,11 +51,10 @@ class KeeperTest : public ScratchTest {
     keeper_.emplace(Fetch::Sources{*node_, cache_, nullptr}, directory_,
                     std::bind_front(&KeeperTest::Load, this));
     if (role == NodeOptions::Role::kGateway) return;
-    pb::NodePlan plan;
-    pb::Assignment::Layout& layout = *plan.mutable_assignment()->add_layouts();
+    pb::Assignment::Layout& layout = *plan_.mutable_assignment()->add_layouts();
     layout.set_shard_count(shards);
     for (uint32_t shard = 0; shard < shards; ++shard) layout.add_shards(shard);
-    node_->view.HearPlan(plan);
+    node_->view.HearPlan(plan_);
   }
 
   // Puts its files on the node's disk.
@@ -104,6 +103,7 @@ class KeeperTest : public ScratchTest {
   }
 
   pb::Record record_;
+  pb::NodePlan plan_;
   std::array<Sizes, 4> sizes_;
   std::array<std::atomic<int>, 4> loads_{};
   std::atomic<bool> flag_ = false;
@@ -165,6 +165,34 @@ TEST_F(KeeperTest, StagedShardsMakeWayForAServingOneThatComesLate) {
   ASSERT_TRUE(Eventually([&] { return Has(2, 0) && Has(2, 1); }));
   flag_ = true;
   EXPECT_TRUE(Eventually([&] { return Has(1, 0) && Has(1, 1) && ShortOfMemory(2); }));
+}
+
+// A node that rests goes on loading, so it would load the first shard before it read the second.
+TEST_F(KeeperTest, ABusyNodeDoesNotRestWhileItHasATurnAtTheStore) {
+  pb::Manifest manifest = SampleManifest(2, 2, 2);
+  for (pb::FileRef& file : *manifest.mutable_index()->mutable_shards()) file.set_bytes(file.name().size());
+  before_load_ = [this, shards = manifest.index().shards()](const LocalGeneration& files) {
+    const auto lacking = [&](const pb::FileRef& file) { return !cache_.Verify(file.sha256()).ok(); };
+    if (files.key.id == 2 && std::ranges::any_of(shards, lacking)) flag_ = true;
+    return absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kReplica, 2);
+  node_->answers_a_second = 1e6;
+  for (const pb::FileRef& file : manifest.index().shards()) {
+    ASSERT_EQ(store_->Create(StoreLayout::FileKey(file.sha256()), file.name()), absl::OkStatus());
+    pb::FetchOrder& order = *plan_.add_orders();
+    order.set_generation(2);
+    order.set_shard(plan_.orders_size() - 1);
+    order.set_bytes_per_second(100);
+  }
+  node_->view.HearPlan(plan_);
+  ASSERT_EQ(cache_.Write(ToJson(manifest)), absl::OkStatus());
+  ASSERT_EQ(cache_.Hold(2, Sha256Of(ToJson(manifest))), absl::OkStatus());
+  *record_.mutable_floor() = Make(1, {});
+  *record_.mutable_staged() = RefOf({2, Sha256Of(ToJson(manifest))});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(2, 0) && Has(2, 1); }));
+  EXPECT_FALSE(flag_);
 }
 
 // Each step looks at all copies. A step for each shard would be a million looks.
