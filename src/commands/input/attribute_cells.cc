@@ -12,6 +12,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_format.h"
+#include "commands/input/ids.h"
 #include "commands/input/parquet_table.h"
 
 namespace genpin {
@@ -146,6 +147,15 @@ absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& fie
   attribute.set_type(*type);
   attribute.set_list(IsList(outer));
   return attribute;
+}
+
+const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column) {
+  std::vector<const pb::Attribute*> similar;
+  for (const pb::Attribute& attribute : known) {
+    if (attribute.name() == column) return &attribute;
+    if (PlainName(attribute.name()) == PlainName(column)) similar.push_back(&attribute);
+  }
+  return similar.size() == 1 ? similar[0] : nullptr;
 }
 
 bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted) {

@@ -17,6 +17,10 @@ namespace genpin {
 // Null for a column of no type, as writers save one that has only nulls or empty lists.
 absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field);
 
+// The one of that name, or else the only one that differs from it in case and separators, as a warehouse's
+// AGE_RATING does. Null if there is none.
+const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column);
+
 // Whether DecodeCells can try to read the one as the other. Numbers are converted where that is exact, and a
 // single value is a list of one.
 bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted);

@@ -53,8 +53,10 @@ class Layout {
   absl::Status Add(const arrow::Field& field) {
     ASSIGN_OR_RETURN(const std::optional<pb::Attribute> stored, AttributeOf(field));
     std::optional<pb::Attribute>& type = types_[field.name()];
-    const std::optional<uint32_t> known = FindAttribute(options_.known, field.name());
-    if (!type) type = known ? options_.known[static_cast<int>(*known)] : stored;
+    const pb::Attribute* in_cluster = KnownAttribute(options_.known, field.name());
+    const bool known = in_cluster != nullptr;
+    if (!type) type = known ? *in_cluster : stored;
+    if (type) type->set_name(field.name());
     if (!stored || !type || (known ? ReadsAs(*stored, *type) : Alike(*stored, *type)))
       return absl::OkStatus();
     return absl::InvalidArgumentError(
@@ -201,7 +203,7 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
     ASSIGN_OR_RETURN(const ParquetTable table, ParquetTable::Open(path, [&](const arrow::Schema& part) {
                        return layout.AddPart(part);
                      }));
-    ASSIGN_OR_RETURN(const auto partitions, PartitionColumns(path, table.part_files()));
+    ASSIGN_OR_RETURN(const auto partitions, PartitionColumns(path, table.part_files(), options.known));
     for (const auto& field : partitions->schema()->fields()) {
       if (std::ranges::find(table.columns(), field->name()) == table.columns().end())
         RETURN_IF_ERROR(Annotate(layout.Add(*field), path.string()));
@@ -224,7 +226,11 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
     RETURN_IF_ERROR(Annotate(by_id.status(), path.string()));
     file.by_id_ = *std::move(by_id);
     ASSIGN_OR_RETURN(file.attributes_.columns, ReadColumns(table, *partitions, schema));
-    return absl::OkStatus();
+    for (pb::Attribute& attribute : schema) {
+      if (const pb::Attribute* known = KnownAttribute(options.known, attribute.name()))
+        attribute.set_name(known->name());
+    }
+    return Annotate(CheckSchema(schema), path.string());
   }));
   return file;
 }

@@ -18,8 +18,8 @@ class AttributeFile {
     std::string id_column;  // It is the ids if the table has it.
     // The table is also the items' own. Its vectors are no attribute, and its reader judges if it is whole.
     bool holds_vectors = false;
-    // A column of one of these names gets that type, or is refused. So pandas may turn integers with gaps
-    // into floats, and a column of only nulls needs no type.
+    // A column that is a KnownAttribute gets its name and type, or is refused. So pandas may turn integers
+    // with gaps into floats, and a column of only nulls needs no type.
     Schema known;
   };
 

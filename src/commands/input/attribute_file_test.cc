@@ -1,0 +1,71 @@
+#include "commands/input/attribute_file.h"
+
+#include <arrow/io/file.h>
+#include <arrow/json/from_string.h>
+#include <arrow/table.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <parquet/arrow/writer.h>
+#include <unistd.h>
+
+#include "absl/log/check.h"
+#include "absl/strings/str_cat.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Reads a table of one row, whose AGE_RATING is 12, in this folder.
+absl::StatusOr<AttributeFile> Read(std::string_view folder, std::string_view known = "unused",
+                                   pb::Attribute::Type type = pb::Attribute::INT64) {
+  const Path path = absl::StrCat(testing::TempDir(), "attributes", getpid());
+  std::filesystem::create_directories(path / folder);
+  const auto cells = *arrow::json::ArrayFromJSONString(arrow::int64(), "[12]");
+  const auto table = arrow::Table::Make(
+      arrow::schema({{"item_id", arrow::int64()}, {"AGE_RATING", arrow::int64()}}), {cells, cells});
+  const auto sink = *arrow::io::FileOutputStream::Open(path / folder / "data.parquet");
+  CHECK(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), sink).ok() && sink->Close().ok());
+  AttributeFile::Options options;
+  options.known.Add()->set_name(known);
+  options.known[0].set_type(type);
+  auto file = AttributeFile::Read(path, options);
+  std::filesystem::remove_all(path);
+  return file;
+}
+
+std::vector<Value> ValuesOf(std::string_view name, const absl::StatusOr<AttributeFile>& file) {
+  const auto number = file.ok() ? FindAttribute(file->attributes().schema, name) : std::nullopt;
+  if (!number) {
+    ADD_FAILURE() << "no " << name << ": " << file.status();
+    return {};
+  }
+  const std::span values = file->attributes().columns[*number][0];
+  return {values.begin(), values.end()};
+}
+
+TEST(AttributeFile, DuckDbsFolderOfNullsIsNoValue) { EXPECT_THAT(ValuesOf("a", Read("a=NULL")), IsEmpty()); }
+
+TEST(AttributeFile, AFolderOfBooleansReadsAsTheirColumnWould) {
+  EXPECT_THAT(ValuesOf("a", Read("a=true")), ElementsAre(1));
+  EXPECT_THAT(ValuesOf("a", Read("a=False")), ElementsAre(0));
+}
+
+TEST(AttributeFile, AFolderTakesTheClustersType) {
+  EXPECT_THAT(ValuesOf("a", Read("a=18", "a", pb::Attribute::STRING)), ElementsAre(StringValue("18")));
+  EXPECT_THAT(ValuesOf("a", Read("a=18.0", "a", pb::Attribute::INT64)), ElementsAre(18));
+  EXPECT_THAT(ValuesOf("a", Read("a=4.7", "a", pb::Attribute::FLOAT)), ElementsAre(FloatValue(4.7)));
+  EXPECT_THAT(ValuesOf("a", Read("a=1970-01-02", "a", pb::Attribute::FLOAT)), ElementsAre(FloatValue(86400)));
+  EXPECT_THAT(Read("a=adult", "a").status().message(), HasSubstr("in the cluster it is an int64"));
+}
+
+TEST(AttributeFile, AColumnInOtherLettersIsTheClustersAttribute) {
+  EXPECT_THAT(ValuesOf("age_rating", Read("", "age_rating", pb::Attribute::FLOAT)),
+              ElementsAre(FloatValue(12)));
+  EXPECT_THAT(Read("age_rating=6", "age_rating").status().message(), HasSubstr("two attributes are named"));
+}
+
+}  // namespace
+}  // namespace genpin
