@@ -24,6 +24,11 @@ class Eligibility {
   // A set bit is an item that is not eligible.
   std::span<const Bits> hidden() const { return hidden_; }
   const Bits& HiddenIn(size_t tile) const { return hidden_[tile]; }
+  bool HidesAllOf(size_t tile) const {
+    uint64_t all = UINT64_MAX;
+    for (const uint64_t word : hidden_[tile].words) all &= word;
+    return all == UINT64_MAX;
+  }
   bool Admits(size_t tile, size_t item) const {
     return ((hidden_[tile].words[item / 64] >> (item % 64)) & 1U) == 0;
   }

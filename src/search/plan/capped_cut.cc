@@ -132,7 +132,7 @@ CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, 
   double in_tiers = 0;  // of the goal
   std::span<const Value> full;
   for (double items = kFirstDepth * goal.items;;) {
-    const Sample::Cut deep = cut_at({items, goal.deviations}, std::exchange(full, {}));
+    const Sample::Cut deep = cut_at({{items, goal.deviations}}, std::exchange(full, {}));
     for (const Sample::Find& find : deep.best) __builtin_prefetch(column.AddressOf(find.item));
     finds.clear();
     for (const uint32_t i : ranking.Of(deep.best, &Sample::Find::score)) finds.push_back(deep.best[i]);

@@ -12,7 +12,7 @@ namespace genpin {
 namespace {
 
 // How many of the finds, best first, it takes to meet the goal. Nothing if all do not.
-std::optional<size_t> FindsFor(Sample::Goal goal, std::span<const Sample::Find> finds) {
+std::optional<size_t> FindsFor(HeadCount::Goal goal, std::span<const Sample::Find> finds) {
   HeadCount count;
   for (size_t size = 1; size <= finds.size(); ++size) {
     count.Add(finds[size - 1].weight);

@@ -57,7 +57,7 @@ ItemsAhead QuerySearch::EstimateAhead(float score) {
   const double most = std::min(kMostCounted, (sample.mean_weight() * static_cast<double>(sample.size())) - 1);
   for (double items = kLeastAnswer;;) {
     items = std::min(most, items * kGrowth);
-    const Sample::Cut cut = CutAt({items, 0}, true);
+    const Sample::Cut cut = CutAt({{items, 0}}, true);
     ItemsAhead ahead{.whole = cut.threshold < score};
     for (const Sample::Find& find : cut.best) ahead.count += find.score > score ? find.weight : 0;
     if (ahead.whole || items == most) return ahead;

@@ -46,12 +46,15 @@ class Sample::Search {
     eligible_ = eligible == nullptr ? &tiles().every_item() : eligible;
     query_ = &query;
     OrderTiles(unit);
+    if (goal.thinned)
+      std::erase_if(order_, [&](hwy::K32V32 tile) { return eligible_->HidesAllOf(tile.value); });
     leaders_.Reset(goal);
     patience_ = std::max(kLeastPatience, sample.patience_ / (share < 1 ? kCheaperScan : 1));
-    least_cosine_ = kLeastLead * sample.cosine_spread_;
+    if (goal.thinned) patience_ += kLeastPatience;
+    least_cosine_ = goal.thinned ? 0 : kLeastLead * sample.cosine_spread_;
     const size_t visited = VisitTiles(kGuesses, check);
     // In a small sample the items sought lead by less, and most were left out. Their score is at least this.
-    if (!order_.empty() && NeededCosine(TileAt(visited / 4)) <= least_cosine_) {
+    if (!goal.thinned && !order_.empty() && NeededCosine(TileAt(visited / 4)) <= least_cosine_) {
       leaders_.Reset(goal, leaders_.Finish());
       least_cosine_ = 0;
       VisitTiles(0, check);

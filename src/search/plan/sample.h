@@ -42,7 +42,10 @@ class Sample {
   // As the index was built. They only guide thresholds, so later changes need not show.
   const AttributeIndex& attributes() const { return attributes_; }
 
-  using Goal = HeadCount::Goal;
+  struct Goal : HeadCount::Goal {
+    // Whether most of the best items may be ineligible. Those sought then stand out less, and in more tiles.
+    bool thinned = false;
+  };
   struct Find {
     int64_t id;
     uint32_t item;  // its number in the sample

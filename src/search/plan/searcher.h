@@ -48,7 +48,7 @@ class Searcher {
   double sampled_share() const { return sampled_share_; }  // of the items
 
   // For a threshold that `wanted` items nearly always reach, and are found to.
-  Sample::Goal GoalFor(double wanted) const { return {wanted * surplus_}; }
+  Sample::Goal GoalFor(double wanted) const { return {{wanted * surplus_}}; }
 
  private:
   uint32_t shards_;

@@ -18,6 +18,8 @@ constexpr uint32_t kGrowth = 4;
 // this, unless fewer than one in so many items pass it.
 constexpr size_t kMostMaskedValues = 8;
 constexpr size_t kMostHitsForEachKept = 4;
+// A filter that leaves less than this makes the search of the sample a more careful one.
+constexpr double kThinShare = 0.5;
 // The Bloom filter travels to the replicas if it is smaller than so many bytes for each hit that it drops.
 constexpr double kBytesForAHit = 8;
 // Seconds, for each dimension of an item that a plain query scans and of one that is scored, and to look a
@@ -130,9 +132,11 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
     seen += was_seen ? 1 : 0;
     return !was_seen;
   };
+  bool thinned = unmasked_share_ < kThinShare * late_factor_ || (after_seen && any_seen());
   // A share of the tiles that was fitted to plain queries says nothing of where these items lie.
   const auto cut_at = [&](Sample::Goal own, std::span<const Value> full) {
     if (!full.empty()) eligible = &(filtered = Without(full, sample, *eligible));
+    own.thinned = thinned |= !full.empty();
     return directions.CutAt(sample, own, 1, after_seen && any_seen() ? unseen : check, eligible);
   };
   // Tiers that know of exclusions need an exact round. A strict one is cheaper, as deep as it may reach.
