@@ -133,7 +133,7 @@ void SureTests::DropSeen() {
   std::array<const int64_t*, kBurst> ids;
   std::array<uint64_t, kBurst> hashes;
   for (size_t i = 0; i < some.size(); ++i)
-    __builtin_prefetch(ids[i] = &shard_->items().ids[tiles_->ResidualAt(some[i].place).item]);
+    __builtin_prefetch(ids[i] = &shard_->items().ids[tiles_->places().items()[some[i].place]]);
   for (size_t i = 0; i < some.size(); ++i) {
     const BloomFilter& filter = seen_[some[i].query].filter;
     if (!filter.empty()) filter.Fetch(hashes[i] = BloomFilter::HashOf(*ids[i]));

@@ -39,10 +39,13 @@ void BloomFilter::Fetch() const {
 }
 
 bool BloomFilter::Probe(uint64_t hash) const {
-  Block block;
-  std::memcpy(block.data(), &bitset_[OffsetOf(hash)], sizeof block);
+  const char* const block = &bitset_[OffsetOf(hash)];
   uint32_t all = 1;
-  for (size_t word = 0; word < block.size(); ++word) all &= block[word] >> BitOf(hash, word);
+  for (size_t word = 0; word < kSalt.size(); ++word) {
+    uint32_t bits = 0;
+    std::memcpy(&bits, block + (word * sizeof bits), sizeof bits);
+    all &= bits >> BitOf(hash, word);
+  }
   return all != 0;
 }
 

@@ -55,6 +55,8 @@ struct ScanSelection {
   // Takes the tiers' values out of `masked`, and returns for each tier the filter that has only its own.
   std::vector<Filter> SplitByTier();
 
+  bool tests_hits() const { return !late.empty() || cap || !seen.empty(); }
+
   // An item must pass both.
   Filter masked;
   std::vector<BlockList> late;

@@ -16,7 +16,8 @@ ScanJob::ScanJob(Selections selections, std::vector<Part> parts, size_t dim)
     : dim_(dim),
       asked_(selections.size()),
       selections_(std::move(selections)),
-      selects_(std::ranges::any_of(selections_, [](const auto& selection) { return selection != nullptr; })),
+      judges_(std::ranges::any_of(selections_,
+                                  [](const auto& own) { return own != nullptr && own->tests_hits(); })),
       parts_(std::move(parts)),
       headers_(asked_ + parts_.size()),
       most_bytes_(size() * (sizeof(QueryHeader) + (dim * sizeof(float)) + PreparedQueries::Bytes(dim))),
@@ -94,19 +95,23 @@ void ScanJob::Prepare(const Codebook& codebook) {
 
 void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, std::span<const float> rows) {
   constexpr size_t kUsualHits = 32;
-  for (int step = 0; selects_ && step < kFetchSteps; ++step) {
+  for (int step = 0; judges_ && step < kFetchSteps; ++step) {
     for (const auto& [query, hit, item] : found) {
       if (const auto& selection = selections_[WholeOf(query)])
         FetchToJudge(*selection, attributes, item, hit.id, step);
     }
   }
   const absl::MutexLock lock(mutex_);
+  // Another core may have written the last hit, and a judged one would wait for all earlier writes.
+  for (size_t query = 0; judges_ && query < asked_; ++query)
+    FetchSoon(std::to_address(hits_[query].end()),
+              static_cast<ptrdiff_t>((2 + (2 * found.size() / asked_)) * sizeof(Hit)));
   for (auto [query, hit, item] : found) {
     query = WholeOf(query);
     if (hit.score < threshold(query)) continue;
     if (siblings_.Has(query) && !siblings_.Keeps(query, vector(0), rows.subspan(item * dim_, dim_), hit))
       continue;
-    if (selects_ && selections_[query] != nullptr) {
+    if (judges_ && selections_[query] != nullptr) {
       const HitVerdict verdict = Judge(*selections_[query], attributes, item, hit);
       if (verdict == HitVerdict::kSeen) PassOver(query, 1);
       if (verdict != HitVerdict::kKept) continue;

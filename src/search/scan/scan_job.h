@@ -97,7 +97,7 @@ class ScanJob {
   const size_t dim_;
   const size_t asked_;
   const Selections selections_;  // null if a query has none
-  const bool selects_;
+  const bool judges_;            // whether any of those tests hits
   const std::vector<Part> parts_;
   SiblingQueries siblings_;
   std::vector<QueryHeader> headers_;

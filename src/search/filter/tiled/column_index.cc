@@ -41,13 +41,14 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
 
   const bool ranked = TakesRanges(attribute);
   const bool listed = TakesLists(attribute);
-  std::vector<Value> values;
   std::vector<uint32_t> own_places;
   if (listed) places_ = ValuePlaces(distinct, tiles);
   if (ranked) {
-    values.reserve(distinct);
-    digits_ = std::bit_width(std::max<size_t>(1, distinct) - 1);
-    ranks_.resize((tiles + kSpare) * digits_);
+    values_.reserve(distinct);
+    digits_ = std::bit_width(std::max<size_t>(2, distinct) - 1);
+    // An odd number of blocks, or the digits of one would share their sets of the cache.
+    stride_ = (((tiles + (2 * kSpare) - 1) / kSpare) | 1U) * kSpare;
+    ranks_.resize(size_t{stride_} * digits_);
   }
   for (auto first = held.begin(), end = first; first != held.end(); first = end) {
     end = std::find_if(first, held.end(), [&](const hwy::uint128_t& next) { return next.hi != first->hi; });
@@ -55,10 +56,10 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
     const auto value = static_cast<Value>(first->hi ^ kSign);
     if (ranked) {
       for (const auto [place, unused] : own) {
-        for (size_t rest = values.size(); rest != 0; rest &= rest - 1)
-          Mark(ranks_[(place / kTileItems * digits_) + std::countr_zero(rest)], place);
+        for (size_t rest = values_.size(); rest != 0; rest &= rest - 1)
+          Mark(ranks_[(size_t{stride_} * std::countr_zero(rest)) + (place / kTileItems)], place);
       }
-      values.push_back(value);
+      values_.push_back(value);
     }
     if (!listed) continue;
     own_places.resize(own.size());
@@ -66,7 +67,6 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
     places_.Add(value, own_places);
   }
   places_.Finish();
-  values_ = SortedValues(std::move(values));
 }
 
 void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) const {
@@ -74,23 +74,19 @@ void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) cons
   if (!unreadable_.empty()) program.Add({.kind = Kind::kHide, .items = &unreadable_[tile]});
   if (!condition.allow_missing && !absent_.empty())
     program.Add({.kind = Kind::kHide, .items = &absent_[tile]});
-  if (condition.has_range()) CompileRange(condition, program);
+  if (condition.has_range()) {
+    program.AddRange({.kind = Kind::kHideOutside,
+                      .digits = digits_,
+                      .stride = stride_,
+                      .items = &present_[tile],
+                      .ranks = &ranks_[tile]},
+                     condition, values_);
+  }
   if (!condition.any_of.empty()) {
     places_.Compile(condition.any_of, Kind::kList, program);
     program.Add({.kind = Kind::kHideUnlisted, .items = &present_[tile]});
   }
   if (!condition.none_of.empty()) places_.Compile(condition.none_of, Kind::kHide, program);
-}
-
-void ColumnIndex::CompileRange(const Condition& condition, MaskProgram& program) const {
-  const Bits* const present = &present_[program.first_tile()];
-  const size_t first = condition.min == INT64_MIN ? 0 : values_.RankOf(condition.min);
-  const size_t end = condition.max == INT64_MAX ? values_.size() : values_.RankOf(condition.max + 1);
-  if (first >= end) return program.Add({.kind = Kind::kHide, .items = present});
-  const Bits* const ranks = ranks_.data() + (program.first_tile() * digits_);
-  if (first > 0) program.Add({Kind::kHideBelow, digits_, static_cast<uint32_t>(first), present, ranks});
-  if (end < values_.size())
-    program.Add({Kind::kHideFrom, digits_, static_cast<uint32_t>(end), present, ranks});
 }
 
 }  // namespace genpin

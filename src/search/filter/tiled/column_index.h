@@ -7,7 +7,6 @@
 
 #include "search/codes/rotation.h"
 #include "search/filter/filter.h"
-#include "search/filter/sorted_values.h"
 #include "search/filter/tiled/value_places.h"
 
 namespace genpin {
@@ -24,15 +23,14 @@ class ColumnIndex {
   void Compile(const Condition& condition, MaskProgram& program) const;
 
  private:
-  void CompileRange(const Condition& condition, MaskProgram& program) const;
-
   std::vector<Bits> present_;
   std::vector<Bits> absent_;      // empty if every item has a value
   std::vector<Bits> unreadable_;  // empty if no value is
   ValuePlaces places_{0, 0};      // for lists
-  SortedValues values_;           // for ranges
+  std::vector<Value> values_;     // for ranges; distinct and ascending
   uint8_t digits_ = 0;
-  std::vector<Bits> ranks_;  // [tiles, digits]
+  uint32_t stride_ = 0;
+  std::vector<Bits> ranks_;  // [digits, stride]
 };
 
 }  // namespace genpin

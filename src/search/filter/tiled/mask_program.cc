@@ -1,7 +1,7 @@
 #include "search/filter/tiled/mask_program.h"
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
@@ -29,43 +29,75 @@ HWY_INLINE void ForEachTile(const Body& body) {
   for (size_t i = 0; i < kTogether; ++i) body(i);
 }
 
+// A rank is at least a bound if adding 2^digits less the bound to it carries out of the top.
+HWY_INLINE Words Carry(Words carry, Words rank, Words added) {
+#if HWY_TARGET <= HWY_AVX3
+  return Words{_mm512_ternarylogic_epi64(carry.raw, added.raw, rank.raw, 0xe8)};
+#else
+  return hn::Or(hn::And(carry, rank), hn::And(hn::Or(carry, rank), added));
+#endif
+}
+
+// Marks the ranks that reach an odd number of the bounds.
+template <size_t kBounds>
+HWY_INLINE void Compare(const Step& step, std::array<uint32_t, kBounds> bounds, const uint64_t* ranks,
+                        Words* marked) {
+  Words other[kTogether];
+  ForEachTile([&](size_t i) HWY_ATTR { other[i] = hn::Zero(kWords); });
+  const size_t stride = size_t{step.stride} * kTileWords;
+  for (size_t digit = 0; digit < step.digits; ++digit) {
+    const auto added = [&](uint32_t bound) HWY_ATTR {
+      static constexpr std::array<uint64_t, 2> kFilled{0, UINT64_MAX};
+      return hn::Set(kWords, kFilled[(-bound >> digit) & 1U]);
+    };
+    const uint64_t* first = ranks + (digit * stride);
+    asm("" : "+r"(first));  // or GCC keeps an offset for each tile, on the stack
+    ForEachTile([&](size_t i) HWY_ATTR {
+      const Words own = hn::Load(kWords, first + (i * kTileWords));
+      marked[i] = Carry(marked[i], own, added(bounds.front()));
+      if constexpr (kBounds == 2) other[i] = Carry(other[i], own, added(bounds.back()));
+    });
+  }
+  ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Xor(marked[i], other[i]); });
+}
+
 // For one vector's width of kTogether tiles, which stay in registers.
 HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidden, Words* listed) {
   const uint64_t* first = &step.items[tile].words[word];
-  asm("" : "+r"(first));  // or GCC keeps an offset for each tile, on the stack
+  asm("" : "+r"(first));
   const auto items = [&](size_t i) HWY_ATTR { return hn::Load(kWords, first + (i * kTileWords)); };
-  // Other queries run, and the tiles are scanned, before the next ones are wanted.
-  ForEachTile([&](size_t i) HWY_ATTR { __builtin_prefetch(first + ((kTogether + i) * kTileWords)); });
   if (step.kind == Step::Kind::kHide)
     return ForEachTile([&](size_t i) HWY_ATTR { hidden[i] = hn::Or(hidden[i], items(i)); });
   if (step.kind == Step::Kind::kList)
     return ForEachTile([&](size_t i) HWY_ATTR { listed[i] = hn::Or(listed[i], items(i)); });
 
-  // A number is at least the bound if adding 2^digits - bound to it carries out of the top.
-  const size_t digits = step.digits;
-  const uint64_t addend = (uint64_t{1} << digits) - step.bound;
-  for (size_t digit = std::countr_zero(addend); digit < digits; ++digit) {
-    const Words added = hn::Set(kWords, -((addend >> digit) & 1U));
-    const uint64_t* numbers = &step.numbers[(tile * digits) + digit].words[word];
-    ForEachTile([&](size_t i) HWY_ATTR {
-      asm("" : "+r"(numbers));
-      const Words own = hn::Load(kWords, std::exchange(numbers, numbers + (digits * kTileWords)));
-#if HWY_TARGET <= HWY_AVX3
-      listed[i].raw = _mm512_ternarylogic_epi64(listed[i].raw, added.raw, own.raw, 0xe8);
-#else
-      listed[i] = hn::Or(hn::And(listed[i], own), hn::And(hn::Or(listed[i], own), added));
-#endif
-    });
+  if (step.first != 0 && step.end != 0) {
+    Compare<2>(step, {step.first, step.end}, &step.ranks[tile].words[word], listed);
+  } else if (step.first != 0 || step.end != 0) {
+    Compare<1>(step, {step.first | step.end}, &step.ranks[tile].words[word], listed);
   }
-  const Words flip = hn::Set(kWords, step.kind == Step::Kind::kHideFrom ? 0 : UINT64_MAX);
+  const bool hides_listed = step.kind == Step::Kind::kHideOutside && step.first == 0;
+  const Words flip = hn::Set(kWords, hides_listed ? 0 : UINT64_MAX);
   ForEachTile([&](size_t i) HWY_ATTR {
     hidden[i] = hn::OrAnd(hidden[i], items(i), hn::Xor(listed[i], flip));
     listed[i] = hn::Zero(kWords);
   });
 }
 
-HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, const Bits* base, size_t tiles,
-                            const MaskProgram::Output& out) {
+// Other queries run, and the tiles are scanned, before the next ones are wanted.
+HWY_INLINE void FetchNext(const Step& step, size_t tile, size_t digit) {
+  const auto fetch = [](const Bits* first) HWY_ATTR {
+    asm volatile("" : "+r"(first));
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(first + kTogether + i);
+  };
+  fetch(&step.items[tile]);
+  if (digit < step.digits) fetch(&step.ranks[(digit * step.stride) + tile]);
+}
+
+HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
+                            const MaskProgram::Output& out, size_t turn) {
+  const size_t tiles = base.size();
   // Each tile's count of hidden items has 16 bits of these.
   Words counts[kTogether / 4] = {hn::Zero(kWords), hn::Zero(kWords)};
   for (size_t word = 0; word < kTileWords; word += kLanes) {
@@ -75,7 +107,10 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, const Bits
       hidden[i] = hn::Load(kWords, &base[std::min(i, tiles - 1)].words[word]);
       listed[i] = hn::Zero(kWords);
     });
-    for (const Step& step : steps) TakeStep(step, tile, word, hidden, listed);
+    for (const Step& step : steps) {
+      if (word == 0) FetchNext(step, tile, turn % 32);
+      TakeStep(step, tile, word, hidden, listed);
+    }
     ForEachTile([&](size_t i) HWY_ATTR {
       if (i < tiles) hn::Store(hidden[i], kWords, &out.hidden[i * out.stride].words[word]);
       counts[i / 4] = hn::Add(counts[i / 4], hn::ShiftLeftSame(hn::PopulationCount(hidden[i]), 16 * (i % 4)));
@@ -89,13 +124,12 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, const Bits
 }
 
 void RunSteps(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
-              const MaskProgram::Output& out) {
+              const MaskProgram::Output& out, size_t turn) {
   for (size_t done = 0; done < base.size(); done += kTogether) {
     const MaskProgram::Output own{out.hidden + (done * out.stride), out.shown + (done * out.stride),
                                   out.stride};
-    if (base.size() - done < kTogether)
-      return RunTogether(steps, tile + done, &base[done], base.size() - done, own);
-    RunTogether(steps, tile + done, &base[done], kTogether, own);
+    if (base.size() - done < kTogether) return RunTogether(steps, tile + done, base.subspan(done), own, turn);
+    RunTogether(steps, tile + done, base.subspan(done, kTogether), own, turn);
   }
 }
 
@@ -112,6 +146,7 @@ void MaskProgram::Start(size_t first_tile, size_t tiles) {
   first_tile_ = first_tile;
   tiles_ = tiles;
   steps_.clear();
+  bounds_.clear();
   // A thread would else keep, for each query of a pass, the most that any filter has needed.
   masks_.resize(std::min<size_t>(masks_.size(), 1));
   masks_used_ = 0;
@@ -123,8 +158,51 @@ Bits* MaskProgram::NewMasks() {
   return masks_[masks_used_++].data();
 }
 
-void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out) const {
-  HWY_DYNAMIC_DISPATCH(RunSteps)(steps_, tile - first_tile_, base, out);
+void MaskProgram::AddRange(const Step& step, const Condition& condition, std::span<const Value> values) {
+  if (values.empty() || condition.min > values.back() || condition.max < values.front())
+    return Add({.kind = Step::Kind::kHide, .items = step.items});
+  const size_t before = bounds_.size();
+  if (condition.min > values.front())
+    bounds_.emplace_back(values, values, condition.min, steps_.size(), false);
+  if (condition.max < values.back())
+    bounds_.emplace_back(values, values, condition.max + 1, steps_.size(), true);
+  if (bounds_.size() > before) Add(step);
+}
+
+// Returns whether any has more than one value left.
+inline bool MaskProgram::HalveBounds() {
+  size_t most = 0;
+  for (Bound& bound : bounds_) {
+    const size_t half = bound.left.size() / 2;
+    const std::span left = bound.left.subspan(half & -static_cast<size_t>(bound.left[half] < bound.value),
+                                              bound.left.size() - half);
+    __builtin_prefetch(&left[left.size() / 2]);
+    most = std::max(most, left.size());
+    bound.left = left;
+  }
+  return most > 1;
+}
+
+// What is left of each search is the last value that is less. A step's end comes after its first.
+void MaskProgram::SetBounds() {
+  for (const Bound& bound : bounds_) {
+    Step& step = steps_[bound.step];
+    (bound.is_end ? step.end : step.first) = bound.left.data() + 1 - bound.all.data();
+    if (bound.is_end && step.first >= step.end) step.kind = Step::Kind::kHide;
+  }
+  bounds_.clear();
+}
+
+void MaskProgram::FindBounds(std::span<MaskProgram> programs) {
+  for (bool open = true; std::exchange(open, false);) {
+    for (MaskProgram& program : programs) open |= program.HalveBounds();
+  }
+  for (MaskProgram& program : programs) program.SetBounds();
+}
+
+void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out, size_t turn) {
+  if (!bounds_.empty()) FindBounds({this, 1});
+  HWY_DYNAMIC_DISPATCH(RunSteps)(steps_, tile - first_tile_, base, out, turn);
 }
 
 }  // namespace genpin

@@ -1,5 +1,5 @@
-// A filter as steps over the masks of one shard. All values are looked up when it is made, so running it
-// takes a few instructions for a tile.
+// A filter as steps over the masks of one shard. All values are looked up once, so running it takes a few
+// instructions for a tile.
 #pragma once
 
 #include <cstdint>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "search/codes/rotation.h"
+#include "search/filter/filter.h"
 
 namespace genpin {
 
@@ -20,15 +21,17 @@ class MaskProgram {
       kHide,          // `items`
       kList,          // adds `items` to those that are listed
       kHideUnlisted,  // of `items`, and empties the list
-      kHideBelow,     // those of `items` whose number is under `bound`
-      kHideFrom,      // or is not
+      kHideOutside,   // those of `items` whose rank is under `first`, or from `end` on
     };
     Kind kind;
     uint8_t digits = 0;
-    uint32_t bound = 0;  // from 1, and under 2^digits
+    // Both are under 2^digits, and 0 is no bound.
+    uint32_t first = 0;
+    uint32_t end = 0;
+    uint32_t stride = 0;  // from one digit's masks to the next one's
     // Both begin at the program's first tile.
     const Bits* items;
-    const Bits* numbers = nullptr;  // bit-sliced: for each tile, `digits` masks from the lowest digit up
+    const Bits* ranks = nullptr;  // bit-sliced, from the lowest digit up
   };
 
   // Forgets its steps. The next are for these tiles.
@@ -40,8 +43,14 @@ class MaskProgram {
     for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(step.items + i);
     steps_.push_back(step);
   }
+  // Adds a step of kHideOutside whose bounds are the condition's. The ranks are among `values`, which ascend.
+  void AddRange(const Step& step, const Condition& condition, std::span<const Value> values);
   // Empty masks for its tiles and the spare ones, which a step may point to.
   Bits* NewMasks();
+
+  // Looks up the bounds of all their ranges side by side, so that the trips to memory overlap. Run does it
+  // for one program if nobody has.
+  static void FindBounds(std::span<MaskProgram> programs);
 
   // Where the results for consecutive tiles go.
   struct Output {
@@ -50,12 +59,26 @@ class MaskProgram {
     size_t stride;
   };
   // Adds to `base` the items that fail, for as many of its tiles from `tile` on. `base` may be the output.
-  void Run(size_t tile, std::span<const Bits> base, const Output& out) const;
+  // Programs that run in turns share the fetching of the next tiles' ranks.
+  void Run(size_t tile, std::span<const Bits> base, const Output& out, size_t turn = 0);
 
  private:
+  // A binary search for how many of `all` are less than `value`.
+  struct Bound {
+    std::span<const Value> all;
+    std::span<const Value> left;
+    Value value;
+    uint32_t step;
+    bool is_end;
+  };
+
+  bool HalveBounds();
+  void SetBounds();
+
   size_t first_tile_ = 0;
   size_t tiles_ = 0;
   std::vector<Step> steps_;
+  std::vector<Bound> bounds_;  // that the steps still lack
   std::vector<std::vector<Bits>> masks_;
   size_t masks_used_ = 0;
 };

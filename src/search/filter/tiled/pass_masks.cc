@@ -10,7 +10,7 @@ void PassMasks::Start(const Eligibility& every_item, const AttributeIndex& index
   index_ = &index;
   first_tile_ = first_tile;
   tiles_ = tiles;
-  size_ = 0;
+  size_ = filtered_ = 0;
   differ_ = false;
   made_.fill(-static_cast<ptrdiff_t>(kTogether));
 }
@@ -22,8 +22,10 @@ void PassMasks::Add(const Eligibility* base, const Filter& filter) {
   own.filtered = !filter.empty();
   differ_ |= own.filtered || own.base != queries_[0].base;
   if (!own.filtered) return;
-  own.program.Start(first_tile_, tiles_);
-  for (const Condition& condition : filter) index_->Compile(condition, own.program);
+  if (filtered_ == programs_.size()) programs_.emplace_back();
+  MaskProgram& program = programs_[filtered_++];
+  program.Start(first_tile_, tiles_);
+  for (const Condition& condition : filter) index_->Compile(condition, program);
 }
 
 void PassMasks::Make(size_t tile) {
@@ -31,15 +33,17 @@ void PassMasks::Make(size_t tile) {
   stride_ = size_ | 1U;  // or a query's masks would share a set of the cache
   hidden_.resize(std::max(hidden_.size(), 2 * kTogether * stride_));
   shown_.resize(hidden_.size() + kSpare);
+  if (made_[newer_] < 0) MaskProgram::FindBounds(std::span(programs_).first(filtered_));
   newer_ = 1 - newer_;
   made_[newer_] = static_cast<ptrdiff_t>(tile);
   const size_t row = RowOf(tile);
   const size_t tiles = std::min(kTogether, first_tile_ + tiles_ - tile);
-  for (size_t query = 0; query < size_; ++query) {
+  for (size_t query = 0, turn = 0; query < size_; ++query) {
     const Query& own = queries_[query];
     const std::span base = own.base->hidden().subspan(tile, tiles);
     if (own.filtered) {
-      own.program.Run(tile, base, {&hidden_[row + query], &shown_[row + query], stride_});
+      programs_[turn].Run(tile, base, {&hidden_[row + query], &shown_[row + query], stride_}, turn);
+      ++turn;
       continue;
     }
     for (size_t i = 0; i < tiles; ++i) {

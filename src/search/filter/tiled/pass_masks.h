@@ -45,7 +45,6 @@ class PassMasks {
   static constexpr size_t kTogether = MaskProgram::kTogether;
   struct Query {
     const Eligibility* base = nullptr;
-    MaskProgram program;
     bool filtered = false;
   };
 
@@ -63,6 +62,8 @@ class PassMasks {
   size_t stride_ = 0;
   bool differ_ = false;
   std::vector<Query> queries_;
+  std::vector<MaskProgram> programs_;  // of those that are filtered, and spare ones
+  size_t filtered_ = 0;
   std::array<ptrdiff_t, 2> made_{};  // the first tile of each half of the rows
   size_t newer_ = 0;
   std::vector<Bits> hidden_;  // [2 * kTogether, stride_]

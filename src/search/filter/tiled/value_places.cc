@@ -1,11 +1,8 @@
 #include "search/filter/tiled/value_places.h"
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <cstring>
-#include <random>
-
-#include "absl/numeric/int128.h"
 
 namespace genpin {
 namespace {
@@ -13,27 +10,36 @@ namespace {
 // A value with so many items for each tile is common. Its masks then take at most 16 bytes for each.
 constexpr size_t kCommonPerTile = 4;
 // So many places are copied at once, whatever a list's length, which is too uneven to predict.
-constexpr size_t kShortList = 8;
+constexpr size_t kShortList = 16;
 // In place of a place.
 constexpr uint32_t kCommon = UINT32_MAX;
-// So many values go through each stage together, so that their trips to memory overlap.
-constexpr size_t kBurst = 256;
-constexpr size_t kAhead = 24;
+
+using Where = ValueTable::Where;
+
+// `masks` are for `size` places from `first`. Any other place goes to the spare tile after them.
+void MarkAll(std::span<const uint32_t> places, uint32_t first, uint32_t size, Bits* masks) {
+  const auto mark = [=](uint32_t place) {
+    reinterpret_cast<uint64_t*>(masks)[std::min(place - first, size) / 64] |= uint64_t{1} << (place % 64);
+  };
+  // A load may have to wait until the addresses of all earlier stores are known.
+  constexpr size_t kAtOnce = 8;
+  for (; places.size() >= kAtOnce; places = places.subspan(kAtOnce)) {
+    std::array<uint32_t, kAtOnce> some;
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kAtOnce; ++i) some[i] = places[i];
+    asm volatile("" ::: "memory");
+#pragma GCC unroll 8
+    for (const uint32_t place : some) mark(place);
+  }
+  for (const uint32_t place : places) mark(place);
+}
 
 }  // namespace
 
-ValuePlaces::ValuePlaces(size_t distinct, size_t tiles)
-    : tiles_(tiles), seed_(std::mt19937_64(std::random_device()())()), lines_((distinct / 2) + 1) {}
-
-inline size_t ValuePlaces::LineOf(Value value) const {
-  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
-  const absl::uint128 product = absl::uint128(static_cast<uint64_t>(value) ^ seed_) * kOdd;
-  const uint64_t hash = (absl::Uint128High64(product) ^ absl::Uint128Low64(product)) * kOdd;
-  return absl::Uint128High64(absl::uint128(hash) * lines_.size());
-}
+ValuePlaces::ValuePlaces(size_t distinct, size_t tiles) : tiles_(tiles), table_(distinct) {}
 
 void ValuePlaces::Add(Value value, std::span<const uint32_t> places) {
-  Where where{~places.front(), ~places.back()};
+  Where where{~places.front(), places.size() == 1 ? 0 : ~places.back()};
   if (places.size() > 2) {
     where.first = places_.size();
     if (places.size() >= kCommonPerTile * tiles_) {
@@ -46,12 +52,7 @@ void ValuePlaces::Add(Value value, std::span<const uint32_t> places) {
     }
     where.second = places_.size();
   }
-  size_t number = LineOf(value);
-  while (lines_[number].wheres.back() != 0) number = (number + 1) % lines_.size();
-  Line& line = lines_[number];
-  const size_t slot = std::ranges::find(line.wheres, 0) - line.wheres.begin();
-  line.values[slot] = value;
-  line.wheres[slot] = std::bit_cast<uint64_t>(where);
+  table_.Add(value, where);
 }
 
 void ValuePlaces::Finish() {
@@ -61,45 +62,22 @@ void ValuePlaces::Finish() {
   masks_.shrink_to_fit();
 }
 
-inline ValuePlaces::Where ValuePlaces::Find(Value value, size_t line) const {
-  for (;; line = line + 1 == lines_.size() ? 0 : line + 1) {
-    const auto& [values, wheres] = lines_[line];
-    uint64_t where = 0;
-    for (size_t i = 0; i < values.size(); ++i)
-      where |= wheres[i] & -static_cast<uint64_t>(values[i] == value);
-    if ((where | static_cast<uint64_t>(wheres.back() == 0)) != 0) return std::bit_cast<Where>(where);
-  }
-}
-
 void ValuePlaces::Compile(std::span<const Value> values, MaskProgram::Step::Kind kind,
                           MaskProgram& program) const {
   const size_t tiles = program.tiles();
   const auto first_place = static_cast<uint32_t>(program.first_tile() * kTileItems);
   const auto size = static_cast<uint32_t>(tiles * kTileItems);
   Bits* marked = nullptr;
-  // Those of other slices go to the first of the spare tiles.
   const auto mark = [&](std::span<const uint32_t> places) {
     if (marked == nullptr && !places.empty()) marked = program.NewMasks();
-    for (Bits* const masks = marked; const uint32_t place : places)
-      Mark(masks[std::min((place - first_place) / kTileItems, tiles)], place);
+    MarkAll(places, first_place, size, marked);
   };
+  constexpr size_t kBurst = ValueTable::kMostProbes;
   for (size_t done = 0; done < values.size(); done += kBurst) {
-    const std::span some = values.subspan(done, std::min(kBurst, values.size() - done));
-    std::array<uint32_t, kBurst> lines;
-    const auto fetch = [&](size_t i) { __builtin_prefetch(&lines_[lines[i] = LineOf(some[i])]); };
-    for (size_t i = 0; i < std::min(kAhead, some.size()); ++i) fetch(i);
     std::array<uint32_t, kBurst * kShortList> gathered;
-    std::array<Where, kBurst> lists;
-    size_t count = 0;
-    size_t listed = 0;
-    for (size_t i = 0; i < some.size(); ++i) {
-      if (i + kAhead < some.size()) fetch(i + kAhead);
-      const auto [first, second] = lists[listed] = Find(some[i], lines[i]);
-      gathered[count] = ~first;
-      gathered[count + 1] = ~second;
-      count += static_cast<size_t>(first > second) + static_cast<size_t>(first > second - 1);
-      listed += static_cast<size_t>(first < second);
-    }
+    std::array<Where, kBurst + ValueTable::kSpare> lists;
+    auto [count, listed] = table_.Find(values.subspan(done, std::min(kBurst, values.size() - done)),
+                                       gathered.data(), lists.data());
     for (const Where list : std::span(lists).first(listed)) {
       __builtin_prefetch(&places_[list.first]);
       __builtin_prefetch(&places_[list.first + kShortList - 1]);

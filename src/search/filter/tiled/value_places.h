@@ -1,18 +1,17 @@
 // Which items have each value of one attribute.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "search/filter/attributes.h"
 #include "search/filter/tiled/mask_program.h"
+#include "search/filter/tiled/value_table.h"
 
 namespace genpin {
 
-// Every shard looks up every listed value, in a table that has left the cache since its last pass. So one
-// line has a value together with its first places. Thread-safe once all values are added.
+// Thread-safe once all values are added.
 class ValuePlaces {
  public:
   ValuePlaces(size_t distinct, size_t tiles);
@@ -24,24 +23,8 @@ class ValuePlaces {
   void Compile(std::span<const Value> values, MaskProgram::Step::Kind kind, MaskProgram& program) const;
 
  private:
-  // If the first is less, they bound a part of `places_`. Or else they are the complements of a value's only
-  // places, so that zeros stand for none.
-  struct Where {
-    uint32_t first;
-    uint32_t second;
-  };
-  // A value that finds its line full goes to the next.
-  struct alignas(64) Line {
-    std::array<Value, 4> values{};
-    std::array<uint64_t, 4> wheres{};
-  };
-
-  size_t LineOf(Value value) const;
-  Where Find(Value value, size_t line) const;
-
   size_t tiles_;
-  uint64_t seed_;  // uploaders choose values, and could else make them collide
-  std::vector<Line> lines_;
+  ValueTable table_;
   std::vector<uint32_t> places_;  // a common value has kCommon and the number of its masks
   std::vector<Bits> masks_;       // [common values, tiles]
 };
