@@ -37,7 +37,7 @@ class ItemRun {
  private:
   static constexpr int64_t kSetItems = 3;
 
-  struct Party {
+  struct Actor {
     Process& process;
     Etcd& etcd;
     ItemLog log;
@@ -53,8 +53,8 @@ class ItemRun {
     Scheduler& scheduler = world_.scheduler;
     world_.fault_chance = scheduler.Share() * scheduler.Share() / 20;
     for (size_t stream = 0; stream < kRuns.size(); ++stream) {
-      Spawn([=, this](Party& party) { Write(party, stream); });
-      Spawn([=, this](Party& party) { Follow(party, stream); });
+      Spawn([=, this](Actor& actor) { Write(actor, stream); });
+      Spawn([=, this](Actor& actor) { Follow(actor, stream); });
     }
     std::array leaders = {Spawn(Lead), Spawn(Lead)};
     std::array keepers = {Spawn(KeepUp), Spawn(KeepUp)};
@@ -73,13 +73,13 @@ class ItemRun {
     return outcome_;
   }
 
-  std::shared_ptr<Process> Spawn(const std::function<void(Party&)>& body) {
-    const auto process = std::make_shared<Process>(world_.scheduler, "a party", 1);
+  std::shared_ptr<Process> Spawn(const std::function<void(Actor&)>& body) {
+    const auto process = std::make_shared<Process>(world_.scheduler, "an actor", 1);
     const std::shared_ptr<Etcd> etcd = world_.ConnectEtcd(*process);
     const std::shared_ptr<Store> store = world_.ConnectStore(*process);
     world_.scheduler.Spawn(process, [=] {
-      Party party{*process, *etcd, ItemLog(StoreLayout(*store))};
-      body(party);
+      Actor actor{*process, *etcd, ItemLog(StoreLayout(*store))};
+      body(actor);
     });
     return process;
   }
@@ -88,27 +88,27 @@ class ItemRun {
     if (!holds && outcome_.violation.empty()) outcome_.violation = otherwise;
   }
 
-  static void Lead(Party& party) {
-    ItemWriter writer(party.etcd, party.log.catalog(), party.process);
-    for (;; party.process.Sleep(1ms * (party.process.Random() % 1000)))
+  static void Lead(Actor& actor) {
+    ItemWriter writer(actor.etcd, actor.log.catalog(), actor.process);
+    for (;; actor.process.Sleep(1ms * (actor.process.Random() % 1000)))
       writer.Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }).IgnoreError();
   }
 
-  static void KeepUp(Party& party) {
+  static void KeepUp(Actor& actor) {
     std::vector<KeptGeneration> kept;
     for (const std::string_view run : kRuns) kept.emplace_back().index.set_training_run(run);
-    ItemTrimmer trimmer(party.etcd, party.log.catalog(), party.process, kGrace);
-    for (;; party.process.Sleep(3s)) {
-      const pb::ItemLogHead head = party.log.ReadHead(party.etcd).value_or(pb::ItemLogHead());
-      for (const pb::ItemStream& stream : head.entry().streams()) PackStream(party.log, stream).IgnoreError();
+    ItemTrimmer trimmer(actor.etcd, actor.log.catalog(), actor.process, kGrace);
+    for (;; actor.process.Sleep(3s)) {
+      const pb::ItemLogHead head = actor.log.ReadHead(actor.etcd).value_or(pb::ItemLogHead());
+      for (const pb::ItemStream& stream : head.entry().streams()) PackStream(actor.log, stream).IgnoreError();
       trimmer.Sweep([&] { return kept; }).IgnoreError();
     }
   }
 
   static int64_t IdOf(size_t stream, int64_t number) { return stream == 0 ? number % kSetItems : number; }
 
-  void Write(Party& party, size_t stream) {
-    for (int64_t number = 1;; ++number, party.process.Sleep(10ms)) {
+  void Write(Actor& actor, size_t stream) {
+    for (int64_t number = 1;; ++number, actor.process.Sleep(10ms)) {
       pb::ItemChange change;
       change.set_training_run(kRuns[stream]);
       change.set_dim(stream);
@@ -123,7 +123,7 @@ class ItemRun {
       column.add_values(number);
       const uint64_t before = highest_;
       const absl::StatusOr<uint64_t> position =
-          ItemClient(party.etcd, party.log.catalog(), party.process).Append(change, party.process.Now() + 3s);
+          ItemClient(actor.etcd, actor.log.catalog(), actor.process).Append(change, actor.process.Now() + 3s);
       if (!position.ok()) continue;
       world_.scheduler.Trace("%d of stream %d is acknowledged at %d", number, stream, *position);
       Require(*position > before, "a position has not grown");
@@ -133,24 +133,24 @@ class ItemRun {
     }
   }
 
-  void Follow(Party& party, size_t stream) {
+  void Follow(Actor& actor, size_t stream) {
     for (Reading reading;;
-         party.process.Sleep(world_.scheduler.UpTo(world_.scheduler.Chance(0.05) ? 40s : 2s))) {
+         actor.process.Sleep(world_.scheduler.UpTo(world_.scheduler.Chance(0.05) ? 40s : 2s))) {
       if (world_.scheduler.Chance(0.2)) reading = {};
-      const absl::Status status = Advance(party, stream, reading);
+      const absl::Status status = Advance(actor, stream, reading);
       Require(status.ok() || absl::IsUnavailable(status), status.message());
     }
   }
 
-  absl::Status Advance(Party& party, size_t number, Reading& reading) {
+  absl::Status Advance(Actor& actor, size_t number, Reading& reading) {
     const uint64_t due = highest_;
-    ASSIGN_OR_RETURN(const pb::ItemLogHead head, party.log.ReadHead(party.etcd));
+    ASSIGN_OR_RETURN(const pb::ItemLogHead head, actor.log.ReadHead(actor.etcd));
     Require(head.position() >= due, "the head lacks what was acknowledged");
     const pb::ItemStream& stream = StreamOf(head, kRuns[number]);
     ASSIGN_OR_RETURN(
         const std::vector<SegmentName> names,
-        party.log.ListSegments(stream, reading.last.position, {.resuming = reading.last.position > 0}));
-    const absl::Status read = party.log.ReadSegments(stream, names, [&](const pb::ItemSegment& segment) {
+        actor.log.ListSegments(stream, reading.last.position, {.resuming = reading.last.position > 0}));
+    const absl::Status read = actor.log.ReadSegments(stream, names, [&](const pb::ItemSegment& segment) {
       for (const pb::ItemBatch& batch : segment.batches()) {
         Require(std::cmp_equal(batch.vectors_size(), number), "a vector is under another run");
         reading.values[batch.ids(0)] = batch.columns(0).values(0);
