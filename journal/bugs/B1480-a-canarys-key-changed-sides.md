@@ -11,6 +11,4 @@ Each answer was right for the generation that it named.
 
 **Test.** `FallsBack.OnlyIfTheCanarysTowerWasAsked`.
 
-## Found with it, and open
-
-A route's arm that grows from 10% to 50% and shrinks to 10% again keeps none of its first keys. No promise forbids that, but it spoils an experiment.
+[B1580](B1580-an-arm-lost-its-first-keys.md) was found with it.

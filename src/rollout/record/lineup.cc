@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <utility>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_format.h"
@@ -36,6 +38,71 @@ absl::StatusOr<std::map<std::string, uint32_t>> PlacesFor(const pb::Lineup& line
   if (total == kRoutePlaces) return places;
   return absl::InvalidArgumentError(
       absl::StrCat("the shares add up to ", 100 * total / kRoutePlaces, " percent, and not to 100"));
+}
+
+struct Place {
+  uint32_t number = 0;
+  std::string model;  // empty if it has none
+  std::string giver;  // empty if it has only had one
+};
+
+// Those that have been longest with their model come first. `route` is null for a new one.
+std::vector<Place> BySeniority(const pb::Route* route) {
+  std::vector<Place> places(kRoutePlaces);
+  for (uint32_t number = 0; number < kRoutePlaces; ++number)
+    places[number] = {number, route == nullptr ? "" : ModelAt(*route, number)};
+  if (route == nullptr) return places;
+  std::vector<size_t> turn(kRoutePlaces);
+  for (size_t turns = 0; const pb::Route::Handover& handover : route->handovers()) {
+    const int step = handover.first() < handover.last() ? 1 : -1;
+    for (uint32_t number = handover.first(); number < kRoutePlaces && number != handover.last() + step;
+         number += step) {
+      turn[number] = ++turns;
+      places[number].giver = handover.giver();
+    }
+  }
+  std::ranges::stable_sort(places, {}, [&](const Place& place) { return turn[place.number]; });
+  return places;
+}
+
+// Each arm is a stack: it gives up its newest places, and those return to their givers if they grow.
+void Redeal(std::vector<Place>& places, std::map<std::string, uint32_t> owed) {
+  const auto take = [&](const std::string& model) {
+    const auto found = owed.find(model);
+    if (found == owed.end() || found->second == 0) return false;
+    --found->second;
+    return true;
+  };
+  std::vector<Place> freed;
+  for (Place& place : std::exchange(places, {})) (take(place.model) ? places : freed).push_back(place);
+  std::ranges::reverse(freed);
+  for (Place& place : freed) place = {place.number, take(place.giver) ? place.giver : "", place.model};
+  for (Place& place : freed) {
+    for (const std::string& model : std::views::keys(owed)) {
+      if (place.model.empty() && take(model)) place.model = model;
+    }
+    places.push_back(place);
+  }
+}
+
+// The inverse of BySeniority.
+void Describe(std::vector<Place> places, pb::Route& route) {
+  for (pb::Route::Handover* last = nullptr; const Place& place : places) {
+    if (place.giver.empty()) continue;
+    if (last == nullptr || last->giver() != place.giver ||
+        std::abs(int64_t{last->last()} - place.number) != 1) {
+      last = route.add_handovers();
+      last->set_first(place.number);
+      last->set_giver(place.giver);
+    }
+    last->set_last(place.number);
+  }
+  std::ranges::sort(places, {}, &Place::number);
+  for (const Place& place : places) {
+    if (place.number == 0 || place.model != route.stretches().rbegin()->model())
+      route.add_stretches()->set_model(place.model);
+    route.mutable_stretches()->rbegin()->set_end(place.number + 1);
+  }
 }
 
 }  // namespace
@@ -112,22 +179,12 @@ absl::Status SetRoute(pb::Lineup& lineup, std::string_view name, std::span<const
   if (before == nullptr && lineup.routes_size() >= kMostRoutes)
     return absl::FailedPreconditionError(
         absl::StrCat("a cluster has at most ", kMostRoutes, " routes; delete one first"));
-  std::vector<std::string_view> owners(kRoutePlaces);
-  const auto offer = [&](uint32_t place, const std::string& model) {
-    if (!owners[place].empty() || owed[model] == 0) return;
-    --owed[model];
-    owners[place] = model;
-  };
-  for (uint32_t place = 0; before != nullptr && place < kRoutePlaces; ++place)
-    offer(place, ModelAt(*before, place));
+  std::vector<Place> places = BySeniority(before);
+  Redeal(places, std::move(owed));
   pb::Route route;
   route.set_name(name);
   route.set_largest(std::ranges::max(arms, {}, &RouteArm::percent).model);
-  for (uint32_t place = 0; place < kRoutePlaces; ++place) {
-    for (const RouteArm& arm : arms) offer(place, arm.model);
-    if (place == 0 || owners[place] != owners[place - 1]) route.add_stretches()->set_model(owners[place]);
-    route.mutable_stretches()->rbegin()->set_end(place + 1);
-  }
+  Describe(std::move(places), route);
   RETURN_IF_ERROR(DeleteRoute(lineup, name));
   *lineup.add_routes() = std::move(route);
   std::ranges::sort(*lineup.mutable_routes(), {}, &pb::Route::name);

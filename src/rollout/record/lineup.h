@@ -40,7 +40,8 @@ std::map<std::string, uint32_t> PlacesOf(const pb::Route& route);
 // store keeps its floor.
 absl::Status AddModel(pb::Lineup& lineup, std::string_view name);
 absl::Status DeleteModel(pb::Lineup& lineup, std::string_view name);
-// Only arms that shrink lose keys, whatever becomes of the others.
+// Only arms that shrink lose keys, whatever becomes of the others, and they lose their newest. Setting the
+// last shares again gives every key its arm back.
 absl::Status SetRoute(pb::Lineup& lineup, std::string_view name, std::span<const RouteArm> arms);
 absl::Status DeleteRoute(pb::Lineup& lineup, std::string_view name);
 

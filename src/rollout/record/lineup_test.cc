@@ -18,6 +18,16 @@ class Lineup : public testing::Test {
   absl::Status Set(const std::vector<RouteArm>& arms, const char* name = "feed") {
     return SetRoute(lineup, name, arms);
   }
+  // Gives `default` the rest, and returns each place's model.
+  std::vector<std::string> Ramp(std::vector<RouteArm> arms) {
+    double rest = 100;
+    for (const RouteArm& arm : arms) rest -= arm.percent;
+    arms.insert(arms.begin(), {"default", rest});
+    EXPECT_EQ(Set(arms), absl::OkStatus());
+    std::vector<std::string> models(kRoutePlaces);
+    for (uint32_t place = 0; place < kRoutePlaces; ++place) models[place] = ModelAt(lineup.routes(0), place);
+    return models;
+  }
 
   pb::Lineup lineup;
 };
@@ -38,6 +48,42 @@ TEST_F(Lineup, OnlyAnArmThatShrinksLosesKeys) {
       const std::string& owner = ModelAt(before, place);
       ASSERT_TRUE(owner == ModelAt(lineup.routes(0), place) || has[owner] < had[owner]);
     }
+  }
+}
+
+TEST_F(Lineup, BetweenTwoArmsAShareAlwaysMeansTheSameKeys) {
+  std::mt19937 random(1);
+  std::map<double, std::vector<std::string>> first = {{10, Ramp({{"a", 10}})}};
+  for (int change = 0; change < 40; ++change) {
+    const auto percent = static_cast<double>(10 * (random() % 11));
+    const std::vector<std::string> models = Ramp({{"a", percent}});
+    ASSERT_TRUE(first.try_emplace(percent, models).first->second == models) << percent;
+    ASSERT_LE(lineup.routes(0).handovers_size(), 10);
+  }
+}
+
+TEST_F(Lineup, AnArmKeepsItsFirstKeysWhoeverGivesAndTakesTheOthers) {
+  Ramp({{"b", 20}});
+  const std::vector<std::string> first = Ramp({{"a", 10}, {"b", 10}});
+  Ramp({{"a", 50}, {"b", 10}});
+  const std::vector<std::string> last = Ramp({{"a", 10}, {"b", 50}});
+  for (uint32_t place = 0; place < kRoutePlaces; ++place) ASSERT_EQ(first[place] == "a", last[place] == "a");
+}
+
+TEST_F(Lineup, GoingBackUndoesAChangeEvenIfItWasRepeated) {
+  ASSERT_EQ(AddModel(lineup, "c"), absl::OkStatus());
+  std::mt19937 random(1);
+  const auto draw = [&] {
+    const auto percent = [&] { return static_cast<double>(random() % 3333) / 100; };
+    return std::vector<RouteArm>{{"a", percent()}, {"b", percent()}, {"c", percent()}};
+  };
+  for (int change = 0; change < 15; ++change) {
+    const std::vector<RouteArm> meant = draw();
+    const std::vector<RouteArm> mistaken = draw();
+    const std::vector<std::string> before = Ramp(meant);
+    const std::vector<std::string> between = Ramp(mistaken);
+    ASSERT_TRUE(Ramp(mistaken) == between);
+    ASSERT_TRUE(Ramp(meant) == before);
   }
 }
 
