@@ -93,7 +93,9 @@ Each began with an empty log, and the worst acknowledgement took 0.71 s, so the 
 
 ## What is left
 
-- The last value of each changed attribute of each item stays in every replica's memory, since an id may be added later, and an export without `--position` may come.
+- A generation no longer keeps the changes that its export reflects, but for ids that it lacks and whose home shard the replica holds. Those may be added later, and no addition may undo a change.
+  So the values of expired videos still gather, at 80 bytes each, divided among a row's replicas. Forgetting them would serve a video under its old age rating if its addition came after an export and the change before.
+  A sorted file on disk would bound the memory. It needs checksums and a look-up for each addition, and is not built. The store keeps all last values, as an export without `--position` may come.
 - The gateway's sample lacks added items and changed values, so thresholds are lower than they need be.
 - At most a third of a set's copies are passed over for lagging, as for slowness.
 - A repeated addition counts against the memory for 10 s, although replicas drop it. So with no room left, a repeat is refused too.

@@ -8,13 +8,16 @@ size_t AttributeChanges::size() const {
   return values;
 }
 
-void AttributeChanges::Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes) {
+void AttributeChanges::Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes,
+                            absl::FunctionRef<bool(int64_t id)> wanted) {
   for (size_t number = 0; number < changed_.size(); ++number) {
     const auto own = schema_.begin() + static_cast<int>(number);
     if (!FindAttribute(changes.schema, own->name())) continue;
     const Column column = changes.Under(Schema(own, own + 1), ids.size()).columns[0];
-    for (size_t item = 0; item < ids.size(); ++item)
-      changed_[number][ids[item]] = {position, {column[item].begin(), column[item].end()}};
+    for (size_t item = 0; item < ids.size(); ++item) {
+      if (wanted(ids[item]))
+        changed_[number][ids[item]] = {position, {column[item].begin(), column[item].end()}};
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "search/filter/tiled/attribute_index.h"
 
 namespace genpin {
@@ -22,7 +23,9 @@ class AttributeChanges {
   size_t size() const;
 
   // Call in the log's order. A value that the schema's type cannot hold becomes kUnreadable.
-  void Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes);
+  void Note(
+      uint64_t position, std::span<const int64_t> ids, const Attributes& changes,
+      absl::FunctionRef<bool(int64_t id)> wanted = [](int64_t) { return true; });
   // Takes later ones.
   void Absorb(AttributeChanges later);
 

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kMasksKept = 16;
 // A reader that is far behind shows its progress in parts of this size, which are quick to build.
 constexpr size_t kItemsAtOnce = 1 << 15;
-constexpr std::chrono::seconds kPatienceWithListing{2};
+constexpr std::chrono::seconds kPatienceWithStore{2};
 
 bool IsTail(const std::shared_ptr<const AddedPart>& part) { return part->items().size() < kTailItems; }
 
@@ -90,10 +90,7 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   ASSIGN_OR_RETURN(const std::vector<SegmentName> unread, ListUnread(stream));
   if (!unread.empty() && stream.dim() != index().dim())
     return absl::DataLossError("the item log has vectors of another size for this training run");
-  if (!unread.empty() && !in_catalog_) {
-    const auto local = [&](std::string_view digest) { return DiskCache(data_dir_).OpenFile(digest); };
-    ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards_, local));
-  }
+  if (!unread.empty()) RETURN_IF_ERROR(ReadCatalog());
   auto next = unread.begin();
   const auto fetch = [&](const SegmentName& name) { return Fetch(stream.training_run(), name); };
   RETURN_IF_ERROR(ItemLog::FetchSegments(unread, fetch, [&](const pb::ItemSegment& segment) {
@@ -103,6 +100,18 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
     return taken_.size() >= kItemsAtOnce ? Show(last_.position, takedowns) : absl::OkStatus();
   }));
   return Show(head.position(), takedowns);
+}
+
+absl::Status AddedShards::ReadCatalog() {
+  if (in_catalog_) return absl::OkStatus();
+  const auto local = [&](std::string_view digest) { return DiskCache(data_dir_).OpenFile(digest); };
+  ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards_, local));
+  return absl::OkStatus();
+}
+
+bool AddedShards::MayBeAdded(int64_t id) const {
+  advancing_.AssertHeld();
+  return Holds(id) && !(in_catalog_ && std::ranges::binary_search(*in_catalog_, id));
 }
 
 absl::StatusOr<pb::ItemSegment> AddedShards::Fetch(std::string_view run, const SegmentName& name) const {
@@ -116,7 +125,7 @@ absl::StatusOr<pb::ItemSegment> AddedShards::Fetch(std::string_view run, const S
 // The store's packs are shorter than what the disk has gathered, so they come first.
 absl::StatusOr<std::vector<SegmentName>> AddedShards::ListAllChanges(const pb::ItemStream& stream) const {
   {
-    const StoreDeadline deadline(kPatienceWithListing);
+    const StoreDeadline deadline(kPatienceWithStore);
     if (auto chain = log_.ListSegments(stream, 0); chain.ok()) return chain;
   }
   return log_.ListSegments(stream, 0, {.at_hand = changes_shelf_.Names()});
@@ -132,13 +141,19 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
     ASSIGN_OR_RETURN(unread, ListAllChanges(stream));
   }
   if (unread.empty()) return absl::OkStatus();
+  if (last_change_.position == 0 && index().position() > 0) {
+    const StoreDeadline deadline(kPatienceWithStore);
+    ReadCatalog().IgnoreError();  // here it only saves memory
+  }
   AttributeChanges later(index().attributes());
   const auto fetch = [&](const SegmentName& name) { return Fetch("", name); };
   RETURN_IF_ERROR(ItemLog::FetchSegments(unread, fetch, [&](const pb::ItemSegment& segment) -> absl::Status {
     for (const pb::ItemBatch& batch : segment.batches()) {
       ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
-      recent_.Note(PositionOf(segment, batch), batch.ids());
-      later.Note(PositionOf(segment, batch), batch.ids(), attributes);
+      const uint64_t position = PositionOf(segment, batch);
+      recent_.Note(position, batch.ids());
+      later.Note(position, batch.ids(), attributes,
+                 [&](int64_t id) { return position > index().position() || MayBeAdded(id); });
     }
     return absl::OkStatus();
   }));
@@ -185,7 +200,7 @@ absl::Status AddedShards::Take(const pb::ItemSegment& segment, uint64_t after) {
     const Attributes attributes = given.Under(index().attributes(), ids.size());
     for (size_t row = 0; row < ids.size(); ++row) {
       const int64_t id = ids[row];
-      if (!Holds(id) || std::ranges::binary_search(*in_catalog_, id) || !added_.insert(id).second) continue;
+      if (!MayBeAdded(id) || !added_.insert(id).second) continue;
       const float* const vector = batch.vectors().data() + (row * dim);
       recent_.Note(PositionOf(segment, batch), {&id, 1});
       taken_.ids.push_back(id);

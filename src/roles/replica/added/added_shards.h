@@ -72,6 +72,9 @@ class AddedShards {
  private:
   const pb::IndexDescription& index() const { return manifest_->index(); }
   bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }
+  absl::Status ReadCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  // False if it belongs elsewhere, or is known to be in the catalog. Needs `advancing_`.
+  bool MayBeAdded(int64_t id) const;
   absl::StatusOr<pb::ItemSegment> Fetch(std::string_view run, const SegmentName& name) const;
   absl::StatusOr<std::vector<SegmentName>> ListAllChanges(const pb::ItemStream& stream) const;
   absl::Status ReadChanges(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
@@ -94,10 +97,10 @@ class AddedShards {
   absl::Mutex advancing_;
   SegmentName last_ ABSL_GUARDED_BY(advancing_);  // that was taken
   AddedRows taken_ ABSL_GUARDED_BY(advancing_);   // and is not yet in a part
-  // The ids that belong here, and that the catalog has on any shard. Read with the first addition.
+  // The ids that belong here, and that the catalog has on any shard. Read when first needed.
   std::optional<std::vector<int64_t>> in_catalog_ ABSL_GUARDED_BY(advancing_);
   absl::flat_hash_set<int64_t> added_ ABSL_GUARDED_BY(advancing_);
-  // All of them, since an id may be added later, and no addition undoes one.
+  // Those after the export's position. Earlier ones only of ids that may be added, as no addition undoes one.
   AttributeChanges changes_ ABSL_GUARDED_BY(advancing_){index().attributes()};
   SegmentName last_change_ ABSL_GUARDED_BY(advancing_);
   std::vector<std::weak_ptr<const LoadedShard>> attached_ ABSL_GUARDED_BY(advancing_);

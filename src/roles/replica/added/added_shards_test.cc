@@ -165,6 +165,20 @@ TEST_F(AddedShardsTest, AnExportsPositionHidesWhatCameBeforeButNoAdditionUndoesA
     EXPECT_EQ(rating, id < 10 ? 0 : 5 + std::min<Value>(id / 10, 3)) << id;
 }
 
+TEST_F(AddedShardsTest, AnExportFreesTheChangesThatItReflectsButForIdsThatMayBeAddedHere) {
+  Write("", Ids(0, kCatalog), 5);
+  manifest->mutable_index()->set_position(Write("", Ids(300, 50), 5));
+  Write("", Ids(0, 7), 6);
+  Pack();
+  AddedShards added(reader, manifest, own);
+  CHECK_OK(Advance(added));
+  const Rated remembered = Due(Ids(300, 50), 5, own);
+  EXPECT_EQ(added.bytes(), (7 + remembered.size()) * AttributeChanges::kBytesEach);
+  Write("run", Ids(300, 50), 1);
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(Held(added), remembered);
+}
+
 TEST_F(AddedShardsTest, StopsAtALostSegmentAndStartsOverIfTheStoreIsSetBack) {
   AddedShards added(reader, manifest, own);
   Write("run", Ids(200, 50), 1);
