@@ -8,7 +8,7 @@
 #include "rollout/items/item_packer.h"
 #include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
-#include "simulation/item_log_world.h"
+#include "simulation/services.h"
 #include "simulation/test_seeds.h"
 
 namespace genpin::simulation {
@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 
 constexpr std::array<std::string_view, 3> kRuns = {"", "a", "b"};
 constexpr Duration kStormy = 70s;
-constexpr Duration kGrace = 5 * ItemLogWorld::kLongestDelay;
+constexpr Duration kGrace = 5 * Services::kLongestDelay;
 
 struct ItemOutcome {
   uint64_t seed = 0;
@@ -30,7 +30,7 @@ struct ItemOutcome {
 // Each stream has a client, which counts up. It adds each number as an id, or sets it as an item's value.
 class ItemRun {
  public:
-  static ItemOutcome Simulate(uint64_t seed, ItemLogBug bug, std::string* trace) {
+  static ItemOutcome Simulate(uint64_t seed, ServiceBug bug, std::string* trace) {
     return ItemRun(seed, bug, trace).Play();
   }
 
@@ -47,7 +47,7 @@ class ItemRun {
     std::map<int64_t, int64_t> values;  // by id
   };
 
-  ItemRun(uint64_t seed, ItemLogBug bug, std::string* trace) : world_(seed, bug, trace), outcome_{seed} {}
+  ItemRun(uint64_t seed, ServiceBug bug, std::string* trace) : world_(seed, bug, trace), outcome_{seed} {}
 
   ItemOutcome Play() {
     Scheduler& scheduler = world_.scheduler;
@@ -168,7 +168,7 @@ class ItemRun {
     return absl::OkStatus();
   }
 
-  ItemLogWorld world_;
+  Services world_;
   ItemOutcome outcome_;
   std::array<std::vector<std::pair<int64_t, uint64_t>>, kRuns.size()> acknowledged_;  // numbers and positions
   uint64_t highest_ = 0;
@@ -177,7 +177,7 @@ class ItemRun {
 TEST(ItemLogSimulationTest, WhatIsAcknowledgedIsReadAtItsPositionAndNeverUndone) {
   size_t packs_read = 0;
   for (const ItemOutcome& outcome :
-       Play(ItemRun::Simulate, 1, Setting("GENPIN_ITEM_SEEDS").value_or(50), ItemLogBug::kNone)) {
+       Play(ItemRun::Simulate, 1, Setting("GENPIN_ITEM_SEEDS").value_or(50), ServiceBug::kNone)) {
     EXPECT_EQ(outcome.violation, "") << "GENPIN_SEED=" << outcome.seed;
     packs_read += outcome.packs_read;
   }
@@ -185,7 +185,7 @@ TEST(ItemLogSimulationTest, WhatIsAcknowledgedIsReadAtItsPositionAndNeverUndone)
 }
 
 TEST(ItemLogSimulationTest, FindsPlantedBugs) {
-  for (const ItemLogBug bug : {ItemLogBug::kStoreOverwrites, ItemLogBug::kNoGate}) {
+  for (const ServiceBug bug : {ServiceBug::kStoreOverwrites, ServiceBug::kNoGate}) {
     uint64_t seed = 1;
     while (ItemRun::Simulate(seed, bug, nullptr).violation.empty())
       ASSERT_LT(++seed, 1000) << static_cast<int>(bug);

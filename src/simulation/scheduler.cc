@@ -23,6 +23,14 @@ void Scheduler::After(Duration delay, std::function<void()> event) {
   events_.emplace(now_ + delay, std::move(event));
 }
 
+void Scheduler::Every(Duration longest_gap, Instant end, const std::function<void()>& event) {
+  After(UpTo(longest_gap), [=, this] {
+    if (now_ >= end) return;
+    event();
+    Every(longest_gap, end, event);
+  });
+}
+
 void Scheduler::Spawn(const std::shared_ptr<Process>& process, std::function<void()> body) {
   Fiber& fiber =
       fibers_.emplace_back(process, std::move(body), std::make_unique_for_overwrite<char[]>(kStackBytes));

@@ -42,6 +42,8 @@ class Scheduler {
   }
 
   void After(Duration delay, std::function<void()> event);
+  // At random times before `end`.
+  void Every(Duration longest_gap, Instant end, const std::function<void()>& event);
   // Runs `body` as a thread of `process`.
   void Spawn(const std::shared_ptr<Process>& process, std::function<void()> body);
   // Runs events until `end`, or until `done`.

@@ -61,18 +61,18 @@ class Run {
     if (!storm.canaries && scheduler_.Chance(0.4)) BeginTraffic(storm.length);
     if (storm.canaries) {
       world_.flaw_chance = world_.rate > 0 ? 0.2 : 0;
-      Every(50s, calm, [this] { StartPromote(world_); });
-      Every(50s, calm, [this] { StartRetreat(world_); });
+      scheduler_.Every(50s, calm, [this] { StartPromote(world_); });
+      scheduler_.Every(50s, calm, [this] { StartRetreat(world_); });
     }
     scheduler_.Chance(0.1) ? BeginStraggler() : BeginStorm(calm);
     if (storm.copies) {
-      Every(24s, calm, [this] { world_.copies.push_back(world_.store); });
-      Every(20s, calm, [this] { UseACopy(); });
+      scheduler_.Every(24s, calm, [this] { world_.copies.push_back(world_.store); });
+      scheduler_.Every(20s, calm, [this] { UseACopy(); });
     }
     if (storm.takedowns) {
       world_.weather.held_up = 0.02 * scheduler_.Share();
-      Every(3s, calm, [this] { TakeDown(); });
-      Every(20s, calm, [this] { both_lead_until_ = FaultEnd(); });
+      scheduler_.Every(3s, calm, [this] { TakeDown(); });
+      scheduler_.Every(20s, calm, [this] { both_lead_until_ = FaultEnd(); });
     }
     scheduler_.Run(calm, [&] { return world_.checker.failed(); });
 
@@ -112,7 +112,7 @@ class Run {
       nodes_.push_back(&lives_.emplace_back(world_, config_, name, std::nullopt));
     }
     for (size_t index = 0; index < kControllers; ++index) StartController(index);
-    Every(4s, Instant::max(), [this] { Supervise(); });
+    scheduler_.Every(4s, Instant::max(), [this] { Supervise(); });
   }
 
   void Publish() { StartPublish(world_, reshards_ && scheduler_.Chance(0.5) ? kOtherShards : kShards); }
@@ -171,14 +171,6 @@ class Run {
     for (size_t index = 0; index < kControllers; ++index) {
       if (!controllers_[index]->process().alive()) StartController(index);
     }
-  }
-
-  void Every(Duration longest_gap, Instant end, const std::function<void()>& action) {
-    scheduler_.After(scheduler_.UpTo(longest_gap), [=, this] {
-      if (scheduler_.now() >= end) return;
-      action();
-      Every(longest_gap, end, action);
-    });
   }
 
   Process& AnyProcess() {
@@ -252,9 +244,9 @@ class Run {
     };
 
     Publish();
-    Every(24s, end, [this] { Publish(); });
+    scheduler_.Every(24s, end, [this] { Publish(); });
     const auto sometimes = [&](Duration longest_gap, const std::function<void()>& action) {
-      if (scheduler_.Chance(0.4)) Every(longest_gap, end, action);
+      if (scheduler_.Chance(0.4)) scheduler_.Every(longest_gap, end, action);
     };
     sometimes(24s, [this] { StartRollback(world_); });
     sometimes(10s, [this] { StartAbort(world_); });

@@ -61,7 +61,7 @@ ClusterView::ClusterView(bool gateway, pb::Identity identity, Serving& serving, 
       wakeups_(wakeups),
       assignment_(std::make_shared<pb::Assignment>(gateway ? pb::Assignment() : identity_.assignment())),
       rank_{absl::Uniform(absl::InsecureBitGen(), 0U, kPresumedGateways), kPresumedGateways},
-      rank_due_(BootClock::now() + kPlannerPatience) {
+      rank_due_(Now() + kPlannerPatience) {
   ListReplicas();
   Publish();
 }
@@ -141,17 +141,17 @@ void ClusterView::HearPlan(pb::NodePlan plan) {
 
 void ClusterView::HearPlanner() {
   const absl::MutexLock lock(mutex_);
-  planner_heard_ = BootClock::now();
+  planner_heard_ = Now();
 }
 
 void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
   const absl::MutexLock lock(directory_mutex_);
-  if (directory_.Apply(changes, BootClock::now())) serving_.SetReplicas(directory_.Entries());
+  if (directory_.Apply(changes, Now())) serving_.SetReplicas(directory_.Entries());
 }
 
 void ClusterView::HearRoster(const pb::Roster& roster) {
   const absl::MutexLock lock(directory_mutex_);
-  if (directory_.Add(roster, BootClock::now())) serving_.SetReplicas(directory_.Entries());
+  if (directory_.Add(roster, Now())) serving_.SetReplicas(directory_.Entries());
 }
 
 void ClusterView::ApplyTakedowns(Takedowns list) {
@@ -244,7 +244,7 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<u
   }
   // Every node lacks a staged generation, and none can serve it before a controller commits it. So it waits.
   const Fence& fence = LineFor(id).fence;
-  if ((id != fence.floor.id && id != fence.canary.id) || BootClock::now() - planner_heard_ < kPlannerPatience)
+  if ((id != fence.floor.id && id != fence.canary.id) || Now() - planner_heard_ < kPlannerPatience)
     return std::nullopt;
   pb::FetchOrder unplanned;
   unplanned.set_generation(id);
@@ -254,7 +254,7 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<u
 
 Duration ClusterView::StoreDueIn() const {
   const absl::MutexLock lock(mutex_);
-  const Instant now = BootClock::now();
+  const Instant now = Now();
   // Every node reads the store once, so that a restored etcd cannot hide the floor from it.
   if (!store_heard_) return 0s;
   if (!first().permit)
@@ -292,7 +292,7 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
 }
 
 void ClusterView::Finish(Line& line, const Renewal& renewal) {
-  const Instant now = BootClock::now();
+  const Instant now = Now();
   if (!line.permit || line.permit->Finish(renewal, now)) return;
   const Duration life = PermitLife(*config_);
   std::erase_if(line.waiting_renewals, [&](const Renewal& old) { return old.began + life <= now; });
@@ -373,7 +373,7 @@ void ClusterView::Publish() {
   }
   terms.lacks_takedowns = takedowns_stray_ || takedowns_.version < takedowns_acknowledged_ ||
                           takedowns_.key().Contradicts(takedowns_bound_);
-  if (BootClock::now() < rank_due_) terms.rank = rank_;
+  if (Now() < rank_due_) terms.rank = rank_;
   terms.list_old_at = record_heard_ + keys::kNodeLease;
   serving_.Set(std::move(terms));
 }

@@ -64,6 +64,8 @@ class ClusterView {
   // If `identity` names a cluster, the node may join no other.
   ClusterView(bool gateway, pb::Identity identity, Serving& serving, Wakeups& wakeups);
 
+  Instant Now() const { return serving_.Now(); }
+
   // A reading that was asked for at or after `began`. Both refuse another cluster's, and learn nothing
   // from it. Only an etcd transaction that `wrote` can renew the permit.
   absl::Status HearRecord(const pb::Record& record, Instant began, bool wrote, const ModelName& model = {});
@@ -145,8 +147,8 @@ class ClusterView {
   GatewayRank rank_ ABSL_GUARDED_BY(mutex_);                                  // also outlasts it
   Instant rank_due_
       ABSL_GUARDED_BY(mutex_);  // until then `rank_` is made up; never, once a plan has given one
-  Instant planner_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
-  Instant record_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
+  Instant planner_heard_ ABSL_GUARDED_BY(mutex_) = Now();
+  Instant record_heard_ ABSL_GUARDED_BY(mutex_) = Now();
   std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);
   Takedowns takedowns_ ABSL_GUARDED_BY(mutex_);
   TakedownKey takedowns_bound_ ABSL_GUARDED_BY(mutex_);  // by the record; a marker has no digest

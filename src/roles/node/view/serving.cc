@@ -86,7 +86,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
 
   if (lacks_takedowns)
     return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
-  if (BootClock::now() >= pin.permit_expiry) {
+  if (Now() >= pin.permit_expiry) {
     return absl::UnavailableError(
         "this gateway cannot confirm which generation is current; check that it reaches etcd and the store");
   }
@@ -115,7 +115,7 @@ size_t Serving::resident_count() const {
   return ids.size();
 }
 
-bool Serving::permit_held() const { return BootClock::now() < Get(&Terms::permit_expiry); }
+bool Serving::permit_held() const { return Now() < Get(&Terms::permit_expiry); }
 
 std::shared_ptr<const Resident> Serving::FindLocked(uint64_t id, uint32_t shard) const {
   const auto found = resident_.find(std::pair(id, shard));

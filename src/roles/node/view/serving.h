@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -39,6 +40,11 @@ class Serving {
     Instant list_old_at = Instant::min();
   };
 
+  Serving() = default;
+  explicit Serving(std::function<Instant()> clock) : clock_(std::move(clock)) {}
+
+  // The clock of the permits. The simulation has its own.
+  Instant Now() const { return clock_(); }
   void Set(Terms terms);
   void SetReplicas(ReplicaList replicas);
   std::shared_ptr<const ReplicaList> replicas() const;
@@ -67,6 +73,7 @@ class Serving {
  private:
   std::shared_ptr<const Resident> FindLocked(uint64_t id, uint32_t shard) const;
 
+  const std::function<Instant()> clock_ = BootClock::now;
   // Not a spin lock, as in std::atomic<shared_ptr>: a low-priority thread takes it too, and on one
   // core a request would spin through its whole time slice.
   mutable std::mutex mutex_;

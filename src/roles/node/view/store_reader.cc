@@ -18,6 +18,18 @@ constexpr Duration kReplicaRetry = 5s;
 
 }  // namespace
 
+absl::Status ReadOtherModels(const StoreLayout& catalog, const pb::ClusterConfig& config, ClusterView& view) {
+  const absl::StatusOr<pb::Lineup> lineup = catalog.ReadLineup();
+  absl::Status status = lineup.ok() ? view.HearLineup(config, *lineup) : lineup.status();
+  for (const ModelName& model : view.Models()) {
+    if (model.is_default()) continue;
+    const Instant began = view.Now();
+    const absl::StatusOr<Fence> fence = StoreLayout(catalog.store(), model).ReadFence();
+    status.Update(fence.ok() ? view.HearStore(config, *fence, began, model) : fence.status());
+  }
+  return status;
+}
+
 StoreReader::StoreReader(NodeContext& node)
     : node_(node),
       store_(node.catalog.store(), kHedgeDelay),
@@ -60,24 +72,12 @@ absl::Status StoreReader::ReadFence() {
   if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
   // Nor before it knows the other models. But one that is answering renews its permit first.
   const bool hurried = node_.serving.permit_held();
-  absl::Status others = hurried ? absl::OkStatus() : ReadOtherModels(*config);
+  absl::Status others = hurried ? absl::OkStatus() : ReadOtherModels(catalog_, *config, node_.view);
   // If this names a newer takedown list, it earns its permit once that is applied.
   RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began));
-  if (hurried) others = ReadOtherModels(*config);
+  if (hurried) others = ReadOtherModels(catalog_, *config, node_.view);
   RETURN_IF_ERROR(Annotate(others, "cannot read the models from the store"));
   return Annotate(roster_outcome_, "cannot read the replicas' addresses from the store");
-}
-
-absl::Status StoreReader::ReadOtherModels(const pb::ClusterConfig& config) {
-  const absl::StatusOr<pb::Lineup> lineup = catalog_.ReadLineup();
-  absl::Status status = lineup.ok() ? node_.view.HearLineup(config, *lineup) : lineup.status();
-  for (const ModelName& model : node_.view.Models()) {
-    if (model.is_default()) continue;
-    const Instant began = BootClock::now();
-    const absl::StatusOr<Fence> fence = StoreLayout(store_, model).ReadFence();
-    status.Update(fence.ok() ? node_.view.HearStore(config, *fence, began, model) : fence.status());
-  }
-  return status;
 }
 
 absl::Status StoreReader::ReadRoster() {

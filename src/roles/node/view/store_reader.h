@@ -13,6 +13,9 @@
 
 namespace genpin {
 
+// Tells `view` the store's lineup, and the fences of the models beside `default`.
+absl::Status ReadOtherModels(const StoreLayout& catalog, const pb::ClusterConfig& config, ClusterView& view);
+
 class StoreReader {
  public:
   explicit StoreReader(NodeContext& node);
@@ -24,7 +27,6 @@ class StoreReader {
   void Run(const std::stop_token& stop);
   absl::Status ReadFence();
   absl::Status ReadRoster();
-  absl::Status ReadOtherModels(const pb::ClusterConfig& config);
 
   NodeContext& node_;
   HedgedStore store_;

@@ -1,4 +1,4 @@
-#include "simulation/item_log_world.h"
+#include "simulation/services.h"
 
 #include "rollout/items/item_log.h"
 
@@ -8,18 +8,24 @@ namespace {
 using namespace std::chrono_literals;
 
 template <typename Effect>
-std::invoke_result_t<Effect> Call(ItemLogWorld& world, Process& caller, Effect effect) {
+std::invoke_result_t<Effect> Call(Services& world, Process& caller, Effect effect) {
   const auto result = std::make_shared<std::invoke_result_t<Effect>>();
   if (!world.Send(caller, [result, effect] { *result = effect(); }))
     return absl::UnavailableError("no reply");
   return *result;
 }
 
-class ItemEtcd final : public Etcd {
- public:
-  ItemEtcd(ItemLogWorld& world, Process& process) : world_(world), process_(process) {}
+absl::Status CutOff(Process& caller, Duration timeout) {
+  caller.Block(timeout);
+  return absl::UnavailableError("no route");
+}
 
-  absl::StatusOr<Result> Run(const Transaction& transaction, Duration) override {
+class RemoteEtcd final : public Etcd {
+ public:
+  RemoteEtcd(Services& world, Process& process) : world_(world), process_(process) {}
+
+  absl::StatusOr<Result> Run(const Transaction& transaction, Duration timeout) override {
+    if (world_.scheduler.now() < process_.cut_from_etcd_until) return CutOff(process_, timeout);
     return Call(world_, process_, [&world = world_, transaction] {
       return absl::StatusOr<Result>(world.Execute(transaction));
     });
@@ -33,13 +39,13 @@ class ItemEtcd final : public Etcd {
   }
 
  private:
-  ItemLogWorld& world_;
+  Services& world_;
   Process& process_;
 };
 
-class ItemStore final : public MemoryStore {
+class RemoteStore final : public MemoryStore {
  public:
-  ItemStore(ItemLogWorld& world, Process& process)
+  RemoteStore(Services& world, Process& process)
       : MemoryStore(absl::UnixEpoch), world_(world), process_(process) {}
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
@@ -52,9 +58,12 @@ class ItemStore final : public MemoryStore {
     return With(prefix, &Store::List);
   }
   absl::Status Delete(std::string_view key) override { return With(key, &Store::Delete); }
+  absl::Status Upload(std::string_view key, const Path& file, std::string_view /*sha256*/) override {
+    return With(key, [file](Store& store, std::string_view own) { return store.Upload(own, file, ""); });
+  }
   absl::Status Create(std::string_view key, std::string_view content) override {
     return With(key, [&world = world_, content = std::string(content)](Store& store, std::string_view own) {
-      if (world.bug == ItemLogBug::kStoreOverwrites) store.Delete(own).IgnoreError();
+      if (world.bug == ServiceBug::kStoreOverwrites) store.Delete(own).IgnoreError();
       if (own.starts_with(ItemLog::kEntries)) world.scheduler.Trace("%s arrives", own);
       return store.Create(own, content);
     });
@@ -63,26 +72,27 @@ class ItemStore final : public MemoryStore {
  private:
   template <typename Method>
   std::invoke_result_t<Method, Store&, std::string_view> With(std::string_view key, Method method) {
+    if (world_.scheduler.now() < process_.cut_from_store_until) return CutOff(process_, 1s);
     return Call(world_, process_, [&store = world_.store, key = std::string(key), method] {
       return std::invoke(method, store, key);
     });
   }
 
-  ItemLogWorld& world_;
+  Services& world_;
   Process& process_;
 };
 
 }  // namespace
 
-std::unique_ptr<Etcd> ItemLogWorld::ConnectEtcd(Process& process) {
-  return std::make_unique<ItemEtcd>(*this, process);
+std::unique_ptr<Etcd> Services::ConnectEtcd(Process& process) {
+  return std::make_unique<RemoteEtcd>(*this, process);
 }
 
-std::unique_ptr<Store> ItemLogWorld::ConnectStore(Process& process) {
-  return std::make_unique<ItemStore>(*this, process);
+std::unique_ptr<Store> Services::ConnectStore(Process& process) {
+  return std::make_unique<RemoteStore>(*this, process);
 }
 
-bool ItemLogWorld::Send(Process& caller, const std::function<void()>& effect) {
+bool Services::Send(Process& caller, const std::function<void()>& effect) {
   if (scheduler.Chance(fault_chance)) caller.Pause(scheduler.UpTo(kLongestDelay));
   caller.Block(scheduler.UpTo(10ms));
   if (!caller.alive()) return false;
@@ -96,17 +106,17 @@ bool ItemLogWorld::Send(Process& caller, const std::function<void()>& effect) {
   return caller.alive() && !scheduler.Chance(fault_chance);
 }
 
-void ItemLogWorld::Apply(const std::vector<Etcd::Entry>& writes) {
+void Services::Apply(const std::vector<Etcd::Entry>& writes) {
   for (const Etcd::Entry& write : writes) {
     keys_.erase(write.key);
     if (write.value) keys_.emplace(write.key, *write.value);
   }
 }
 
-Etcd::Result ItemLogWorld::Execute(const Etcd::Transaction& transaction) {
+Etcd::Result Services::Execute(const Etcd::Transaction& transaction) {
   Etcd::Result result{.applied = true};
   for (const Etcd::Entry& expected : transaction.expect) {
-    if (bug == ItemLogBug::kNoGate && expected.key.ends_with("gate")) continue;
+    if (bug == ServiceBug::kNoGate && expected.key.ends_with("gate")) continue;
     const auto found = keys_.find(expected.key);
     result.applied &= found == keys_.end() ? !expected.value : expected.value == found->second;
   }
@@ -119,7 +129,7 @@ Etcd::Result ItemLogWorld::Execute(const Etcd::Transaction& transaction) {
   return result;
 }
 
-void ItemLogWorld::RestoreEtcd() {
+void Services::RestoreEtcd() {
   const size_t most = scheduler.Chance(0.5) ? std::min<size_t>(20, revisions_.size()) : revisions_.size();
   revisions_.resize(scheduler.Chance(0.2) ? 0 : revisions_.size() - scheduler.Below(most + 1));
   scheduler.Trace("etcd goes back to revision %d", revisions_.size());

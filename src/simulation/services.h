@@ -1,4 +1,5 @@
-// etcd and the store for the simulation of the item log, behind a network that delays, loses and repeats.
+// An etcd that takes any keys, and a store, behind a network that delays, loses and repeats. The simulations
+// of the item log and of several models run on them.
 #pragma once
 
 #include <functional>
@@ -11,14 +12,13 @@
 
 namespace genpin::simulation {
 
-enum class ItemLogBug : uint8_t { kNone, kStoreOverwrites, kNoGate };
+enum class ServiceBug : uint8_t { kNone, kStoreOverwrites, kNoGate };
 
-class ItemLogWorld {
+class Services {
  public:
   static constexpr Duration kLongestDelay = std::chrono::seconds(4);
 
-  ItemLogWorld(uint64_t seed, ItemLogBug planted, std::string* trace)
-      : bug(planted), scheduler(seed, trace) {}
+  Services(uint64_t seed, ServiceBug planted, std::string* trace) : bug(planted), scheduler(seed, trace) {}
 
   std::unique_ptr<Etcd> ConnectEtcd(Process& process);
   std::unique_ptr<Store> ConnectStore(Process& process);
@@ -28,7 +28,7 @@ class ItemLogWorld {
   // To any earlier revision, or to nothing.
   void RestoreEtcd();
 
-  const ItemLogBug bug;
+  const ServiceBug bug;
   Scheduler scheduler;
   MemoryStore store{absl::UnixEpoch};
   double fault_chance = 0;  // of each kind, for each call

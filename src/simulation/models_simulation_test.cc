@@ -1,0 +1,379 @@
+// Two models and a route between them, under publishes, rollbacks, takedowns and changes of the shares.
+// Processes are killed, paused and cut off, and etcd is restored and wiped. Requests take the real pins.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "absl/log/check.h"
+#include "roles/controller/cutover/rollout_driver.h"
+#include "roles/controller/upkeep/founding.h"
+#include "roles/controller/upkeep/mend_history.h"
+#include "roles/controller/upkeep/model_records.h"
+#include "roles/controller/upkeep/sweep.h"
+#include "roles/controller/upkeep/takedown_writer.h"
+#include "rollout/operator/operator.h"
+#include "rollout/operator/reservation.h"
+#include "rollout/record/lineup.h"
+#include "simulation/model_node.h"
+#include "simulation/test_seeds.h"
+#include "testing/sample_manifest.h"
+
+namespace genpin::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kSeeds = 300;
+constexpr Duration kStormy = 70s;
+constexpr Duration kLongestFault = 20s;
+// A publish waits out the notice of a clean-up that was cut off.
+constexpr Duration kTimeToHeal = kSweepLife + 30s;
+
+struct ModelOutcome {
+  std::string violation;
+  std::array<int, 2> cutovers{};  // by model
+  int takedowns = 0;
+  int routes = 0;
+  int restores = 0;
+};
+
+class ModelRun {
+ public:
+  static ModelOutcome Simulate(uint64_t seed, ModelBug bug, std::string* trace) {
+    return ModelRun(seed, bug, trace).Play();
+  }
+  ~ModelRun() { scheduler_.Shutdown(); }
+
+ private:
+  using Command = absl::Status (ModelRun::*)(Operator&, Process&);
+
+  // A request that may still be answered.
+  struct Request {
+    Instant ends;
+    ModelName model;
+    uint64_t generation;
+    uint64_t takedowns;
+  };
+
+  ModelRun(uint64_t seed, ModelBug bug, std::string* trace)
+      : bug_(bug), services_(seed, ServiceBug::kNone, trace) {}
+
+  ModelOutcome Play() {
+    Found();
+    const Instant calm = scheduler_.now() + kStormy;
+    services_.fault_chance = scheduler_.Share() * scheduler_.Share() / 100;
+    for (const ModelName& model : models_) {
+      scheduler_.Every(30s, calm, [=, this] { Start(&ModelRun::Publish, model); });
+      scheduler_.Every(90s, calm, [=, this] { Start(&ModelRun::RollBack, model); });
+    }
+    scheduler_.Every(30s, calm, [this] { Start(&ModelRun::TakeDown); });
+    scheduler_.Every(30s, calm, [this] { Start(&ModelRun::Route); });
+    scheduler_.Every(4s + scheduler_.UpTo(20s), calm, [this] { Strike(); });
+    RunUntil(calm, [] { return false; });
+
+    scheduler_.Trace("no more faults");
+    services_.fault_chance = 0;
+    RunUntil(calm + kLongestFault, [] { return false; });
+    Await(&ModelRun::Recover);
+    RunUntil(scheduler_.now() + kLongestFault, [] { return false; });
+    const std::string stored = StoreLayout(services_.store).ReadLineup()->SerializeAsString();
+    for (const ModelNode* node : nodes_)
+      Require(LineupOf(*node)->SerializeAsString() == stored, "a node went by an old route for good");
+    for (const ModelName& model : models_) Await(&ModelRun::Publish, model);
+    RunUntil(scheduler_.now() + kTimeToHeal, [this] { return AllAnswer(); });
+    Require(AllAnswer(), "an arm did not heal");
+    return outcome_;
+  }
+
+  void Found() {
+    const std::shared_ptr<Process> founder = NewProcess("founder");
+    scheduler_.Spawn(founder, [&] {
+      CHECK_OK(EnsureCluster(*services_.ConnectEtcd(*founder), StoreLayout(services_.store), *founder, 1, 1));
+    });
+    scheduler_.Run(Instant::max(), [] { return false; });
+    Restart();
+    scheduler_.Every(4s, Instant::max(), [this] { Restart(); });
+    scheduler_.Every(400ms, Instant::max(), [this] { SendRequests(); });
+    Await(&ModelRun::Route);
+    for (const ModelName& model : models_) Start(&ModelRun::Publish, model);
+  }
+
+  void Require(bool holds, std::string_view violation) {
+    if (holds || !outcome_.violation.empty()) return;
+    scheduler_.Trace("VIOLATION: %s", violation);
+    outcome_.violation = violation;
+  }
+
+  void RunUntil(Instant end, const std::function<bool()>& done) {
+    scheduler_.Run(end, [&] { return !outcome_.violation.empty() || done(); });
+  }
+
+  std::shared_ptr<Process> NewProcess(std::string name) {
+    return std::make_shared<Process>(scheduler_, std::move(name), 1 + (0.099 * scheduler_.Share()));
+  }
+
+  // Faults.
+
+  bool ReachesEtcd(const Process& process) const {
+    return process.running() && scheduler_.now() >= process.cut_from_etcd_until;
+  }
+
+  void Restart() {
+    for (size_t index = 0; ModelNode*& node : nodes_) {
+      const bool gateway = index++ > 0;
+      if (node != nullptr && node->process().alive()) continue;
+      node = &lives_.emplace_back(services_, NewProcess(absl::StrCat("node", index)), gateway, bug_);
+    }
+    // A leader that has only been away finishes its turn beside its successor.
+    if (leader_ != nullptr && ReachesEtcd(*leader_)) return;
+    leader_ = NewProcess("controller");
+    for (const auto job : {&ModelRun::Roll, &ModelRun::KeepUp})
+      scheduler_.Spawn(leader_, [this, job, &process = *leader_] { (this->*job)(process); });
+  }
+
+  void Strike() {
+    const size_t index = scheduler_.Below(nodes_.size() + 1);
+    Process& process = index < nodes_.size() ? nodes_[index]->process() : *leader_;
+    const Duration length = scheduler_.UpTo(kLongestFault);
+    scheduler_.After(keys::kNodeLease, [this, &process] {
+      if (process.alive() && !ReachesEtcd(process))
+        services_.Execute({.writes = {{keys::Status(process.name())}}});
+    });
+    if (scheduler_.Chance(0.2)) {
+      services_.RestoreEtcd();
+      ++outcome_.restores;
+      scheduler_.After(length / 4, [this] { Start(&ModelRun::Recover); });
+    } else if (scheduler_.Chance(0.4)) {
+      scheduler_.Chance(0.5) ? process.Kill() : process.Pause(length);
+    } else {
+      scheduler_.Trace("%s is cut off for %d ms", process.name(), length / 1ms);
+      const uint64_t links = scheduler_.Below(3);
+      if (links != 0) process.cut_from_etcd_until = scheduler_.now() + length;
+      if (links != 1) process.cut_from_store_until = scheduler_.now() + length;
+    }
+  }
+
+  // The controller.
+
+  void WhileLeading(Process& process, Etcd& etcd,
+                    absl::FunctionRef<void(const ClusterState&, Instant)> turn) {
+    for (; leader_.get() == &process; process.Sleep(scheduler_.UpTo(600ms))) {
+      const Instant as_of = process.Now();
+      ClusterState state;
+      const Etcd::Result all = etcd.Run({.reads = {keys::kAll}}, 2s).value_or(Etcd::Result());
+      for (const auto& [key, value] : all.values) state.Apply({key, value});
+      if (state.record.ok()) turn(state, as_of);
+    }
+  }
+
+  void Roll(Process& process) {
+    const std::unique_ptr<Etcd> etcd = services_.ConnectEtcd(process);
+    const std::unique_ptr<Store> store = services_.ConnectStore(process);
+    std::map<ModelName, RolloutDriver> drivers;
+    ClusterState own;
+    const Prober trust_statuses = [&](const auto&, const auto&) { return own.nodes; };
+    WhileLeading(process, *etcd, [&](const ClusterState& state, Instant as_of) {
+      for (const ModelName& model : state.Models()) {
+        own = state.For(model);
+        drivers.try_emplace(model, *etcd, StoreLayout(*store, model), process, trust_statuses);
+        const auto wait = drivers.at(model).Advance(own.nodes, {}, {as_of, own.record->epoch()});
+        scheduler_.Trace("%s waits for %s", model.text(), wait.ok() ? wait->text : wait.status().ToString());
+      }
+    });
+  }
+
+  void KeepUp(Process& process) {
+    const std::unique_ptr<Etcd> etcd = services_.ConnectEtcd(process);
+    const std::unique_ptr<Store> store = services_.ConnectStore(process);
+    const StoreLayout catalog(*store);
+    TakedownKeeper keeper(catalog);
+    TakedownWriter writer(*etcd, catalog, process, keeper);
+    SweepMemory swept;
+    WhileLeading(process, *etcd, [&](const ClusterState& state, Instant /*as_of*/) {
+      keeper.Keep(*state.record, process.Now()).IgnoreError();
+      writer.Advance(state).IgnoreError();
+      KeepModelRecords(*etcd, catalog, state).IgnoreError();
+      if (bug_ != ModelBug::kRoutesOnlyInEtcd) MendLineup(*etcd, catalog, *state.record).IgnoreError();
+      if (scheduler_.Chance(0.03)) SweepStore(catalog, process, swept).IgnoreError();
+    });
+  }
+
+  // Commands.
+
+  void Start(Command command, ModelName model = {}, const std::shared_ptr<bool>& until_done = nullptr) {
+    const std::shared_ptr<Process> own = NewProcess(absl::StrCat("a command for ", model.text()));
+    scheduler_.Spawn(own, [=, this, &process = *own] {
+      for (;; process.Sleep(1s)) {
+        Operator cluster(services_.ConnectEtcd(process), services_.ConnectStore(process), process, model);
+        const absl::Status status = (this->*command)(cluster, process);
+        scheduler_.Trace("%s ends: %s", process.name(), status.ToString());
+        if (until_done == nullptr) return;
+        *until_done = status.ok();
+        if (status.ok()) return;
+      }
+    });
+  }
+
+  void Await(Command command, ModelName model = {}) {
+    const auto done = std::make_shared<bool>();
+    Start(command, model, done);
+    RunUntil(scheduler_.now() + kTimeToHeal, [&] { return *done; });
+    Require(*done, "a command never succeeded, though there was no fault");
+  }
+
+  absl::Status Follow(Operator& cluster, const absl::StatusOr<pb::Claim>& claim) {
+    RETURN_IF_ERROR(claim.status());
+    RETURN_IF_ERROR(cluster.AwaitAcknowledgement(*claim));
+    const ModelName model = cluster.catalog().model();
+    scheduler_.Trace("generation %d of %s is acknowledged", claim->generation().id(), model.text());
+    acknowledged_[model].insert(claim->generation().id());
+    ++outcome_.cutovers[model.is_default() ? 0 : 1];
+    return absl::OkStatus();
+  }
+
+  // The models often share files.
+  absl::Status Publish(Operator& cluster, Process& process) {
+    const uint64_t tower = scheduler_.Below(6);
+    pb::Manifest manifest = SampleManifest(tower, scheduler_.Below(6), 1);
+    manifest.set_training_run(absl::StrCat(process.Random()));
+    ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(cluster.catalog(), manifest, process));
+    ASSIGN_OR_RETURN(const std::string digest, PutSample(cluster.catalog(), manifest));
+    published_to_[digest] = cluster.catalog().model();
+    return Follow(cluster, cluster.Stage(digest, {.allow_older = true}));
+  }
+
+  absl::Status RollBack(Operator& cluster, Process& /*process*/) {
+    const std::set<uint64_t>& served = acknowledged_[cluster.catalog().model()];
+    if (served.empty()) return absl::OkStatus();
+    const auto place = static_cast<ptrdiff_t>(scheduler_.Below(served.size()));
+    return Follow(cluster, cluster.StageRollback(*std::next(served.begin(), place)));
+  }
+
+  absl::Status TakeDown(Operator& cluster, Process& process) {
+    const auto item = static_cast<int64_t>(process.Random());
+    ASSIGN_OR_RETURN(const TakedownOutcome change, cluster.ChangeTakedowns({.added = {item}}));
+    RETURN_IF_ERROR(cluster.AwaitTakedowns(change));
+    taken_down_ = std::max(taken_down_, change.version);
+    ++outcome_.takedowns;
+    return absl::OkStatus();
+  }
+
+  absl::Status Route(Operator& cluster, Process& /*process*/) {
+    const auto percent = static_cast<double>(10 + scheduler_.Below(80));
+    RETURN_IF_ERROR(cluster.ChangeLineup([&](pb::Lineup& lineup) -> absl::Status {
+      RETURN_IF_ERROR(AddModel(lineup, "exp"));
+      return SetRoute(lineup, "feed", std::vector<RouteArm>{{"default", 100 - percent}, {"exp", percent}});
+    }));
+    ++outcome_.routes;
+    return absl::OkStatus();
+  }
+
+  absl::Status Recover(Operator& cluster, Process& /*process*/) {
+    scheduler_.Trace("recovery begins");
+    return cluster.Recover().status();
+  }
+
+  // The promises.
+
+  static std::shared_ptr<const pb::Lineup> LineupOf(const ModelNode& node) {
+    return node.serving().Get(&Serving::Terms::lineup);
+  }
+
+  void SendRequests() {
+    for (const ModelNode* node : nodes_) {
+      if (node->gateway() && node->process().running()) Send(*node);
+    }
+    std::erase_if(requests_, [&](const Request& request) { return request.ends <= scheduler_.now(); });
+    for (const Request& request : requests_) {
+      const std::set<uint64_t>& acknowledged = acknowledged_[request.model];
+      Require(acknowledged.upper_bound(request.generation) == acknowledged.end(),
+              "an older generation served after an acknowledgement");
+      Require(request.takedowns >= taken_down_, "an older takedown list served after an acknowledgement");
+    }
+  }
+
+  void Send(const ModelNode& gateway) {
+    const std::shared_ptr<const pb::Lineup> lineup = LineupOf(gateway);
+    Require(std::exchange(lineups_[&gateway], lineup->version()) <= lineup->version(),
+            "a gateway went back to an older route");
+    const pb::Route* const route = FindRoute(*lineup, "feed");
+    if (route == nullptr) return;
+    const auto place = static_cast<uint32_t>(scheduler_.Below(20) * kRoutePlaces / 20);
+    const ModelName model = *ModelName::Parse(ModelAt(*route, place));
+    // With two arms, a key must change sides at one share, whatever the shares have been.
+    auto& [most_out, least_in] = sides_.try_emplace(place, 0, kRoutePlaces).first->second;
+    const uint32_t share = PlacesOf(*route)["exp"];
+    if (model.is_default()) most_out = std::max(most_out, share);
+    if (!model.is_default()) least_in = std::min(least_in, share);
+    Require(most_out < least_in, "a key changed its arm without need");
+
+    const absl::StatusOr<Pin> pin = gateway.serving().PinFloor(model);
+    if (!pin.ok()) return;
+    const GenerationKey& key = pin->generation->key;
+    Require(published_to_.at(key.manifest) == model, "an arm was answered by another model");
+    Require(owners_.try_emplace(key.id, model).first->second == model, "two models used one id");
+    requests_.push_back({gateway.process().TrueTime(gateway.process().Now() + kRequestLife), model, key.id,
+                         pin->takedown_version});
+  }
+
+  bool AllAnswer() const {
+    return std::ranges::all_of(nodes_, [this](const ModelNode* node) {
+      const auto answers = [&](const ModelName& model) { return node->serving().PinFloor(model).ok(); };
+      return !node->gateway() || std::ranges::all_of(models_, answers);
+    });
+  }
+
+  const ModelBug bug_;
+  const std::array<ModelName, 2> models_ = {ModelName(), *ModelName::Parse("exp")};
+  Services services_;
+  Scheduler& scheduler_ = services_.scheduler;
+  std::deque<ModelNode> lives_;
+  std::array<ModelNode*, 3> nodes_{};  // the latest life of the replica, and of two gateways
+  std::shared_ptr<Process> leader_;
+  ModelOutcome outcome_;
+
+  // What operators have been told.
+  std::map<std::string, ModelName> published_to_;  // by manifest
+  std::map<ModelName, std::set<uint64_t>> acknowledged_;
+  uint64_t taken_down_ = 0;
+  // What callers have seen.
+  std::vector<Request> requests_;
+  std::map<uint64_t, ModelName> owners_;
+  std::map<const ModelNode*, uint64_t> lineups_;
+  std::map<uint32_t, std::pair<uint32_t, uint32_t>> sides_;  // by place
+};
+
+TEST(ModelSimulation, EachArmKeepsEveryPromiseAndHeals) {
+  const auto outcomes =
+      Play(ModelRun::Simulate, 0, Setting("GENPIN_SEEDS").value_or(kSeeds), ModelBug::kNone);
+  ModelOutcome total;
+  for (size_t seed = 0; const ModelOutcome& outcome : outcomes) {
+    EXPECT_EQ(outcome.violation, "") << "replay with GENPIN_SEED=" << seed;
+    ++seed;
+    for (const size_t model : {0, 1}) total.cutovers[model] += outcome.cutovers[model];
+    total.takedowns += outcome.takedowns;
+    total.routes += outcome.routes;
+    total.restores += outcome.restores;
+  }
+  std::cout << outcomes.size() << " runs: " << total.cutovers[0] << " and " << total.cutovers[1]
+            << " cutovers, " << total.takedowns << " takedowns, " << total.routes << " changes of the route, "
+            << total.restores << " restores of etcd\n";
+  if (outcomes.size() < kSeeds) return;
+  EXPECT_GT(std::min({total.cutovers[0], total.cutovers[1], total.takedowns, total.routes}),
+            2 * outcomes.size());
+  EXPECT_GT(total.restores, outcomes.size());
+}
+
+TEST(ModelSimulation, PlantedBugsAreFound) {
+  for (const auto& [bug, violation] :
+       {std::pair(ModelBug::kOneRoundForAll, "an older generation served after an acknowledgement"),
+        std::pair(ModelBug::kRoutesOnlyInEtcd, "a node went by an old route for good")}) {
+    const auto outcomes = Play(ModelRun::Simulate, 0, kSeeds / 2, bug);
+    const auto found = std::ranges::count(outcomes, violation, &ModelOutcome::violation);
+    std::cout << found << " of " << outcomes.size() << " runs: " << violation << "\n";
+    EXPECT_GT(found, 0);
+  }
+}
+
+}  // namespace
+}  // namespace genpin::simulation
