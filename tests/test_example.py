@@ -9,6 +9,7 @@ import pytest
 from manual import MANUAL, follow, marked_blocks
 from towers import histories
 
+from harness.checker import checked_load
 from harness.export import Export
 from harness.program import ENVIRONMENT, GENPIN, ROOT
 
@@ -29,7 +30,7 @@ def test_the_manual_exports_a_pytorch_model(tmp_path):
 
 @needs_torch
 @pytest.mark.parametrize("interests", [1, 4])
-def test_hit_rates_match(cluster, tmp_path, interests):
+def test_hit_rates_match_and_a_retraining_rolls_out(cluster, tmp_path, interests):
     lines = (
         " ".join(map(str, [user, *dict.fromkeys(line["item_ids"])]))
         for user, line in enumerate(histories(1000))
@@ -42,6 +43,11 @@ def test_hit_rates_match(cluster, tmp_path, interests):
     printed = run("hit_rate.py", out, "--cluster", cluster.directory)
     offline, served = map(float, re.findall(r"hit rate: (\S+)", printed))
     assert offline > 0.5 and served == pytest.approx(offline, abs=0.005)
+
+    run("train.py", tmp_path / "views.txt", tmp_path / "again", f"--interests={interests}", "--seed=1")
+    with checked_load(cluster, Export(out), "--sample", 1000, rate=100) as load:
+        cluster.publish(Export(tmp_path / "again"))
+    assert set(load.events()["generation"]) >= {1, 2}
 
 
 def test_no_upload_goes_missing(tmp_path):
