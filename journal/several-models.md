@@ -19,13 +19,13 @@ and changes no stored name. `src/rollout/record/model_name.h` states the result.
 
 ## Nodes, controllers and routes
 
-Each model is one more instance of the cutover protocol, with its own record, markers, driver and permit. So the simulation's result holds for each, and it has no run with two.
+Each model is one more instance of the cutover protocol, with its own record, markers, driver and permit. So the simulation's result holds for each. What they share has [a story of its own](#two-models-in-the-simulation).
 A pin for another model also needs the permit of `default`, whose fence has the takedowns.
 
 | Question | Chosen | The other option, and why not |
 |---|---|---|
 | Where are the models and routes listed? | Versions in the store, copied into the record of `default` | In etcd alone, a wipe would send every key back to one arm, and the item log would be trimmed without the other models' runs. |
-| How does a route divide keys? | It stores who has each of 10,000 places, and a change hands over only those of arms that shrink | With consecutive intervals, growing the first of three arms moves keys of the second. Weighted rendezvous hashing keeps no state, but an arm that grows can lose keys to one that grows more. |
+| How does a route divide keys? | It stores who has each of 10,000 places, and a change hands over only those of arms that shrink, [newest first](bugs/B1580-an-arm-lost-its-first-keys.md) | With consecutive intervals, growing the first of three arms moves keys of the second. Weighted rendezvous hashing keeps no state, but an arm that grows can lose keys to one that grows more. |
 | How is "one rollout at a time" kept? | Each node loads staged generations in one order, and passes over one that has failed | With a turn given by the leader, a held experiment or a week's canary would stop the main model's publishes. The price: several canaries take more memory than placement plans for, and the later one then waits. |
 | How do replicas hear of other records? | They watch one stamp, and read all records in their heartbeat's transaction | A watch on `/genpin/` would send each of them every node's status. |
 | Which floor does a replica's reply name? | That of the asked generation's model, or 0 if it cannot tell | The floor of `default` would make every older id of another model look retired. A model's name in each frame would cost clusters that have one. |
@@ -38,6 +38,23 @@ A cluster with one model pays one more listing in a round through the store, and
 `tools/chaos.py --route` published to two models in turn through 240 s of overlapping faults. The checker passed 27,302 requests, 9,181 of them against brute force, and no sampled key changed its arm.
 
 The manual's backup copied only `default/`, and so would have lost every other model's floor. No cluster test could show that. `test_a_backup_has_every_model` now does.
+
+## Two models in the simulation
+
+The first simulation has one record, and its nodes drive a bare `Permit`. A second record there would have tested a copy of the code that joins the models, which is in `ClusterView` and `Serving`.
+So those two now take a clock, and `models_simulation_test.cc` runs them on the item log's etcd, which takes any keys. Commands, drivers, the takedowns' writer, the clean-up and the mending of records are the real ones too.
+For 70 s both models publish and roll back, items are taken down and the shares change, amid kills, pauses, cuts, late calls, and restores and wipes of etcd. It has no canary and no trial.
+
+1,500 seeds had 12,938 cutovers, 4,295 takedowns, 7,309 changes of the route and 3,768 restores, and no violation.
+
+| Planted mistake | Seeds that find it |
+|---|---|
+| Reading the markers of `default` renews every model's permit | 21 of 150 |
+| Routes are only read from etcd | 15 of 150 |
+| Another model's pin does not need the permit of `default`, so takedowns miss it | 26 of 300 |
+| An arm that shrinks keeps its lowest places, as before B1580 | 225 of 300 |
+
+The first two are tests, and the others were edits of the source. Two of the first 100 seeds failed by the story's own fault: it allowed 90 s for healing, and a publish rightly waits up to 120 s for a clean-up that was cut off.
 
 ## What a 5% arm costs
 
@@ -66,7 +83,7 @@ Each is 3% higher, which is within the spread. The replica's part rose as much w
 
 ## What remains
 
-- The holds for cost give each model its present share of the day's peak, and all of the cores. They do not add up the models, and a first generation or a larger share meets no hold.
+- The [holds for cost](bugs/B1581-holds-did-not-add-up-the-models.md) price a small arm's requests as if they shared full passes.
 - Gateways size their groups by the tower of `default`, and are ready only if that serves. A rollback of another model always loads at normal priority.
 - `route set` waits for the gateways that etcd lists. One that goes by the store follows within a renewal.
 - While two models have a generation staged, the older one is held for `fresh-gap` by later additions too.

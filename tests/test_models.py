@@ -3,12 +3,16 @@
 import json
 from base64 import b64encode
 
+import numpy as np
+import towers
 from outcomes import assert_all_complete, events_in, window
 from test_canary import KEYS, refusal
+from test_cutover import ATTENTION, start_traffic
 
 from genpin import Client, Request
 from harness import faults
 from harness.checker import checked_load
+from harness.export import reference_export
 from harness.program import wait_until
 
 EXP = ("--model", "exp")
@@ -50,6 +54,8 @@ def test_each_arm_has_its_own_cutovers_and_keeps_its_keys(start_cluster, exports
         assert arms(gateway) == sides
         cluster.route("feed", default=40, exp=60)
         assert ("exp", "default") not in zip(sides, arms(other))
+        cluster.route("feed", default=70, exp=30)
+        assert arms(other) == sides
     assert_all_complete(load)
 
     assert "route feed" in refusal(cluster, "model delete", "exp")
@@ -103,3 +109,39 @@ def test_a_broken_arm_is_refused_and_harms_no_other(start_cluster, exports):
         after = window(1)
     assert_all_complete(load, after)
     assert gateway.query({"model": "exp"})[0] == 503
+
+
+def test_a_dear_arm_gets_no_more_keys_than_the_cores_can_carry(start_cluster, tmp_path_factory):
+    cluster = start_cluster(2, 1)
+    cluster.relaunch(cluster.nodes("gateway")[0], {"--cores": 0.5})
+    plain = towers.write_run(tmp_path_factory.mktemp("plain"), towers.tower())
+    cluster.publish(plain)
+    cluster.run("model create", "exp")
+    sample = [*towers.histories(30), *({"item_ids": list(range(n, 1500))} for n in range(30))]
+    dear = towers.write_run(
+        tmp_path_factory.mktemp("dear"), towers.tower(ATTENTION, naught=np.float32(0)), sample
+    )
+    cluster.publish(dear, *EXP)
+    cluster.route("feed", default=100)
+    start_traffic(cluster, plain, 1000)
+    assert "costs the gateways" in refusal(cluster, "route set", "feed", "exp=100")
+    assert cluster.status()["routes"][0]["percent"] == {"default": 100}
+    cluster.run("route set", "feed", "exp=100", "--accept-cost")
+    assert cluster.status()["routes"][0]["percent"] == {"exp": 100}
+
+
+def test_a_new_model_that_takes_the_memory_for_rollouts_is_held(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.relaunch(cluster.nodes("replica")[0], {"--memory-limit": "230MB"})  # for two such generations
+    export = reference_export(tmp_path, 100_000, requests=100)
+    cluster.publish(export)
+    cluster.run("model create", "exp")
+    rollout = cluster.start_publish(reference_export(tmp_path, 100_000, 2, requests=100), *EXP)
+
+    def waiting_for():
+        return json.loads(cluster.run("status", *EXP, "--json").stdout)["waiting_for"]
+
+    wait_until(lambda: "--for memory" in waiting_for() or rollout.done(), "a verdict", 120)
+    assert "MiB of the replicas" in waiting_for()
+    cluster.run("accept", *EXP)
+    assert rollout.generation() == 2

@@ -94,7 +94,8 @@ absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, const Roll
 void RolloutCommand::Define(CLI::App& command,
                             std::function<absl::Status(Operator&, RolloutCommand&)> action) {
   const auto flags = std::make_shared<RolloutFlags>();
-  command.add_flag("--accept-cost", flags->stage.accept_cost, "Skip the holds for cost, latency and size");
+  command.add_flag("--accept-cost", flags->stage.accept_cost,
+                   "Skip the holds for cost, memory, latency and size");
   if (command.get_name() == "publish") {
     command.add_flag("--allow-older", flags->stage.allow_older,
                      "Go on even if the serving or the staged model came after this one");

@@ -3,7 +3,10 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "absl/time/clock.h"
 #include "commands/cli/operate.h"
+#include "roles/controller/cutover/shared_nodes.h"
+#include "rollout/record/fleet/traffic.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/status/status_view.h"
 
@@ -17,14 +20,32 @@ absl::Status List(Operator& cluster) {
   return absl::OkStatus();
 }
 
-void DefineChange(CLI::App& command, std::function<absl::Status(pb::Lineup&, std::string_view)> change) {
+using Change = std::function<absl::Status(pb::Lineup&, std::string_view name)>;
+using Check = std::function<absl::Status(Operator&, std::string_view name)>;
+
+void DefineChange(CLI::App& command, const Change& change, const Check& check = nullptr) {
   const auto name = std::make_shared<std::string>();
   command.add_option("name", *name, "Small letters, digits, - and _")->required();
-  OnCluster(command, [name, change = std::move(change)](Operator& cluster) -> absl::Status {
+  OnCluster(command, [name, change, check](Operator& cluster) -> absl::Status {
+    if (check) RETURN_IF_ERROR(check(cluster, *name));
     RETURN_IF_ERROR(cluster.ChangeLineup([&](pb::Lineup& lineup) { return change(lineup, *name); }));
     List(cluster).IgnoreError();  // The change has succeeded, whatever becomes of this.
     return absl::OkStatus();
   });
+}
+
+absl::Status CheckRouteFits(Operator& cluster, std::string_view name, const Change& change) {
+  ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
+  RETURN_IF_ERROR(state.record.status());
+  pb::Lineup next = state.record->lineup();
+  RETURN_IF_ERROR(change(next, name));
+  const pb::Traffic peak = std::ranges::max(
+      {PeakOf(state.peaks, absl::Now()), TrafficOf(Gateways(GroupsOf(state.nodes, state.record->config())))},
+      {}, &pb::Traffic::requests_per_second);
+  const std::string why = ModelCosts(cluster.catalog()).RouteDoesNotFit(state, *FindRoute(next, name), peak);
+  if (why.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat("for the keys that it moves, this change ", why,
+                                                    "; add cores, move fewer keys, or pass --accept-cost"));
 }
 
 absl::StatusOr<std::vector<RouteArm>> ParseArms(const std::vector<std::string>& words) {
@@ -52,9 +73,15 @@ const Command kRoute(36, [](CLI::App& app) {
   CLI::App& route = *app.add_subcommand("route", "Divide routing keys among models")->require_subcommand(1);
   CLI::App& set = *route.add_subcommand("set", "Create a route, or change its shares");
   const auto words = std::make_shared<std::vector<std::string>>();
-  DefineChange(set, [words](pb::Lineup& lineup, std::string_view name) -> absl::Status {
+  const Change change = [words](pb::Lineup& lineup, std::string_view name) -> absl::Status {
     ASSIGN_OR_RETURN(const std::vector<RouteArm> arms, ParseArms(*words));
     return SetRoute(lineup, name, arms);
+  };
+  const auto accepted = std::make_shared<bool>();
+  set.add_flag("--accept-cost", *accepted,
+               "Go on even if the nodes may not carry the peak with these shares");
+  DefineChange(set, change, [change, accepted](Operator& cluster, std::string_view name) {
+    return *accepted ? absl::OkStatus() : CheckRouteFits(cluster, name, change);
   });
   set.add_option("arms", *words, "Shares that add up to 100, as default=95 exp=5")->required();
   DefineChange(*route.add_subcommand("delete", "Delete a route; requests that name it are then refused"),

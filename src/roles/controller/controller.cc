@@ -69,19 +69,6 @@ constexpr Duration kMemberPatience = 10s;
 constexpr Duration kEtcdTimeout = 3s;
 constexpr int kSecondsBetweenWarnings = 10;
 
-// As much of the cluster's peak as the model has of the present traffic. Without any, `default` has all.
-pb::Traffic ShareOfPeak(const ClusterState& state, const ModelName& model, pb::Traffic peak) {
-  double own = 0;
-  double all = 0;
-  for (const pb::NodeStatus& node : std::views::values(state.nodes) | std::views::filter(IsGateway)) {
-    own += RateOf(model, node);
-    all += node.requests_per_second();
-  }
-  if (all == 0) return model.is_default() ? peak : pb::Traffic();
-  peak.set_requests_per_second(peak.requests_per_second() * own / all);
-  return peak;
-}
-
 // Each job has a thread of its own, so that a slow store holds up neither the lease nor placement.
 class RunningController final : public Controller {
  public:
@@ -291,9 +278,11 @@ class RunningController final : public Controller {
   }
 
   // `state` is as if the cluster had only its model.
-  step::Wait RollModel(const ClusterState& state, const pb::Traffic& peak, ViewDate date) {
+  step::Wait RollModel(const ClusterState& state, const pb::Traffic& peak, ViewDate date,
+                       const Crowding& crowding = {}) {
     date.epoch = state.record->epoch();
-    const absl::StatusOr<step::Wait> advanced = DriverOf(state.model).Advance(state.nodes, peak, date);
+    const absl::StatusOr<step::Wait> advanced =
+        DriverOf(state.model).Advance(state.nodes, peak, date, crowding);
     step::Wait wait = advanced.value_or(
         step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
     if (wait.for_view) return wait;
@@ -334,7 +323,8 @@ class RunningController final : public Controller {
         for (const ModelName& model : models) {
           const step::Wait wait = models.size() == 1
                                       ? RollModel(state, peak, date)
-                                      : RollModel(state.For(model), ShareOfPeak(state, model, peak), date);
+                                      : RollModel(state.For(model), costs_.PeakOf(state, model, peak), date,
+                                                  CrowdsOthersOut(state, model));
           if (wait.for_view) return true;
           if (wait.reason == pb::WAIT_FAULT || wait.reason == pb::WAIT_PROBE)
             duty.Update(absl::UnavailableError("waiting for " + wait.text));
@@ -530,9 +520,10 @@ class RunningController final : public Controller {
   std::atomic<bool> on_probation_ = false;  // it has given way, and has not found the roster in order since
   bool joined_ = false;                     // Lead's
   const Prober prober_;
-  std::map<ModelName, RolloutDriver> drivers_;  // Roll's
-  size_t turns_ = 0;                            // Roll's
-  RecentTraffic recent_traffic_;                // Roll's
+  std::map<ModelName, RolloutDriver> drivers_;     // Roll's
+  ModelCosts costs_{StoreLayout(rollout_store_)};  // Roll's
+  size_t turns_ = 0;                               // Roll's
+  RecentTraffic recent_traffic_;                   // Roll's
   const ControllerMetrics metrics_;
 
   absl::Mutex mutex_;

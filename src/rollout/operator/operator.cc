@@ -151,13 +151,18 @@ absl::StatusOr<ClusterState> Operator::ReadState(std::vector<std::string> keys) 
   return state;
 }
 
-absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
+absl::StatusOr<ClusterState> Operator::ReadAllModels() {
   ASSIGN_OR_RETURN(ClusterState state, ReadState());
-  if (!model_.is_default()) RETURN_IF_ERROR(ReadRecord().status());
   for (const ModelName& other : OtherModels(state.record.value_or(pb::Record()).lineup())) {
     ASSIGN_OR_RETURN(ClusterState part, ReadState(ModelState::Keys(other)));
     state.others.merge(part.others);
   }
+  return state;
+}
+
+absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
+  ASSIGN_OR_RETURN(ClusterState state, ReadAllModels());
+  if (!model_.is_default()) RETURN_IF_ERROR(ReadRecord().status());
   const absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
   state.alarms =
       alarms.value_or(std::vector{absl::StrCat("cannot read etcd's alarms: ", alarms.status().message())});

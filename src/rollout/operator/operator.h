@@ -70,8 +70,9 @@ class Operator {
   Etcd& etcd() const { return *etcd_; }
   // Also checks that the store is the cluster's own, and not behind its record.
   absl::StatusOr<pb::ClusterConfig> ReadConfig();
-  // Needs etcd alone.
+  // Both need etcd alone.
   absl::StatusOr<pb::ClusterStatus> ReadStatus();
+  absl::StatusOr<ClusterState> ReadAllModels();
 
   // An early look at `if_serving`. Stage checks it again, in the write that stages.
   absl::Status CheckServing(const StageOptions& options);

@@ -23,6 +23,7 @@ inline constexpr std::string_view kRequiredFilter = "required-filter";
 inline constexpr std::string_view kReplicaCost = "replica-cost";
 inline constexpr std::string_view kGatewayCost = "gateway-cost";
 inline constexpr std::string_view kMachineCost = "machine-cost";
+inline constexpr std::string_view kMemory = "memory";
 inline constexpr std::string_view kSlow = "slow";
 inline constexpr std::string_view kRefusals = "refusals";
 inline constexpr std::string_view kStoppedGateways = "stopped-gateways";

@@ -55,9 +55,10 @@ double P99Alone(const Times& times) { return P99({times.alone_ms().begin(), time
 
 // The p99 of the time that requests like the trial's would spend waiting for a core of one gateway, and in
 // the tower. A few long requests hold up many short ones, so the wait grows with the mean square of the times
-// (Sakasegawa's approximation). `batched_ms` and `search_ms` are a mean request's.
-double P99AtGateway(const Times& times, double batched_ms, double search_ms, double per_second,
-                    double cores) {
+// (Sakasegawa's approximation). `batched_ms` and `search_ms` are a mean request's. `taken` is the
+// share of the cores that other models keep busy.
+double P99AtGateway(const Times& times, double batched_ms, double search_ms, double per_second, double cores,
+                    double taken) {
   const double alone_ms =
       std::reduce(times.alone_ms().begin(), times.alone_ms().end(), 0.0) / times.alone_ms_size();
   const double batching = alone_ms > batched_ms ? batched_ms / alone_ms : 1;
@@ -69,7 +70,8 @@ double P99AtGateway(const Times& times, double batched_ms, double search_ms, dou
     squares += ms * ms;
   }
   // Near full cores the least difference would look large. Whether they get so full is for DoesNotFit.
-  const double used = std::min(kUsableShare, per_second * 1e-3 * sum / times.alone_ms_size() / cores);
+  const double used =
+      std::min(kUsableShare, taken + (per_second * 1e-3 * sum / times.alone_ms_size() / cores));
   const double share_waiting = std::pow(used, std::sqrt(2 * (std::max(1.0, cores) + 1)) - 1);
   if (share_waiting <= 0.01) return P99Alone(times);
   const double mean_wait_ms = squares / (2 * sum) / (cores * (1 - used));
@@ -130,6 +132,13 @@ Profile ProfileOf(const pb::Manifest& manifest) {
           .zeros = {manifest.index().zero_rows(), manifest.tower_blank_bytes()},
           .attributes = manifest.index().attributes(),
           .required_filters = manifest.required_filters()};
+}
+
+void AddOtherRequests(const Profile& other, double per_second, const Profile& own, pb::Traffic& peak) {
+  const Profile cost = WithoutNoise({own, other}, {}).staged;
+  peak.set_other_replica_cores(peak.other_replica_cores() + (per_second * 1e-6 * cost.replica_us));
+  peak.set_other_gateway_cores(peak.other_gateway_cores() +
+                               (per_second * 1e-6 * (cost.tower_us + cost.gateway_search_us)));
 }
 
 std::string LosesCatalog(const Profiles& profiles) {
@@ -227,16 +236,22 @@ std::vector<Objection> DoesNotFit(const Profiles& profiles, const pb::TrialRepor
                                   double tolerance) {
   const Profiles costs = WithoutNoise(profiles, trial);
   std::vector<Objection> found;
+  // The CPU that other requests take in a second.
+  const Profile rest{.gateway_search_us = 1e6 * peak.other_gateway_cores(),
+                     .replica_us = 1e6 * peak.other_replica_cores()};
   const auto check = [&](std::string_view name, std::string_view who, std::span<const Group> pool,
                          double (*us)(const Profile&)) {
-    const double needed = peak.requests_per_second() * us(costs.staged) * 1e-6 / kUsableShare;
+    const double for_others = us(rest) * 1e-6 / kUsableShare;
+    const double needed = for_others + (peak.requests_per_second() * us(costs.staged) * 1e-6 / kUsableShare);
     const double cores = Cores(pool);
     if (us(costs.staged) <= us(costs.serving) * tolerance || needed <= cores) return false;
+    const std::string others =
+        for_others > 0 ? absl::StrFormat(", with %.1f for the cluster's other requests", for_others) : "";
     found.push_back(
         {name, absl::StrFormat("costs the %s %.0f us a request instead of %.0f, so the peak of %.0f "
-                               "requests/s would need %.1f cores, and they have %.1f",
+                               "requests/s would need %.1f cores%s, and they have %.1f",
                                who, us(costs.staged), us(costs.serving), peak.requests_per_second(), needed,
-                               cores)});
+                               others, cores)});
     return true;
   };
   const auto in_replicas = [](const Profile& one) { return one.replica_us; };
@@ -269,7 +284,8 @@ std::string IsTooSlow(const Profiles& profiles, const pb::TrialReport& trial, co
   const auto count = static_cast<double>(gateways.size());
   const auto p99 = [&](const Times& times) {
     return P99AtGateway(times, times.batched_ms() / trial.requests(), search_ms,
-                        peak.requests_per_second() / count, cores / count);
+                        peak.requests_per_second() / count, cores / count,
+                        peak.other_gateway_cores() / cores);
   };
   const double added = p99(staged) - p99(serving);
   if (added < kNegligibleMs || peak.p99_ms() + added <= kLatencyTargetMs) return "";

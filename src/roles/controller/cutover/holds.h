@@ -47,6 +47,8 @@ struct Objection {
 };
 
 Profile ProfileOf(const pb::Manifest& manifest);
+// Counts in requests that share the nodes with those of `peak`, which cost `own`.
+void AddOtherRequests(const Profile& other, double per_second, const Profile& own, pb::Traffic& peak);
 
 // Each is empty if it finds no fault. Otherwise it gives the figures, in words that complete "generation 7
 // ...".

@@ -83,10 +83,12 @@ pb::Traffic PeakToCarry(const pb::Record& record, const pb::Traffic& recent) {
   if (!record.has_held_at()) return recent;
   pb::Traffic peak = record.held_at();
   peak.set_requests_per_second(std::max(peak.requests_per_second(), recent.requests_per_second()));
+  peak.set_other_replica_cores(std::max(peak.other_replica_cores(), recent.other_replica_cores()));
+  peak.set_other_gateway_cores(std::max(peak.other_gateway_cores(), recent.other_gateway_cores()));
   return peak;
 }
 
-// What --accept-cost names: cost, latency and size.
+// What --accept-cost names, but for memory: cost, latency and size.
 std::vector<Objection> Costs(const Candidate& it, const pb::TrialReport& trial) {
   const Profiles& profiles = *it.memory.profiles;
   const bool rollback = StagedIsRollback(it.record);
@@ -121,10 +123,11 @@ std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& t
 std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& trial) {
   std::vector<Objection> found;
   if (it.is_judged()) found = Comparisons(it, trial);
-  // Half an export is held even as a first generation.
+  // These hold even a first generation.
   if (!StagedIsRollback(it.record)) {
     found.push_back({objection::kQuality, LooksUnwritten(*it.memory.profiles)});
     found.push_back({objection::kQuality, IsDoubted(*it.memory.profiles)});
+    if (!it.record.cost_accepted()) found.push_back({objection::kMemory, it.memory.crowding});
   }
   std::erase_if(found,
                 [&](const Objection& one) { return one.text.empty() || IsAccepted(it.record, one.name); });

@@ -43,6 +43,7 @@ struct RolloutMemory {
     Bake bake;
     std::optional<Profiles> profiles;
     std::optional<std::string> gap = "";  // as GapWatch::Objection
+    std::string crowding;                 // as CrowdsOthersOut
     std::optional<Probe> probe;
     Duration probed_in_vain{};  // since a probe last had all its answers
     std::optional<Verdict> verdict;

@@ -40,7 +40,7 @@ RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& envir
       ask_judge_(std::move(ask_judge)) {}
 
 absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const pb::Traffic& peak,
-                                                  const ViewDate& date) {
+                                                  const ViewDate& date, const Crowding& crowding) {
   if (config_.cluster_id().empty()) {
     ASSIGN_OR_RETURN(config_, catalog_.ReadConfig());
   }
@@ -53,6 +53,7 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
     if (!MayActOn(date, now)) return step::Wait{pb::WAIT_FAULT, "a newer view of etcd", /*for_view=*/true};
     memory_.Observe(record_, nodes, now);
     memory_.staged.gap = find_gap_(record_);
+    memory_.staged.crowding = crowding.generation == record_.staged().id() ? crowding.text : "";
     ConsultJudge();
     const Step step = NextStep(record_, nodes, peak, memory_, now, date.in_doubt);
     // This holds up neither a marker nor an acknowledgement.

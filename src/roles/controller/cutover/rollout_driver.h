@@ -13,6 +13,7 @@
 #include "io/etcd/etcd.h"
 #include "roles/controller/cutover/judge.h"
 #include "roles/controller/cutover/rollout.h"
+#include "roles/controller/cutover/shared_nodes.h"
 #include "rollout/record/store/store_layout.h"
 
 namespace genpin {
@@ -49,8 +50,9 @@ class RolloutDriver {
       GapFinder find_gap = [](const pb::Record&) { return ""; }, JudgeCaller ask_judge = AskJudge);
 
   // Takes steps until there is something to wait for, and returns what. Call it again soon.
+  // `crowding` is what CrowdsOthersOut says of the same view.
   absl::StatusOr<step::Wait> Advance(const LiveNodes& nodes, const pb::Traffic& peak,
-                                     const ViewDate& date = {});
+                                     const ViewDate& date = {}, const Crowding& crowding = {});
 
  private:
   bool MayActOn(const ViewDate& date, Instant now) const;

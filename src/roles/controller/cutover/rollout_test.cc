@@ -395,6 +395,27 @@ TEST_F(Rollout, HoldsAGenerationThatCostsTooMuchUntilItIsAccepted) {
   EXPECT_THAT(Advance(), EndsWith(kCutover));
 }
 
+TEST_F(Rollout, AHoldOutlastsTheOtherModelsTraffic) {
+  SetRate(1000);
+  peak.set_other_replica_cores(3.5);
+  profiles = ScanCosts(100, 1000);
+  StageReady(2);
+  EXPECT_THAT(Advance(), HasSubstr(Held("replica-cost")));
+  peak.clear_other_replica_cores();
+  EXPECT_THAT(Advance(), HasSubstr(Held("replica-cost")));
+}
+
+TEST_F(Rollout, AFirstGenerationIsHeldForOtherModelsMemory) {
+  record.clear_floor();
+  memory = {};
+  StageReady(2);
+  Next();
+  memory.staged.crowding = "takes too much";
+  EXPECT_THAT(Advance(), EndsWith(Held("memory", "takes too much")));
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
+  EXPECT_THAT(Advance(), EndsWith(kCutover));
+}
+
 TEST_F(Rollout, AcceptingOneObjectionLeavesTheTrialAndItsVerdict) {
   SetRate(1000);
   profiles = {.serving = {.items = 1000}, .staged = {.items = 400}};

@@ -12,7 +12,7 @@
 namespace genpin {
 
 // A replica reports the items that it holds as memory that no generation can have. They may take what is left
-// beside two generations, so that no addition keeps the next one from loading.
+// beside a generation of each model and one more, so that no addition keeps the next one from loading.
 class ItemRoom {
  public:
   // Counts the change in, unless it returns RESOURCE_EXHAUSTED.

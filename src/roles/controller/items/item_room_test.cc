@@ -45,6 +45,16 @@ TEST(ItemRoom, LeavesRoomForASecondGenerationAndCountsWhatIsNotReportedYet) {
   EXPECT_TRUE(items.Take(state, ChangeOf(10, 0), later).ok());
   replica.set_reserved_memory(0);
   EXPECT_TRUE(items.Take(state, ChangeOf(4000), later).ok());
+
+  // A second model takes half of the room.
+  state.record->mutable_lineup()->add_models("exp");
+  pb::GenerationStatus& copy = *replica.add_generations();
+  copy.mutable_generation()->set_id(2);
+  copy.set_load_bytes(room / 2);
+  pb::Record& record = state.others[*ModelName::Parse("exp")].record.emplace();
+  *record.add_history()->mutable_claim()->mutable_generation() = copy.generation();
+  EXPECT_FALSE(ItemRoom().Take(state, ChangeOf(2001), now).ok());
+  EXPECT_TRUE(ItemRoom().Take(state, ChangeOf(2000), now).ok());
 }
 
 }  // namespace

@@ -14,12 +14,6 @@ constexpr double kMemoryForShards = 0.9;
 }  // namespace
 
 uint64_t LayoutTurn::ShardBytes(bool only_floors) const {
-  std::map<const pb::Record*, uint64_t> by_model;
-  const auto model_of = [&](uint64_t id) {
-    const auto found =
-        absl::c_find_if(records, [&](const pb::Record* one) { return FindInHistory(*one, id) != nullptr; });
-    return found == records.end() ? &record : *found;
-  };
   std::map<uint64_t, uint64_t> by_id;
   for (const Machine& machine : machines) {
     if (machine.node == nullptr) continue;
@@ -29,16 +23,9 @@ uint64_t LayoutTurn::ShardBytes(bool only_floors) const {
       bytes = std::max(bytes, held.load_bytes());
     }
   }
-  uint64_t largest = 0;
-  for (const auto& [id, bytes] : by_id) {
-    const pb::Record* const model = model_of(id);
-    if (only_floors && id > model->floor().id()) continue;
-    by_model[model] = std::max(by_model[model], bytes);
-    largest = std::max(largest, bytes);
-  }
-  uint64_t sum = largest;
-  for (const auto& [model, bytes] : by_model) sum += bytes;
-  return sum / 2;
+  if (only_floors)
+    std::erase_if(by_id, [&](const auto& one) { return one.first > records.Of(one.first).floor().id(); });
+  return records.MemoryForRollouts(by_id) / 2;
 }
 
 size_t LayoutTurn::ShardsThatFit(const Machine& machine, uint64_t bytes) const {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "rollout/record/cluster_state.h"
+#include "rollout/record/record.h"
 
 namespace genpin {
 
@@ -33,6 +35,25 @@ class Records {
     return std::ranges::any_of(all_, [&](const pb::Record* record) { return record->floor().id() == id; });
   }
   bool AnyStaged() const { return std::ranges::any_of(all_, &pb::Record::has_staged); }
+  // That of `default`, if no history has the generation.
+  const pb::Record& Of(uint64_t id) const {
+    const auto found =
+        std::ranges::find_if(all_, [&](const pb::Record* one) { return FindInHistory(*one, id) != nullptr; });
+    return found == all_.end() ? first() : **found;
+  }
+
+  // What it takes to hold each model's largest generation, and to roll out any one of them again.
+  uint64_t MemoryForRollouts(const std::map<uint64_t, uint64_t>& bytes_by_id) const {
+    std::map<const pb::Record*, uint64_t> by_model;
+    uint64_t sum = 0;
+    for (const auto& [id, bytes] : bytes_by_id) {
+      uint64_t& largest = by_model[&Of(id)];
+      largest = std::max(largest, bytes);
+      sum = std::max(sum, bytes);
+    }
+    for (const auto& [model, bytes] : by_model) sum += bytes;
+    return sum;
+  }
 
  private:
   std::vector<const pb::Record*> all_;
