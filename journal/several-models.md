@@ -85,6 +85,5 @@ Each is 3% higher, which is within the spread. The replica's part rose as much w
 
 - The [holds for cost](bugs/B1581-holds-did-not-add-up-the-models.md) price a small arm's requests as if they shared full passes.
 - Gateways size their groups by the tower of `default`, and are ready only if that serves. A rollback of another model always loads at normal priority.
-- `route set` waits for the gateways that etcd lists. One that goes by the store follows within a renewal.
 - While two models have a generation staged, the older one is held for `fresh-gap` by later additions too.
 - The status page lists all models, but has the rollout, the canary's figures and the history only of `default`. `status --model` has the others'.

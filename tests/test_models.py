@@ -111,6 +111,17 @@ def test_a_broken_arm_is_refused_and_harms_no_other(start_cluster, exports):
     assert gateway.query({"model": "exp"})[0] == 503
 
 
+def test_a_gateway_that_has_not_heard_of_the_models_denies_none(start_cluster):
+    cluster = start_cluster(1, 1)
+    cluster.run("model create", "exp")
+    gateway = cluster.nodes("gateway")[0]
+    wait_until(lambda: gateway.query({"model": "other"})[0] == 404, "a permit")
+    cluster.kill(gateway, *cluster.nodes("etcd"), *cluster.nodes("controller"))
+    (cluster.directory / "store").rename(cluster.directory / "away")
+    cluster.restart(gateway)
+    assert cluster.nodes("gateway")[0].query({"model": "exp"})[0] == 503
+
+
 def test_a_dear_arm_gets_no_more_keys_than_the_cores_can_carry(start_cluster, tmp_path_factory):
     cluster = start_cluster(2, 1)
     cluster.relaunch(cluster.nodes("gateway")[0], {"--cores": 0.5})

@@ -65,10 +65,15 @@ absl::Status ModelNode::ReadStore() {
   const Instant began = process_.Now();
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog_.ReadConfig());
   ASSIGN_OR_RETURN(const Fence fence, catalog_.ReadFence());
-  if (bug_ == ModelBug::kNone) ReadOtherModels(catalog_, config, view_).IgnoreError();
+  if (bug_ != ModelBug::kRoutesOnlyInEtcd) {
+    ASSIGN_OR_RETURN(const pb::Lineup lineup, catalog_.ReadLineup());
+    RETURN_IF_ERROR(view_.HearLineup(config, lineup));
+  }
   if (bug_ == ModelBug::kOneRoundForAll) {
     for (const ModelName& model : view_.Models() | std::views::drop(1))
       RETURN_IF_ERROR(view_.HearStore(config, {}, began, model));
+  } else {
+    ReadOtherFences(catalog_, config, view_).IgnoreError();
   }
   return view_.HearStore(config, fence, began);
 }

@@ -13,7 +13,7 @@ namespace genpin::simulation {
 enum class ModelBug : uint8_t {
   kNone,
   kOneRoundForAll,    // reading the markers of `default` renews every model's permit
-  kRoutesOnlyInEtcd,  // neither nodes nor controllers read the store's lineup
+  kRoutesOnlyInEtcd,  // the store renews a permit without its lineup being read
 };
 
 // One life of a gateway, or of a replica of the only shard, in a cluster with several models. It has the real

@@ -53,6 +53,7 @@ class ModelRun {
     ModelName model;
     uint64_t generation;
     uint64_t takedowns;
+    uint64_t lineup;
   };
 
   ModelRun(uint64_t seed, ModelBug bug, std::string* trace)
@@ -78,7 +79,8 @@ class ModelRun {
     RunUntil(scheduler_.now() + kLongestFault, [] { return false; });
     const std::string stored = StoreLayout(services_.store).ReadLineup()->SerializeAsString();
     for (const ModelNode* node : nodes_)
-      Require(LineupOf(*node)->SerializeAsString() == stored, "a node went by an old route for good");
+      Require(node->serving().Get(&Serving::Terms::lineup)->SerializeAsString() == stored,
+              "a node went by an old route for good");
     for (const ModelName& model : models_) Await(&ModelRun::Publish, model);
     RunUntil(scheduler_.now() + kTimeToHeal, [this] { return AllAnswer(); });
     Require(AllAnswer(), "an arm did not heal");
@@ -193,7 +195,7 @@ class ModelRun {
       keeper.Keep(*state.record, process.Now()).IgnoreError();
       writer.Advance(state).IgnoreError();
       KeepModelRecords(*etcd, catalog, state).IgnoreError();
-      if (bug_ != ModelBug::kRoutesOnlyInEtcd) MendLineup(*etcd, catalog, *state.record).IgnoreError();
+      MendLineup(*etcd, catalog, *state.record).IgnoreError();
       if (scheduler_.Chance(0.03)) SweepStore(catalog, process, swept).IgnoreError();
     });
   }
@@ -260,10 +262,13 @@ class ModelRun {
 
   absl::Status Route(Operator& cluster, Process& /*process*/) {
     const auto percent = static_cast<double>(10 + scheduler_.Below(80));
+    uint64_t version = 0;
     RETURN_IF_ERROR(cluster.ChangeLineup([&](pb::Lineup& lineup) -> absl::Status {
+      version = lineup.version() + 1;
       RETURN_IF_ERROR(AddModel(lineup, "exp"));
       return SetRoute(lineup, "feed", std::vector<RouteArm>{{"default", 100 - percent}, {"exp", percent}});
     }));
+    routed_ = std::max(routed_, version);
     ++outcome_.routes;
     return absl::OkStatus();
   }
@@ -275,10 +280,6 @@ class ModelRun {
 
   // The promises.
 
-  static std::shared_ptr<const pb::Lineup> LineupOf(const ModelNode& node) {
-    return node.serving().Get(&Serving::Terms::lineup);
-  }
-
   void SendRequests() {
     for (const ModelNode* node : nodes_) {
       if (node->gateway() && node->process().running()) Send(*node);
@@ -289,14 +290,17 @@ class ModelRun {
       Require(acknowledged.upper_bound(request.generation) == acknowledged.end(),
               "an older generation served after an acknowledgement");
       Require(request.takedowns >= taken_down_, "an older takedown list served after an acknowledgement");
+      Require(request.lineup >= routed_, "an older route served after its change had returned");
     }
   }
 
   void Send(const ModelNode& gateway) {
-    const std::shared_ptr<const pb::Lineup> lineup = LineupOf(gateway);
+    const std::shared_ptr<const pb::Lineup> lineup = gateway.serving().PinLineup().value_or(nullptr);
+    if (lineup == nullptr) return;
     Require(std::exchange(lineups_[&gateway], lineup->version()) <= lineup->version(),
             "a gateway went back to an older route");
     const pb::Route* const route = FindRoute(*lineup, "feed");
+    Require(route != nullptr || routed_ == 0, "a gateway denied that the route exists");
     if (route == nullptr) return;
     const auto place = static_cast<uint32_t>(scheduler_.Below(20) * kRoutePlaces / 20);
     const ModelName model = *ModelName::Parse(ModelAt(*route, place));
@@ -313,7 +317,7 @@ class ModelRun {
     Require(published_to_.at(key.manifest) == model, "an arm was answered by another model");
     Require(owners_.try_emplace(key.id, model).first->second == model, "two models used one id");
     requests_.push_back({gateway.process().TrueTime(gateway.process().Now() + kRequestLife), model, key.id,
-                         pin->takedown_version});
+                         pin->takedown_version, lineup->version()});
   }
 
   bool AllAnswer() const {
@@ -336,6 +340,7 @@ class ModelRun {
   std::map<std::string, ModelName> published_to_;  // by manifest
   std::map<ModelName, std::set<uint64_t>> acknowledged_;
   uint64_t taken_down_ = 0;
+  uint64_t routed_ = 0;  // a version of the lineup
   // What callers have seen.
   std::vector<Request> requests_;
   std::map<uint64_t, ModelName> owners_;
@@ -367,7 +372,7 @@ TEST(ModelSimulation, EachArmKeepsEveryPromiseAndHeals) {
 TEST(ModelSimulation, PlantedBugsAreFound) {
   for (const auto& [bug, violation] :
        {std::pair(ModelBug::kOneRoundForAll, "an older generation served after an acknowledgement"),
-        std::pair(ModelBug::kRoutesOnlyInEtcd, "a node went by an old route for good")}) {
+        std::pair(ModelBug::kRoutesOnlyInEtcd, "an older route served after its change had returned")}) {
     const auto outcomes = Play(ModelRun::Simulate, 0, kSeeds / 2, bug);
     const auto found = std::ranges::count(outcomes, violation, &ModelOutcome::violation);
     std::cout << found << " of " << outcomes.size() << " runs: " << violation << "\n";

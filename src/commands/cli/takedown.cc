@@ -9,8 +9,8 @@
 #include "commands/cli/operate.h"
 #include "commands/input/id_list.h"
 #include "commands/input/text_file.h"
-#include "roles/controller/cutover/rollout.h"
 #include "rollout/items/item_log.h"
+#include "rollout/record/record.h"
 
 namespace genpin {
 namespace {

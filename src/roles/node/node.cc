@@ -128,6 +128,10 @@ std::shared_ptr<const pb::Lineup> Node::lineup() const {
   return parts_->context->serving.Get(&Serving::Terms::lineup);
 }
 
+absl::StatusOr<std::shared_ptr<const pb::Lineup>> Node::PinLineup() const {
+  return parts_->context->serving.PinLineup();
+}
+
 Duration Node::request_life() const { return parts_->context->serving.Get(&Serving::Terms::request_life); }
 
 void Node::HintFloor(uint64_t floor) {

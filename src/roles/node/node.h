@@ -184,6 +184,8 @@ class Node {
   absl::StatusOr<Pin> PinFloor(const ModelName& model = {}) const;
   // Never null. A new pointer means a new version.
   std::shared_ptr<const pb::Lineup> lineup() const;
+  // Gateways: the same for requests that have arrived. UNAVAILABLE without a permit, as it may then be old.
+  absl::StatusOr<std::shared_ptr<const pb::Lineup>> PinLineup() const;
   Duration request_life() const;
   // Gateways: a replica has said that the floor is at least `floor`, so look again now.
   void HintFloor(uint64_t floor);

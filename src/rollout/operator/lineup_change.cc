@@ -1,6 +1,5 @@
 // The Operator's part in changing the models and the routes.
-#include <algorithm>
-#include <ranges>
+#include <optional>
 
 #include "base/status.h"
 #include "rollout/operator/operator.h"
@@ -29,8 +28,12 @@ absl::Status Operator::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)>
   };
   ASSIGN_OR_RETURN(const pb::Lineup lineup, catalog().ChangeLineup(checked));
 
+  // Each permit from then on comes with the lineup, whether etcd or the store gives it.
+  std::optional<Instant> in_both;
+  const Duration wait = AcknowledgementWait(before.config());
   const auto in_force = [&](const pb::Record& record) -> absl::StatusOr<bool> {
     if (record.lineup().version() < lineup.version()) {
+      in_both.reset();
       const auto copy = [&](pb::Record& next) {
         if (next.lineup().version() < lineup.version()) *next.mutable_lineup() = lineup;
         return absl::OkStatus();
@@ -38,14 +41,12 @@ absl::Status Operator::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)>
       RETURN_IF_ERROR(Update(copy).status());
       return false;
     }
+    if (!in_both) in_both = environment_->Now();
+    if (environment_->Now() < *in_both + wait) return false;
     ASSIGN_OR_RETURN(const auto records, ReadOtherRecords(*etcd_, record.lineup()));
-    ASSIGN_OR_RETURN(const ClusterState state, ReadState({keys::kStatuses}));
-    return std::ssize(records) == record.lineup().models_size() &&
-           std::ranges::none_of(std::views::values(state.nodes), [&](const pb::NodeStatus& node) {
-             return IsGateway(node) && BelongsTo(node, record.config()) && node.lineup() < lineup.version();
-           });
+    return std::ssize(records) == record.lineup().models_size();
   };
-  const absl::Status status = Await(in_force, nullptr, environment_->Now() + kPatienceWithLeader);
+  const absl::Status status = Await(in_force, nullptr, environment_->Now() + wait + kPatienceWithLeader);
   if (status.ok()) return status;
   return absl::UnknownError(absl::StrCat(
       "the change is stored, and takes effect once etcd and a controller work: ", status.message()));

@@ -137,7 +137,8 @@ class Operator {
   absl::Status AwaitDrained(const std::vector<std::string>& names,
                             absl::FunctionRef<void(size_t, std::string_view)> on_progress);
 
-  // Changes the models or the routes, with a function of lineup.h, and returns once the gateways go by that.
+  // Changes the models or the routes, with a function of lineup.h, and returns once no gateway can answer by
+  // earlier ones.
   absl::Status ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change);
 
   // Rebuilds the record from the store, after etcd was wiped or restored. Harmless at other times.

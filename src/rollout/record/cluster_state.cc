@@ -100,7 +100,11 @@ ClusterState ClusterState::For(const ModelName& one) const {
   ClusterState narrow = *this;
   narrow.model = one;
   static_cast<ModelState&>(narrow) = Of(one);
-  for (auto& [name, node] : narrow.nodes) NarrowTo(one, node);
+  for (auto& [name, node] : narrow.nodes) {
+    const double all = node.requests_per_second();
+    NarrowTo(one, node);
+    narrow.others_answer |= node.requests_per_second() < all;
+  }
   if (!one.is_default() && record.ok() && narrow.record.ok()) {
     SetTakedownsInForce(*narrow.record, TakedownsInForce(*record));
     *narrow.record->mutable_drained() = record->drained();

@@ -50,7 +50,8 @@ struct ClusterState : ModelState {
 
   ModelName model;
   std::map<ModelName, ModelState> others;
-  std::string leader;  // a controller's name; empty if none leads
+  bool others_answer = false;  // set by For, as gateways do not count their refusals by model
+  std::string leader;          // a controller's name; empty if none leads
   pb::TrafficPeaks peaks;
   std::set<std::string> queued_takedowns;  // their digests
   std::string takedown_obstacle;

@@ -1,7 +1,8 @@
 // Which models a cluster has beside `default`, and the routes among them.
 //
 // Each version is appended to the store, and copied into the record of `default`. Nodes go by the highest
-// that they have seen in either. It needs no fence, since each model has its own.
+// that they have seen in either. A gateway reads it for each permit, so a change is in force once the earlier
+// permits have run out.
 #pragma once
 
 #include <cstdint>

@@ -115,6 +115,11 @@ Fence FenceOf(const pb::NodeStatus& node) {
   return {KeyOf(node.floor()), node.takedowns(), KeyOf(node.canary())};
 }
 
+Duration AcknowledgementWait(const pb::ClusterConfig& config) {
+  // A tenth more, because a gateway's clock may run that much slower than ours.
+  return (PermitLife(config) + RequestLife(config)) * 11 / 10;
+}
+
 Duration PermitLife(const pb::ClusterConfig& config) { return std::chrono::milliseconds(config.permit_ms()); }
 
 Duration RequestLife(const pb::ClusterConfig& config) {

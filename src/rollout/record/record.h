@@ -67,6 +67,8 @@ Duration PermitLife(const pb::ClusterConfig& config);
 Duration RequestLife(const pb::ClusterConfig& config);
 // What a new cluster gets.
 inline constexpr std::chrono::milliseconds kRequestLife{1000};
+// How long after its marker no gateway can still answer from below a fence.
+Duration AcknowledgementWait(const pb::ClusterConfig& config);
 
 // Refuses a damaged value and an unknown format.
 absl::StatusOr<pb::Record> ParseRecord(std::string_view value);

@@ -337,11 +337,6 @@ Step AdvanceStaged(const Candidate& it) {
 
 }  // namespace
 
-Duration AcknowledgementWait(const pb::ClusterConfig& config) {
-  // A tenth more, because a gateway's clock may run that much slower than ours.
-  return (PermitLife(config) + RequestLife(config)) * 11 / 10;
-}
-
 void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
   leases.Observe(record, nodes, now);
   if (staged.id != record.staged().id() || staged.floor != record.floor().id())

@@ -98,7 +98,4 @@ using Step = std::variant<step::Wait, step::Rewrite, step::WriteMarker, step::Re
 Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffic& peak,
               const RolloutMemory& memory, Instant now, bool in_doubt = false);
 
-// How long after its marker no gateway can still answer from below a fence.
-Duration AcknowledgementWait(const pb::ClusterConfig& config);
-
 }  // namespace genpin

@@ -114,9 +114,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
   // Leaves the tickets of one model. Each keeps the model that it is given, whatever becomes of its route.
   static void DivideByModel(const RequestPath& path, std::vector<Ticket>& tickets, uint64_t floor,
                             Duration waited, const std::shared_ptr<const BatchToken>& batch) {
-    Refuse(path, tickets, [&, lineup = path.node.lineup()](Ticket& ticket) {
+    Refuse(path, tickets, [&, lineup = path.node.PinLineup()](Ticket& ticket) {
       if (ticket.model != nullptr) return absl::OkStatus();
-      const absl::StatusOr<ModelName> model = ModelFor(*ticket.request, *lineup);
+      if (!lineup.ok() && !ticket.request->model().empty()) return lineup.status();
+      const absl::StatusOr<ModelName> model = lineup.ok() ? ModelFor(*ticket.request, **lineup) : ModelName();
       if (model.ok()) ticket.model = &path.metrics.models.Of(*model);
       return model.status();
     });

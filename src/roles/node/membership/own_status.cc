@@ -79,7 +79,6 @@ pb::NodeStatus OwnStatus::Read() const {
   pb::Member& member = *status.mutable_member();
   member.set_cluster_id(heard.cluster_id);
   if (member.role() == pb::REPLICA) *member.mutable_assignment() = *heard.assignment;
-  if (member.role() == pb::GATEWAY) status.set_lineup(heard.lineup);
   status.set_takedowns(heard.takedowns_applied);
   Describe({}, heard, status);
   const std::string& stall = problems_[static_cast<size_t>(Concern::kStall)];

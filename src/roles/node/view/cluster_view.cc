@@ -207,7 +207,6 @@ ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
                     .forgotten = line.forgotten,
                     .trial_gateways = line.trial_gateways};
   snapshot.assignment = assignment_;
-  snapshot.lineup = lineup_->version();
   snapshot.takedowns_bound = takedowns_bound_;
   snapshot.takedowns_offered = takedowns_offered_;
   snapshot.takedown_sources = takedown_sources_;

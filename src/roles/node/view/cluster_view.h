@@ -44,7 +44,6 @@ class ClusterView {
     std::optional<TakedownKey> takedowns_offered;
     std::vector<std::string> takedown_sources;
     uint32_t usual_shards = 0;
-    uint64_t lineup = 0;  // its version
     std::shared_ptr<const pb::Assignment> assignment;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
 

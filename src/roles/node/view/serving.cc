@@ -7,6 +7,14 @@
 #include "absl/strings/str_cat.h"
 
 namespace genpin {
+namespace {
+
+absl::Status NoPermit() {
+  return absl::UnavailableError(
+      "this gateway cannot confirm which generation is current; check that it reaches etcd and the store");
+}
+
+}  // namespace
 
 void Serving::Set(Terms terms) {
   const std::scoped_lock lock(mutex_);
@@ -86,10 +94,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
 
   if (lacks_takedowns)
     return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
-  if (Now() >= pin.permit_expiry) {
-    return absl::UnavailableError(
-        "this gateway cannot confirm which generation is current; check that it reaches etcd and the store");
-  }
+  if (Now() >= pin.permit_expiry) return NoPermit();
   if (floor == 0 && !model.is_default())
     return absl::UnavailableError(
         absl::StrCat("nothing has been published to the model ", model.text(), " yet"));
@@ -101,6 +106,13 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
   if (pin.canary_percent > 0 && pin.canary == nullptr && starting_)
     return absl::UnavailableError("this gateway has not loaded the canary yet; see genpin status");
   return pin;
+}
+
+absl::StatusOr<std::shared_ptr<const pb::Lineup>> Serving::PinLineup() const {
+  const Instant now = Now();
+  const std::scoped_lock lock(mutex_);
+  if (now >= terms_.permit_expiry) return NoPermit();
+  return terms_.lineup;
 }
 
 std::shared_ptr<const Resident> Serving::Find(uint64_t id, uint32_t shard) const {

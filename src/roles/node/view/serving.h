@@ -56,6 +56,8 @@ class Serving {
   bool starting() const { return starting_; }
 
   absl::StatusOr<Pin> PinFloor(const ModelName& model = {}) const;
+  // As in Node.
+  absl::StatusOr<std::shared_ptr<const pb::Lineup>> PinLineup() const;
   bool IsFloor(uint64_t id) const;
   // As in Node.
   uint64_t FloorBeside(uint64_t generation) const;

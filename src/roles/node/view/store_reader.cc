@@ -18,9 +18,8 @@ constexpr Duration kReplicaRetry = 5s;
 
 }  // namespace
 
-absl::Status ReadOtherModels(const StoreLayout& catalog, const pb::ClusterConfig& config, ClusterView& view) {
-  const absl::StatusOr<pb::Lineup> lineup = catalog.ReadLineup();
-  absl::Status status = lineup.ok() ? view.HearLineup(config, *lineup) : lineup.status();
+absl::Status ReadOtherFences(const StoreLayout& catalog, const pb::ClusterConfig& config, ClusterView& view) {
+  absl::Status status;
   for (const ModelName& model : view.Models()) {
     if (model.is_default()) continue;
     const Instant began = view.Now();
@@ -59,6 +58,9 @@ absl::Status StoreReader::ReadFence() {
     roster_outcome_ = roster_reading_.get();
   if (node_.gateway() && !roster_reading_.valid())
     roster_reading_ = std::async(std::launch::async | std::launch::deferred, [this] { return ReadRoster(); });
+  // A permit also vouches for the routes. They are read beside the rest, so that a round takes no longer.
+  std::future<absl::StatusOr<pb::Lineup>> lineup_reading =
+      std::async(std::launch::async | std::launch::deferred, [this] { return catalog_.ReadLineup(); });
   // Read each time, since markers do not say whose they are.
   const absl::StatusOr<pb::ClusterConfig> config = catalog_.ReadConfig();
   node_.join_check.HearStore(config, began);
@@ -68,14 +70,21 @@ absl::Status StoreReader::ReadFence() {
   RETURN_IF_ERROR(Annotate(config.status(), "cannot read the cluster's settings from the store"));
   const absl::StatusOr<Fence> fence = catalog_.ReadFence();
   RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));
+  const absl::StatusOr<pb::Lineup> lineup = lineup_reading.get();
+  // One that is damaged must not stop `default`.
+  if (!IsLost(lineup.status())) {
+    RETURN_IF_ERROR(Annotate(lineup.status(), "cannot read the models and routes from the store"));
+    RETURN_IF_ERROR(node_.view.HearLineup(*config, *lineup));
+  }
   // A gateway that has been away must not answer before it knows who has come meanwhile.
   if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
   // Nor before it knows the other models. But one that is answering renews its permit first.
   const bool hurried = node_.serving.permit_held();
-  absl::Status others = hurried ? absl::OkStatus() : ReadOtherModels(catalog_, *config, node_.view);
+  absl::Status others = hurried ? absl::OkStatus() : ReadOtherFences(catalog_, *config, node_.view);
   // If this names a newer takedown list, it earns its permit once that is applied.
   RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began));
-  if (hurried) others = ReadOtherModels(catalog_, *config, node_.view);
+  if (hurried) others = ReadOtherFences(catalog_, *config, node_.view);
+  others.Update(lineup.status());
   RETURN_IF_ERROR(Annotate(others, "cannot read the models from the store"));
   return Annotate(roster_outcome_, "cannot read the replicas' addresses from the store");
 }

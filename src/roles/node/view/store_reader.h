@@ -13,8 +13,8 @@
 
 namespace genpin {
 
-// Tells `view` the store's lineup, and the fences of the models beside `default`.
-absl::Status ReadOtherModels(const StoreLayout& catalog, const pb::ClusterConfig& config, ClusterView& view);
+// Tells `view` the store's fences of the models beside `default`.
+absl::Status ReadOtherFences(const StoreLayout& catalog, const pb::ClusterConfig& config, ClusterView& view);
 
 class StoreReader {
  public:

@@ -187,7 +187,7 @@ void AddTraffic(const ClusterState& state, pb::ClusterStatus& status) {
   }
   std::ranges::sort(*status.mutable_refusals(), std::greater(), &pb::Refusals::per_second);
   status.set_peak_requests_per_second(PeakOf(state.peaks, absl::Now()).requests_per_second());
-  if (status.refused_per_second() > 0 && status.requests_per_second() == 0) {
+  if (status.refused_per_second() > 0 && status.requests_per_second() == 0 && !state.others_answer) {
     status.add_problems(absl::StrCat("every request is refused: ", status.refusals(0).example()));
   }
 }

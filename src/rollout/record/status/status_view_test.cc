@@ -39,6 +39,19 @@ TEST_F(StatusView, NamesANodeThatIsAheadOfTheRecord) {
   EXPECT_THAT(Shown().problems(), ElementsAre(HasSubstr("gb: it has heard of generation 3")));
 }
 
+TEST_F(StatusView, AnIdleModelIsNotBlamedForTheRefusalsOfOneThatAnswers) {
+  Serve(1);
+  Refuse("ga", "INVALID_ARGUMENT", 2);
+  const ModelName idle = *ModelName::Parse("idle");
+  ClusterState state;
+  state.record = state.others[idle].record = record;
+  state.nodes = nodes;
+  const auto alarm = testing::Contains(HasSubstr("every request is refused"));
+  EXPECT_THAT(BuildStatus(state, idle).problems(), alarm);
+  state.nodes["ga"].set_requests_per_second(300);
+  EXPECT_THAT(BuildStatus(state, idle).problems(), testing::Not(alarm));
+}
+
 TEST_F(StatusView, SumsUpAZoneThatIsCutOff) {
   nodes["ga"].mutable_member()->set_zone("a");
   const auto cut_off = [&](int number) {
