@@ -91,6 +91,9 @@ def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_clu
         wait_for_missing(cluster, [])
         code, answer = cluster.query(MARKED)
         assert code == 503 and "change of attributes at position 1" in str(answer)
+        item = int(np.load(attributed[0].ids)[9])
+        code, answer = cluster.query({"like_item_ids": [item], "explain_item_id": item})
+        assert code == 503 and "change of attributes at position 1" in str(answer)
         (tmp_path / "marked.jsonl").write_text(json.dumps(attributed[0].first_requests(1)[0] | MARKED))
         patient = "--timeout-ms", 1000
         filtered = cluster.start_load(
@@ -98,6 +101,9 @@ def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_clu
         )
         cluster.wait_for_traffic(filtered)
         plain = cluster.start_load(attributed[0], 200, 2, *patient).summary()
+        (tmp_path / "liked.jsonl").write_text(json.dumps({"like_item_ids": [item]}))
+        liked = cluster.start_load(attributed[0], 200, 2, *patient, "--requests", tmp_path / "liked.jsonl")
+        assert liked.summary()["complete"] == liked.summary()["sent"], liked.summary()["first_refusal"]
         filtered.stop()
         assert plain["complete"] == plain["sent"] and filtered.summary()["complete"] == 0
     program.wait_until(lambda: cluster.query(MARKED)[0] == 200, "the replica to catch up")

@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "io/sections/position.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/outcomes.h"
 
 namespace genpin {
 namespace {
@@ -68,6 +69,15 @@ FoundItems Read(const Pin& pin, const RoundResult& result) {
   return found;
 }
 
+// Only those go by attributes. The tickets that are left have merely shared their frame, and can ask again.
+void RefuseExplanations(const RequestPath& path, Tickets& tickets, const absl::Status& why) {
+  Outcomes outcomes(path.intake, path.metrics);
+  for (Ticket& ticket : tickets) {
+    if (ticket.request->has_explain_item_id()) outcomes.Refuse(ticket, why);
+  }
+  std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
+}
+
 }  // namespace
 
 const FoundItem* FoundItems::Find(int64_t id) const {
@@ -94,6 +104,8 @@ void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
       if (result.end == RoundResult::End::kOverdue) return Shed(path, std::move(asking));
       if (result.end == RoundResult::End::kRetired) {
         path.node.HintFloor(result.floor);
+      } else if (result.end == RoundResult::End::kBehind) {
+        RefuseExplanations(path, asking, BehindAttributes(pin.item_position));
       } else {
         const auto found = std::make_shared<const FoundItems>(Read(pin, result));
         if (!result.answers.empty()) path.seen->Note(found->position, BootClock::now());

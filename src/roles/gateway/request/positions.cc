@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "io/sections/position.h"
 
 namespace genpin {
@@ -16,6 +17,12 @@ uint64_t PositionOf(const RoundResult& result) {
   for (const RoundResult::Answered& answer : result.answers)
     position = std::min(position, PositionIn(answer.sections, SectionId::kPosition));
   return position;
+}
+
+absl::Status BehindAttributes(uint64_t position) {
+  return absl::UnavailableError(
+      absl::StrCat("a shard has no copy that has read the change of attributes at position ", position,
+                   " of the item log"));
 }
 
 void SeenPosition::Note(uint64_t position, Instant now) {

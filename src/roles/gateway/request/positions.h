@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "absl/status/status.h"
 #include "base/clock.h"
 #include "roles/gateway/scatter/round.h"
 
@@ -11,6 +12,9 @@ namespace genpin {
 
 // What all shards that answered have reached.
 uint64_t PositionOf(const RoundResult& result);
+
+// For a request that goes by attributes, after a round has ended as kBehind this position.
+absl::Status BehindAttributes(uint64_t position);
 
 // A request that comes too early waits at the gateway, where it delays no other. The replicas' latest word
 // tells when it is worth a search. Thread-safe.

@@ -380,9 +380,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   // Only a selection goes by attributes, so the requests that have shared its frame start again.
   void GoOnWithoutSelections() {
     std::vector<Ticket> tickets = TakeOpenTickets();
-    const absl::Status why = absl::UnavailableError(
-        absl::StrCat("a shard has no copy that has read the change of attributes at position ",
-                     pin_.item_position, " of the item log"));
+    const absl::Status why = BehindAttributes(pin_.item_position);
     Refuse(path_, tickets,
            [&](const Ticket& ticket) { return HasSelection(*ticket.request) ? why : absl::OkStatus(); });
     Start(path_, std::move(tickets), 0);
