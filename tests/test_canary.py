@@ -11,6 +11,7 @@ from outcomes import assert_all_complete, events_in, window
 from towers import histories, history_inputs, tower, write_export, write_lines, write_run
 
 from genpin import Client, Request
+from harness import faults
 from harness.checker import checked_load
 from harness.program import wait_until
 
@@ -76,6 +77,18 @@ def test_a_canary_keeps_its_keys_through_faults_until_it_is_promoted(start_clust
         cluster.promote(2)
         after = window(1)
     assert_all_complete(load, after, generation=2)
+
+
+def test_a_gateway_that_returns_empty_and_without_etcd_fetches_the_canary(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    canary = cluster.publish(exports[1], "--canary", 30)
+    gateway = cluster.nodes("gateway")[0]
+    cluster.kill(gateway, *cluster.nodes("etcd"))
+    faults.wipe_disk(gateway)
+    cluster.restart(gateway)
+    wait_until(lambda: cluster.query({"min_generation": canary})[0] == 200, "the canary")
+    assert set(arms(cluster.node(gateway.name), min_generation=canary)) == {canary}
 
 
 def test_a_rollback_loads_nothing_and_strands_no_caller(start_cluster, exports, tmp_path):

@@ -369,7 +369,7 @@ TEST(ModelSimulation, EachArmKeepsEveryPromiseAndHeals) {
   EXPECT_GT(total.restores, outcomes.size());
 }
 
-TEST(ModelSimulation, PlantedBugsAreFound) {
+TEST(ModelSimulation, FindsPlantedBugs) {
   for (const auto& [bug, violation] :
        {std::pair(ModelBug::kOneRoundForAll, "an older generation served after an acknowledgement"),
         std::pair(ModelBug::kRoutesOnlyInEtcd, "an older route served after its change had returned")}) {

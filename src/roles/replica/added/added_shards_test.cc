@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "absl/log/check.h"
+#include "absl/synchronization/notification.h"
 #include "io/grpc/server.h"
 #include "roles/node/files/disk_cache.h"
 #include "roles/replica/added/item_follower.h"
@@ -195,6 +196,31 @@ TEST_F(AddedShardsTest, StopsAtALostSegmentAndStartsOverIfTheStoreIsSetBack) {
   Advance(added).IgnoreError();
   CHECK_OK(Advance(added));
   EXPECT_EQ(Held(added), Due(Ids(400, 50), 1, own));
+}
+
+TEST_F(AddedShardsTest, RelaysThatAreCutOffFromTheStoreAreOvertakenByOneThatIsNot) {
+  Write("run", Ids(200, 500), 1);
+  // All but the last to be asked hang. The reader's own store has nothing.
+  constexpr int kRelays = 4;
+  absl::Notification healed;
+  store.before_read = [&](std::string_view key) {
+    if (key.starts_with(ItemLog::kSegments) && ++segments_read < kRelays) healed.WaitForNotification();
+  };
+  std::deque<SegmentRelay> relays;
+  std::vector<std::shared_ptr<void>> servers;
+  std::vector<std::string> addresses;
+  for (int count = 0; count < kRelays; ++count) {
+    const auto call = [&relay = relays.emplace_back(log)] { return relay.NewCall(); };
+    auto server = rpc::Serve("127.0.0.1:0", {}, 1, {{kReadSegmentMethod, call}}).value();
+    addresses.push_back(absl::StrCat("127.0.0.1:", server->port()));
+    servers.push_back(std::move(server));
+  }
+  MemoryStore empty(absl::UnixEpoch);
+  SegmentReader through_relays(ItemLog{StoreLayout(empty)}, nullptr);
+  through_relays.SetRelays(addresses);
+  const pb::ItemLogHead head = log.ReadHead(etcd).value();
+  EXPECT_EQ(through_relays.Read("run", LastSegmentOf(StreamOf(head, "run"))).status(), absl::OkStatus());
+  healed.Notify();
 }
 
 TEST_F(AddedShardsTest, ReplicasShareOneReadingOfTheStoreAndGoOnWithoutTheirRelay) {

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "absl/log/log.h"
-#include "absl/synchronization/notification.h"
 #include "base/status.h"
 #include "io/grpc/protocol.h"
 #include "io/store/deadline.h"
@@ -21,7 +20,9 @@ constexpr size_t kThreads = 4;
 constexpr size_t kMostCachedBytes = 32 << 20;
 constexpr Duration kCacheLife = 20s;
 constexpr size_t kChunkBytes = 1 << 20;
-constexpr size_t kRelaysTried = 2;
+constexpr size_t kRelaysTried = 6;
+// Until the next relay is asked too. However slow the store is, only relays then read it.
+constexpr Duration kHedgeDelay = 150ms;
 constexpr std::chrono::milliseconds kCallTimeout = 1500ms;
 constexpr Duration kShunTime = 10s;
 
@@ -52,9 +53,37 @@ absl::StatusOr<pb::ItemSegment> PartOf(const pb::ItemSegment& whole, const pb::R
   return part;
 }
 
+// What the relays have said of one segment. Thread-safe.
+class Replies {
+ public:
+  struct Reply {
+    size_t turn;  // of the relay
+    absl::StatusOr<std::string> sealed;
+  };
+
+  void Add(Reply reply) {
+    const absl::MutexLock lock(mutex_);
+    unread_.push_back(std::move(reply));
+  }
+  std::optional<Reply> Next(Duration patience) {
+    const absl::MutexLock lock(mutex_);
+    if (!mutex_.AwaitWithTimeout({this, &Replies::Any}, absl::FromChrono(patience))) return std::nullopt;
+    Reply reply = std::move(unread_.front());
+    unread_.pop_front();
+    return reply;
+  }
+
+ private:
+  bool Any() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !unread_.empty(); }
+
+  absl::Mutex mutex_;
+  std::deque<Reply> unread_ ABSL_GUARDED_BY(mutex_);
+};
+
 class SegmentCall final : public rpc::ClientCall {
  public:
-  explicit SegmentCall(pb::ReadSegmentRequest request) : request_(std::move(request)) {}
+  SegmentCall(pb::ReadSegmentRequest request, std::function<void(absl::StatusOr<std::string>)> done)
+      : request_(std::move(request)), done_(std::move(done)) {}
 
   bool Pull(std::string& out, bool /*going_away*/) override {
     rpc::AppendMessage(request_, out);
@@ -66,25 +95,12 @@ class SegmentCall final : public rpc::ClientCall {
     bytes_ += chunk.data();
     return absl::OkStatus();
   }
-  void OnDone(const absl::Status& status) override {
-    outcome_ = status;
-    done_.Notify();
-  }
-
-  absl::StatusOr<pb::ItemSegment> Await() {
-    if (!done_.WaitForNotificationWithTimeout(absl::FromChrono(kCallTimeout)))
-      return absl::DeadlineExceededError("it is too slow");
-    RETURN_IF_ERROR(outcome_);
-    std::optional<pb::ItemSegment> segment = UnsealSegment(bytes_);
-    if (!segment) return absl::DataLossError("its reply is damaged");
-    return *std::move(segment);
-  }
+  void OnDone(const absl::Status& status) override { status.ok() ? done_(std::move(bytes_)) : done_(status); }
 
  private:
   const pb::ReadSegmentRequest request_;
+  const std::function<void(absl::StatusOr<std::string>)> done_;
   std::string bytes_;
-  absl::Status outcome_;
-  absl::Notification done_;
 };
 
 }  // namespace
@@ -172,15 +188,10 @@ absl::StatusOr<pb::ItemSegment> SegmentReader::Read(std::string_view run, const 
   request.mutable_shards()->Assign(shards.begin(), shards.end());
   // A pack of changes may be too large for a relay, and each reader needs all of it.
   if (name.is_pack() && run.empty()) return log_.ReadSegment(run, name);
-  for (const std::string& relay : RelaysFor(name)) {
-    RETURN_IF_ERROR(StoreDeadline::Check());
-    absl::StatusOr<pb::ItemSegment> segment = Ask(relay, request);
-    if (segment.ok()) return segment;
-    LOG_EVERY_N_SEC(INFO, 60) << "the relay " << relay
-                              << " has not passed on the item log: " << segment.status().message();
-    const absl::MutexLock lock(mutex_);
-    shunned_until_[relay] = BootClock::now() + kShunTime;
-  }
+  if (std::optional<pb::ItemSegment> segment =
+          AskInTurn(RelaysFor(name), request, name.is_pack() ? 4 * kHedgeDelay : kHedgeDelay))
+    return *std::move(segment);
+  RETURN_IF_ERROR(StoreDeadline::Check());
   ASSIGN_OR_RETURN(const pb::ItemSegment whole, log_.ReadSegment(run, name));
   return PartOf(whole, request);
 }
@@ -197,8 +208,45 @@ std::vector<std::string> SegmentReader::RelaysFor(const SegmentName& name) {
   return chosen;
 }
 
-absl::StatusOr<pb::ItemSegment> SegmentReader::Ask(const std::string& relay,
-                                                   const pb::ReadSegmentRequest& request) {
+std::optional<pb::ItemSegment> SegmentReader::AskInTurn(std::span<const std::string> relays,
+                                                        const pb::ReadSegmentRequest& request,
+                                                        Duration hedge_delay) {
+  const auto replies = std::make_shared<Replies>();
+  size_t asked = 0;
+  for (size_t failed = 0; failed < relays.size() && StoreDeadline::Check().ok();) {
+    if (asked < relays.size()) {
+      const auto done = [replies, turn = asked](absl::StatusOr<std::string> sealed) {
+        replies->Add({turn, std::move(sealed)});
+      };
+      if (const absl::Status sent = Ask(relays[asked++], request, done); !sent.ok()) done(sent);
+    }
+    const std::optional<Replies::Reply> reply =
+        replies->Next(asked < relays.size() ? hedge_delay : kCallTimeout);
+    if (!reply && asked == relays.size()) break;
+    if (!reply) continue;
+    if (std::optional<pb::ItemSegment> segment =
+            reply->sealed.ok() ? UnsealSegment(*reply->sealed) : std::nullopt) {
+      Shun(relays.first(reply->turn), "another was faster");
+      return segment;
+    }
+    Shun(relays.subspan(reply->turn, 1),
+         reply->sealed.ok() ? "its reply is damaged" : reply->sealed.status().message());
+    ++failed;
+  }
+  Shun(relays.first(asked), "it is too slow");
+  return std::nullopt;
+}
+
+void SegmentReader::Shun(std::span<const std::string> relays, std::string_view why) {
+  for (const std::string& relay : relays) {
+    LOG_EVERY_N_SEC(INFO, 60) << "the relay " << relay << " has not passed on the item log: " << why;
+    const absl::MutexLock lock(mutex_);
+    shunned_until_[relay] = BootClock::now() + kShunTime;
+  }
+}
+
+absl::Status SegmentReader::Ask(const std::string& relay, const pb::ReadSegmentRequest& request,
+                                std::function<void(absl::StatusOr<std::string>)> done) {
   ASSIGN_OR_RETURN(HostPort server, HostPort::Parse(relay));
   try {
     const absl::MutexLock lock(mutex_);
@@ -206,14 +254,14 @@ absl::StatusOr<pb::ItemSegment> SegmentReader::Ask(const std::string& relay,
   } catch (const std::exception& error) {  // There is no thread or descriptor for it.
     return absl::UnavailableError(error.what());
   }
-  const auto call = std::make_shared<SegmentCall>(request);
+  const auto call = std::make_shared<SegmentCall>(request, std::move(done));
   loop_->Post([this, relay, server = std::move(server), call] {
     std::shared_ptr<rpc::ClientConnection>& connection = connections_[relay];
     if (connection == nullptr || !connection->TakesCalls())
       connection = rpc::ClientConnection::Open(loop_->io(), server, tls_, Dialing::kAnyNode);
     connection->Begin(kReadSegmentMethod, kCallTimeout.count(), call);
   });
-  return call->Await();
+  return absl::OkStatus();
 }
 
 }  // namespace genpin

@@ -7,9 +7,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -70,7 +72,13 @@ class SegmentReader {
 
  private:
   std::vector<std::string> RelaysFor(const SegmentName& name);
-  absl::StatusOr<pb::ItemSegment> Ask(const std::string& relay, const pb::ReadSegmentRequest& request);
+  // Takes the first sound reply. A relay that is cut off from the store says nothing, so none is waited out.
+  std::optional<pb::ItemSegment> AskInTurn(std::span<const std::string> relays,
+                                           const pb::ReadSegmentRequest& request, Duration hedge_delay);
+  // Unless this fails, `done` gets the sealed segment, on another thread.
+  absl::Status Ask(const std::string& relay, const pb::ReadSegmentRequest& request,
+                   std::function<void(absl::StatusOr<std::string>)> done);
+  void Shun(std::span<const std::string> relays, std::string_view why);
 
   const ItemLog log_;
   const TlsContext tls_;
