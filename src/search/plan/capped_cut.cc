@@ -18,6 +18,9 @@ constexpr double kGrowthAfterTier = 1.3;
 // outright, but for those that are excluded.
 constexpr double kSurelyFull = 3.2;
 constexpr double kLeastSpared = 0.25;
+// A floor lies so many items down the ranking. Hits just above it have the highest chances of being lost,
+// which the first few of an answer may not have.
+constexpr double kLeastAboveAFloor = 100;
 
 // What some finds say of the number of items that a cap leaves.
 class CappedCount {
@@ -94,7 +97,8 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, const
   double below = 0;
   double most_spared = kLeastSpared * weight;
   double its_hits = 0;
-  for (const Sample::Find& find : finds) {
+  for (double depth = 0; const Sample::Find& find : finds) {
+    depth += find.weight;
     if (column[find.item].empty()) continue;
     const Value value = column[find.item][0];
     Group& group = groups[value];
@@ -104,7 +108,7 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, const
       continue;
     }
     group.above.Add(find.weight);
-    group.full = std::max(++group.finds - spare_finds, group.above.AtLeast(kSurelyFull)) >= most;
+    group.full = std::max(++group.finds - spare_finds, group.above.AtLeast(kSurelyFull)) >= most && depth >= kLeastAboveAFloor;
     if (!group.full) continue;
     tier.values.push_back(value);
     above += group.above.estimate();
