@@ -4,9 +4,10 @@ import argparse
 import json
 from collections.abc import Iterable
 from pathlib import Path
+from statistics import median
 
 from harness.attribute_workload import Fields
-from harness.benchmark import Benchmark, Run, add_flags, say
+from harness.benchmark import Benchmark, add_flags, say
 from harness.checker import check_load
 from harness.cluster import Cluster
 from harness.program import wait_until
@@ -16,44 +17,48 @@ from harness.selection_workload import KINDS, SEEN, requests_of
 
 USERS = 500
 SETS = 8  # of replicas that hold the same shards, in a check
-STEP = 1.2  # between two rates
+OVERLOAD = 1.25  # so many times as many requests are sent as were answered
 
 
-def written(cluster: Cluster, requests: Iterable[Fields]) -> Path:
-    path = cluster.directory / "requests.jsonl"
+def written(cluster: Cluster, name: str, requests: Iterable[Fields]) -> Path:
+    path = cluster.directory / f"{name}.jsonl"
     path.write_text("".join(json.dumps(request) + "\n" for request in requests))
     return path
 
 
-def near_peak(
-    benchmark: Benchmark, cluster: Cluster, rate: float, seconds: int, flags: list[object]
-) -> tuple[float, Run]:
-    """The highest rate that is served. Spare time goes into shorter passes, so a lower one shows no cost."""
-    served: tuple[float, Run] | None = None
-    overloaded = False
-    while not (served and overloaded):
-        run = benchmark.run(cluster, round(rate), seconds, sample=50, flags=flags)
-        if run.summary["refused"] > run.summary["sent"] / 100:
-            overloaded, rate = True, rate / STEP
-        else:
-            served, rate = (rate, run), rate * STEP
-    return served
+class Peak:
+    """One kind of traffic under slight overload. With less, spare time goes into shorter passes."""
+
+    def __init__(self, benchmark: Benchmark, cluster: Cluster, kind: str, flags: argparse.Namespace) -> None:
+        self._benchmark, self._cluster, self._seconds = benchmark, cluster, flags.seconds
+        self._requests = written(
+            cluster, kind, requests_of(kind, benchmark.exports[0], USERS, benchmark.seed)
+        )
+        self.rate: float = flags.rate  # of the answers in the last run
+
+    def cpu_us(self, interface: str) -> float:
+        """For each answer, on all nodes."""
+        flags = ["--requests", self._requests, *[f"--{interface}"] * (interface != "stream")]
+        while True:
+            offered = round(OVERLOAD * self.rate)
+            run = self._benchmark.run(self._cluster, offered, self._seconds, sample=20, flags=flags)
+            answered = float(run.summary["complete"] / run.summary["sent"])
+            self.rate = offered * answered
+            if 1 / OVERLOAD**2 < answered < 0.99:
+                check_load(self._cluster, run.load).require_pass()
+                return sum(run.cpu_us.values()) / answered
 
 
 def measure(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> None:
-    for interface in flags.interfaces.split(","):
-        plain_us, rate = 0.0, flags.rate
-        for name in ["plain", *(flags.kinds or [*KINDS, "plain"])]:
-            requests = requests_of(name, benchmark.exports[0], USERS, benchmark.seed)
-            more: list[object] = ["--requests", written(cluster, requests)]
-            more += [f"--{interface}"] * (interface != "stream")
-            rate, run = near_peak(benchmark, cluster, rate, flags.seconds, more)
-            check_load(cluster, run.load).require_pass()
-            own_us = sum(run.cpu_us.values())
-            plain_us = plain_us or own_us
+    plain = Peak(benchmark, cluster, "plain", flags)
+    for kind in flags.kinds or KINDS:
+        own = Peak(benchmark, cluster, kind, flags)
+        for interface in flags.interfaces.split(","):
+            turns = [(plain.cpu_us(interface), own.cpu_us(interface)) for _ in range(flags.turns)]
+            ratios = [own_us / plain_us for plain_us, own_us in turns]
             say(
-                f"{interface}, {name}: {own_us / plain_us:.2f} of plain; {own_us:.0f} us, gateway "
-                f"{run.cpu_us['gateway']:.0f}; {rate:,.0f} a second, p99 {run.summary['p99_ms']:.0f} ms"
+                f"{interface}, {kind}: {median(ratios):.2f} times ({min(ratios):.2f} to {max(ratios):.2f}) "
+                f"{median(plain_us for plain_us, _ in turns):.0f} us; {own.rate:,.0f} a second"
             )
 
 
@@ -66,7 +71,7 @@ def check(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> 
     requests = list(map(json.loads, first.filtered_requests.read_text().splitlines()))
     for number, user in enumerate([*with_seen(first, USERS, SEEN), *with_seen(second, USERS, SEEN)]):
         requests[number] = (requests[number] if number % 2 else {}) | user
-    more = "--requests", written(cluster, requests), "--sample", 2 * flags.check
+    more = "--requests", written(cluster, "mixed", requests), "--sample", 2 * flags.check
     load = benchmark.start_load(cluster, flags.rate, 3600, *more)
     cluster.wait_for_traffic(load)
 
@@ -95,7 +100,10 @@ def check(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_flags(parser)
-    parser.add_argument("kinds", nargs="*", help="as they are printed; by default all")
+    parser.add_argument(
+        "kinds", nargs="*", choices=KINDS, metavar="kind", help=f"of {', '.join(KINDS)}; by default all"
+    )
+    parser.add_argument("--turns", type=int, default=3, help="of each kind, each after one of plain requests")
     parser.add_argument("--seconds", type=int, default=4)
     parser.add_argument("--rate", type=int, default=10_000, help="of a check, or the first that is timed")
     parser.add_argument("--interfaces", default="stream", help="of stream, unary and http, with commas")

@@ -108,7 +108,8 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, const
       continue;
     }
     group.above.Add(find.weight);
-    group.full = std::max(++group.finds - spare_finds, group.above.AtLeast(kSurelyFull)) >= most && depth >= kLeastAboveAFloor;
+    group.full = std::max(++group.finds - spare_finds, group.above.AtLeast(kSurelyFull)) >= most &&
+                 depth >= kLeastAboveAFloor;
     if (!group.full) continue;
     tier.values.push_back(value);
     above += group.above.estimate();

@@ -20,7 +20,8 @@ TEST(CappedCut, AFloorLiesWellBelowTheFirstHitsOfTheAnswer) {
   Attributes attributes;
   AddColumn(attributes, "topic", pb::Attribute::INT64, topics);
   const auto cut_at = [&](Sample::Goal goal, std::span<const Value> full) {
-    const std::span best = std::span(finds).subspan(full.empty() ? 0 : kAlike, static_cast<size_t>(goal.items));
+    const std::span best =
+        std::span(finds).subspan(full.empty() ? 0 : kAlike, static_cast<size_t>(goal.items));
     return Sample::Cut{.threshold = best.back().score, .best = best};
   };
   const CappedCut found =
