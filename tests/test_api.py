@@ -1,6 +1,7 @@
 """The request API on a real cluster: each interface of `load`, `query`, reflection and the C++ client."""
 
 import json
+import queue
 import re
 import subprocess
 import sys
@@ -160,6 +161,43 @@ def test_a_body_that_has_waited_too_long_is_refused_unparsed(served):
         time.sleep(2)  # Longer than a request may live.
         served.resume(gateway)
         assert outcome() == (504, grpc.StatusCode.DEADLINE_EXCEEDED.value[0])
+    served.wait_until_ready()
+
+
+def test_a_paused_gateway_answers_nothing_on_a_stream_past_its_deadline(served):
+    gateway, batches = served.nodes("gateway")[1], queue.SimpleQueue()
+    with grpc.insecure_channel(gateway.grpc) as channel:
+        replies = channel.stream_stream(
+            "/genpin.v1.Candidates/StreamCandidates",
+            pb.RequestBatch.SerializeToString,
+            pb.ResponseBatch.FromString,
+        )(iter(batches.get, None), timeout=60)
+        codes = {}
+
+        def send(tag):
+            batches.put(pb.RequestBatch(requests=[pb.CandidatesRequest(tag=tag)]))
+
+        def code_of(tag):
+            while tag not in codes:
+                reply = next(replies)
+                codes.update(
+                    {one.tag: 0 for one in reply.responses} | {one.tag: one.code for one in reply.refusals}
+                )
+            return next(code.name for code in grpc.StatusCode if code.value[0] == codes[tag])
+
+        send(1)
+        assert code_of(1) == "OK"
+        served.pause(gateway)
+        send(2)
+        time.sleep(1.5)  # Longer than a request may live.
+        send(3)
+        time.sleep(0.1)
+        served.resume(gateway)
+        assert code_of(2) in ("UNAVAILABLE", "DEADLINE_EXCEEDED")
+        assert code_of(3) == "UNAVAILABLE"  # Its client has the time to send it again.
+        send(4)
+        assert code_of(4) == "OK"
+        batches.put(None)
     served.wait_until_ready()
 
 

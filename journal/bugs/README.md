@@ -43,7 +43,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | Bug | What went wrong |
 |---|---|
 | [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster, fixed in part (open) |
-| [B229](B229-old-request-newer-arrival.md) | A request on a stream takes a later one's time of arrival (open) |
+| [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival |
 | [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open without a canary) |
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
 | [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |

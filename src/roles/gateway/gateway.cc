@@ -10,6 +10,7 @@
 #include "base/threads.h"
 #include "io/tls/asio.h"
 #include "roles/gateway/api/frontend.h"
+#include "roles/gateway/api/standstills.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/overload/port_shedder.h"
 #include "roles/gateway/request/request_path.h"
@@ -73,7 +74,9 @@ class Pipeline final : public CandidateSource {
                   [this](Priority, Intake& intake) { return TrialPath(intake); }),
         trial_(node, [this](const std::shared_ptr<Call>& call) {
           mirrored_.intake.Add(call, node_.request_life());
-        }) {}
+        }) {
+    RunEvery(clock_.io(), Standstills::kPulse, [this] { standstills_.NoteRunning(BootClock::now()); });
+  }
 
   ~Pipeline() override {
     trial_.Stop();
@@ -95,6 +98,8 @@ class Pipeline final : public CandidateSource {
   }
 
   void Submit(std::shared_ptr<Call> call) override {
+    if (call->read_before)
+      call->doubt = standstills_.Doubt(call->arrived, *call->read_before, BootClock::now());
     trial_.Offer(*call);
     ThreadShedder().NoteLife(live_.intake.Add(call, node_.request_life()));
   }
@@ -139,6 +144,7 @@ class Pipeline final : public CandidateSource {
 
   Node& node_;
   GatewayMetrics& metrics_;
+  Standstills standstills_{BootClock::now()};
   EventLoop clock_{"clock"};  // a thread of its own, so that starting a batch does not queue behind work
   Workers workers_{"worker", CoreCount(), /*all=*/true};
   Workers trial_worker_{"trial", 1};

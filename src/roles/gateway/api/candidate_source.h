@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "absl/status/status.h"
@@ -27,7 +28,9 @@ class Call {
   // When the last of its bytes reached the machine, by the kernel's stamp. So it may be long before Submit,
   // and a later call may have an earlier time.
   Instant arrived;
-  Instant deadline = Instant::max();  // of the call itself, besides each request's timeout_ms
+  std::optional<Instant> read_before;  // on a stream: when a message with an earlier stamp was last read
+  Duration doubt{};                    // how much earlier it may have arrived; see Standstills
+  Instant deadline = Instant::max();   // of the call itself, besides each request's timeout_ms
   net::Peer sender;
 };
 

@@ -67,6 +67,7 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
 
   CandidateSource& source_;
   const PortMetrics metrics_;
+  Instant last_stamp_, last_read_, read_before_;  // of the last message
 
   absl::Mutex mutex_;
   Outbox outbox_ ABSL_GUARDED_BY(mutex_);
@@ -119,6 +120,9 @@ void StreamCall::OnMessage(std::string_view message) {
   const auto batch = std::make_shared<Batch>(weak_from_this(), message.size(), metrics_);
   batch->sender = account().peer();
   batch->arrived = arrived();
+  if (std::exchange(last_stamp_, arrived()) != arrived()) read_before_ = last_read_;
+  last_read_ = BootClock::now();
+  batch->read_before = read_before_;
   batch->deadline = deadline();
   if (const absl::Status parsed = batch->Parse(message, account()); !parsed.ok()) {
     metrics_.CountRefusal(parsed.code());

@@ -53,7 +53,7 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
     const CpuLedger::Sender sender = ledger_.Find(call->sender);
     for (const v1::CandidatesRequest* request : requests) {
       Ticket ticket(call, request, life);
-      lives += ticket.deadline - call->arrived;
+      lives += ticket.deadline + call->doubt - call->arrived;
       ticket.work = sender.Price(ticket);
       ticket.costly = ticket.work >= Ticket::kCostlyWork || requests.size() > kLargestOrdinaryCall;
       const bool room = admission_.HasRoom({ticket.costly, false});

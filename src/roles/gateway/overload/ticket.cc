@@ -38,7 +38,7 @@ size_t SizeOf(const v1::CandidatesRequest& request) {
 
 Instant DeadlineOf(const v1::CandidatesRequest& request, const Call& call, Duration life) {
   if (request.timeout_ms() != 0) life = std::min<Duration>(life, milliseconds(request.timeout_ms()));
-  return std::min(call.deadline, call.arrived + life);
+  return std::min(call.deadline, call.arrived - call.doubt + life);
 }
 
 uint8_t KindOf(const v1::CandidatesRequest& request, size_t size) {

@@ -20,6 +20,13 @@ v1::ResponseBatch& ThreadBatch() {
   return batch;
 }
 
+const absl::Status& AgeUnknown() {
+  static const absl::Status kStatus = absl::UnavailableError(
+      "the gateway stood still, and cannot tell whether the deadline has passed; if not, send the request "
+      "again");
+  return kStatus;
+}
+
 }  // namespace
 
 Outcomes::~Outcomes() {
@@ -67,7 +74,10 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   if (ticket.arm != nullptr) ticket.arm->Answered(now_ - call_->arrived, response.partial());
 }
 
-void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
+void Outcomes::Refuse(Ticket& ticket, const absl::Status& cause) {
+  const bool may_live = absl::IsDeadlineExceeded(cause) && ticket.call->doubt > Duration() &&
+                        now_ < std::min(ticket.deadline + ticket.call->doubt, ticket.call->deadline);
+  const absl::Status& why = may_live ? AgeUnknown() : cause;
   v1::Refusal& refusal = *BatchFor(ticket).add_refusals();
   refusal.set_tag(ticket.request->tag());
   refusal.set_code(why.raw_code());
