@@ -9,6 +9,7 @@ import json
 import os
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
@@ -18,17 +19,20 @@ import numpy as np
 from rate import next_rate, settled
 from tail import good, long_history, recovery_s, without_the_best
 
-from harness.activity import machine_seconds, stolen_share
+from harness.activity import machine_seconds, standstills, stolen_share
 from harness.benchmark import WARMUP_S, Benchmark, add_flags, say
 from harness.checker import check_load
 from harness.cluster import Cluster, Load
+from harness.envoy import envoy
 from harness.haproxy import haproxy
 from harness.own_cores import OwnCores, pinned
 from harness.process import Node
+from harness.program import wait_until
 from harness.record import complete, latency_ms
 
 FAULT_S, ZONE_FAULT_S, OVERLOAD_S, TRIAL_S = 10, 20, 60, 10
 UNDER_WAY_NS = 40_000_000  # Requests sent so long before a fault may still meet it.
+BALANCERS = {"haproxy": haproxy, "envoy": envoy}
 EVERY_CORE = os.sched_getaffinity(0)
 
 
@@ -38,6 +42,7 @@ class Stage:
     cluster: Cluster
     cores: OwnCores
     sample: int
+    balancer: str
     highest: int = 0
 
     def start_load(self, share: float, *flags: object, gateway: str = "") -> Load:
@@ -55,18 +60,25 @@ class Stage:
     def play(self, fault: AbstractContextManager[None], load: Load) -> "Result":
         """Entering `fault` plays it to its end, and leaving mends the cluster."""
         machine, began_ns = machine_seconds(), time.time_ns()
-        with fault:
-            stolen, ended_ns = stolen_share(machine, machine_seconds()), time.time_ns()
+        with standstills() as stood_ms, fault:
+            host, ended_ns = describe_host(machine, stood_ms), time.time_ns()
             load.stop()
-            events = load.events()
-        events = events[(events["sent_ns"] >= began_ns - UNDER_WAY_NS) & (events["sent_ns"] < ended_ns)]
+            before = sent_in(load.events(), began_ns - 10**9, began_ns - UNDER_WAY_NS)
+            events = sent_in(load.events(), began_ns - UNDER_WAY_NS, ended_ns)
         self.cluster.wait_until_ready()
         self.check(load)
         share, lost = good(events).mean(), np.count_nonzero(~complete(events))
-        p99 = np.percentile(latency_ms(events), 99)
-        return Result(
-            bool(share >= 0.99), f"{share:.2%}, p99 {p99:.0f}, {lost} lost, {stolen:.0%} stolen", int(lost)
-        )
+        p50, p99 = np.percentile(latency_ms(events), (50, 99))
+        latency = f"p50 {np.median(latency_ms(before)):.0f} to {p50:.0f}, p99 {p99:.0f}"
+        return Result(bool(share >= 0.99), f"{share:.2%}, {latency}, {lost} lost; {host}", int(lost))
+
+
+def sent_in(events: np.ndarray, from_ns: int, to_ns: int) -> np.ndarray:
+    return np.asarray(events[(events["sent_ns"] >= from_ns) & (events["sent_ns"] < to_ns)])
+
+
+def describe_host(machine: Counter[str], stood_ms: list[float]) -> str:
+    return f"{stolen_share(machine, machine_seconds()):.1%} stolen, stood {max(stood_ms):.0f} ms"
 
 
 @dataclass
@@ -148,7 +160,7 @@ def restarts(stage: Stage) -> Result:
             time.sleep(4 if node.role == "gateway" else 1)  # The balancer wants two good probes.
         yield
 
-    with haproxy(stage.cluster) as proxy:
+    with BALANCERS[stage.balancer](stage.cluster) as proxy:
         result = stage.play(fault(), stage.start_load(0.6, "--unary", gateway=",".join([proxy.address] * 3)))
         failed = proxy.failed_calls()
     return Result(
@@ -187,8 +199,12 @@ def overload(stage: Stage) -> Result:
     load = stage.start_load(0.7)
     rate = int(2.3 * stage.highest)
     flood = stage.cluster.start_load(stage.benchmark.exports[0], rate, OVERLOAD_S, "--sample", stage.sample)
+    machine = machine_seconds()
+    with standstills() as stood_ms:
+        wait_until(lambda: not flood.running(), "the overload to end", timeout=2 * OVERLOAD_S)
+        time.sleep(4)
+    host = describe_host(machine, stood_ms)
     began_ns, ended_ns = flood.events()["sent_ns"].min(), flood.events()["sent_ns"].max()
-    time.sleep(4)
     load.stop()
     events = np.concatenate([load.events(), flood.events()])
     stage.check(flood)
@@ -196,7 +212,8 @@ def overload(stage: Stage) -> Result:
     share = np.count_nonzero(good(during)) / OVERLOAD_S / stage.highest
     recovery = recovery_s(load.events(), ended_ns)
     return Result(
-        bool(share >= 0.9 and recovery <= 2), f"{share:.0%} of {stage.highest:,}/s, normal after {recovery} s"
+        bool(share >= 0.9 and recovery <= 2),
+        f"{share:.0%} of {stage.highest:,}/s, normal after {recovery} s; {host}",
     )
 
 
@@ -237,6 +254,7 @@ def main() -> int:
     parser.add_argument(
         "--sample", type=int, default=1000, help="responses of each run to check by brute force"
     )
+    parser.add_argument("--balancer", choices=BALANCERS, default="haproxy", help="for the restarts")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
     flags = parser.parse_args()
     benchmark = Benchmark(flags)
@@ -250,7 +268,7 @@ def main() -> int:
     with benchmark.cluster() as cluster:
         cores = OwnCores(cluster, {"replica": flags.replica_cores, "gateway": flags.gateway_cores})
         cluster.wait_until_ready()
-        stage = Stage(benchmark, cluster, cores, flags.sample)
+        stage = Stage(benchmark, cluster, cores, flags.sample, flags.balancer)
         with pinned(cores.spare[1:] or cores.spare):
             stage.highest = flags.highest or highest_rate(stage, flags.first_rate)
             for name in flags.cases:
@@ -260,8 +278,8 @@ def main() -> int:
         every = sorted(EVERY_CORE)
         four = every[:-1][:4]
         with pinned(four), benchmark.cluster(smallest=True) as cluster, pinned(every[len(four) :]):
-            small = Stage(benchmark, cluster, cores, flags.sample)
-            small.highest = highest_rate(small, 6000)
+            small = Stage(benchmark, cluster, cores, flags.sample, flags.balancer)
+            small.highest = highest_rate(small, stage.highest // 5)
             play("overload", small)
     print(f"\n{benchmark}, sustaining {stage.highest:,} requests/s\n")
     print("| Fault | Target | Complete within 40 ms |\n|---|---|---|", *rows, sep="\n")

@@ -37,6 +37,26 @@ def stolen_share(before: Counter[str], after: Counter[str]) -> float:
     return (after["stolen"] - before["stolen"]) / max(after.total() - before.total(), 1e-9)
 
 
+@contextmanager
+def standstills() -> Iterator[list[float]]:
+    """The ms by which a thread's sleeps overran. A host that stops the machine shows no stolen time."""
+    done, overruns = threading.Event(), [0.0]
+
+    def watch() -> None:
+        last = time.time()
+        while not done.wait(0.005):
+            last, before = time.time(), last
+            overruns.append((last - before - 0.005) * 1e3)
+
+    thread = threading.Thread(target=watch)
+    thread.start()
+    try:
+        yield overruns
+    finally:
+        done.set()
+        thread.join()
+
+
 class Activity:
     """Readings of counters, each with its Unix time in nanoseconds."""
 
