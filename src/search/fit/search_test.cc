@@ -79,6 +79,22 @@ TEST_F(SearchTest, TheSamplePassesOverMostOfACatalogThatIsTakenDown) {
   ExpectNoMiss(index, QueriesOf(users_), IdSet(ids));
 }
 
+TEST_F(SearchTest, AShortTakedownListGetsAMaskOnlyOnceSearchesKeepMeetingIt) {
+  TestIndex index(items_, {});
+  const Searcher& searcher = *index.search.searcher;
+  const std::vector queries(64, QueriesOf(users_)[0]);
+  const auto search_beside = [&](std::span<const int64_t> ids) {
+    const auto taken_down = std::make_shared<const IdSet>(ids);
+    EXPECT_EQ(searcher.MaskFor(taken_down), nullptr);
+    for (int batch = 0; batch < 8; ++batch)
+      EXPECT_EQ(index.Missed(queries[0], index.Search(queries, taken_down)[0], *taken_down), 0);
+    return searcher.MaskFor(taken_down);
+  };
+  const Matrix opposite = -users_.topRows(1);
+  EXPECT_EQ(search_beside(index.Search(QueriesOf(opposite))[0].ids), nullptr);
+  EXPECT_NE(search_beside(index.Search(queries)[0].ids), nullptr);
+}
+
 TEST_F(SearchTest, AnyCountWorksAndAShortAnswerIsTheHeadOfTheUsualOne) {
   TestIndex index(items_, {});
   for (const uint32_t count : {1, 201, 2000}) ExpectNoMiss(index, QueriesOf(users_, count));

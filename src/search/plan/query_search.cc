@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
 #include "search/plan/forecast.h"
 #include "search/plan/own_best.h"
 
@@ -38,8 +39,14 @@ uint32_t QuerySearch::spare_per_vector() const { return excludes_any() ? kSpareO
 
 Sample::Cut QuerySearch::CutAt(Sample::Goal goal, bool after_exclusions) {
   const bool listed = after_exclusions && !excluded_.empty();
+  size_t met = 0;
+  const absl::Cleanup note = [&] {
+    if (met > 0) catalog_.searcher.NoteTakedownsMet(met);
+  };
   const auto eligible = [&](int64_t id) {
-    return !catalog_.TakenDown(id) && !(listed && excluded_.contains(id));
+    const bool down = catalog_.TakenDown(id);
+    met += down ? 1 : 0;
+    return !down && !(listed && excluded_.contains(id));
   };
   const Sample::IdCheck check = listed || catalog_.takedowns() > 0 ? Sample::IdCheck(eligible) : std::nullopt;
   const Sample& sample = catalog_.searcher.sample();

@@ -5,7 +5,8 @@
 namespace genpin {
 namespace {
 
-// Of the catalog. Below this, a mask saves less than a stream of changes makes it cost.
+// Of the catalog. A shorter list gets a mask once searches have met as many of its items as making one looks
+// up.
 constexpr double kLeastShare = 0.25;
 // A mask serves other lists for this long, unless their length differs by one part in so many.
 constexpr std::chrono::seconds kLife{5};
@@ -16,14 +17,17 @@ constexpr size_t kOnePartIn = 32;
 SampleMask::Mask SampleMask::For(const Sample& sample, double sampled_share,
                                  const std::shared_ptr<const IdSet>& taken_down) {
   const size_t size = taken_down == nullptr ? 0 : taken_down->size();
-  if (static_cast<double>(size) * sampled_share <= kLeastShare * static_cast<double>(sample.size()))
-    return nullptr;
+  if (size == 0) return nullptr;
+  const bool is_long =
+      static_cast<double>(size) * sampled_share > kLeastShare * static_cast<double>(sample.size());
   {
     const absl::MutexLock lock(mutex_);
     if (list_.lock() == taken_down) return mask_;
     const Instant now = BootClock::now();
     if (now < made_ + kLife && std::max(size, size_) - std::min(size, size_) <= size / kOnePartIn)
       return mask_;
+    if (!is_long && met_ < sample.size()) return nullptr;
+    met_ = 0;
     list_ = taken_down;
     size_ = size;
     made_ = now;

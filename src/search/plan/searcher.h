@@ -41,7 +41,8 @@ class Searcher {
     usual_end_level_ = usual_end_level;
   }
   const Sample& sample() const { return sample_; }
-  // Null unless much of the catalog is taken down.
+  // For both, see SampleMask.
+  void NoteTakedownsMet(size_t items) const { mask_.NoteMet(items); }
   SampleMask::Mask MaskFor(const std::shared_ptr<const IdSet>& taken_down) const {
     return mask_.For(sample_, sampled_share_, taken_down);
   }
