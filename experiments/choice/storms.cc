@@ -5,6 +5,7 @@
 #include <functional>
 #include <queue>
 #include <random>
+#include <string>
 #include <vector>
 
 #include "base/test_peers.h"
@@ -13,7 +14,9 @@
 namespace genpin {
 namespace {
 
-double Switch(const char* name, double usual) { return getenv(name) != nullptr ? atof(getenv(name)) : usual; }
+double Switch(const char* name, double usual) {
+  return getenv(name) != nullptr ? std::stod(getenv(name)) : usual;
+}
 // The defaults are the rules of 0.5.0.
 const bool kBySet = Switch("SET", 0) != 0;  // one budget for a set, and not for each copy
 const double kSaved = Switch("SAVED", 6);
