@@ -9,6 +9,9 @@ import ssl
 import subprocess
 import urllib.request
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from genpin import Client, Request
@@ -134,11 +137,16 @@ def test_the_manifests_serve_and_publish_each_export_once(exports, tmp_path, pre
     store.mkdir()
     shutil.copytree(exports[0].directory, claim / "run-1")
     (claim / "latest").symlink_to("run-1")
+    (claim / "run-1/position.txt").write_text("3@ab\n5@cd\n")
+    ages = pa.table({"item_id": np.load(exports[0].ids)[:1], "age": [12]})
+    pq.write_table(ages, claim / "run-1/attributes.parquet")
     claims = {"genpin-exports": claim, "genpin-publish-marks": tmp_path / "marks"}
     kubelet = Kubelet(network, tmp_path, {"STORE": str(store), "SHARDS": "2", "REPLICAS": "1"}, claims)
     subprocess.run(["mount", "--bind", "-o", "ro", claim, claim], check=True)
     assert kubelet.start("CronJob", "genpin-publish", 9).wait() != 0  # as etcd is not there yet
-    assert (tmp_path / "genpin-publish-9/scratch/index").exists() and not any((tmp_path / "marks").iterdir())
+    assert not any((tmp_path / "marks").iterdir())
+    index = json.loads((tmp_path / "genpin-publish-9/scratch/index/index.json").read_text())
+    assert index["positions"] == {"ab": "3", "cd": "5"} and index["attributes"][0]["name"] == "age"
     for kind, name, count in [
         ("StatefulSet", "etcd", 3),
         ("Deployment", "controller", 1),

@@ -18,3 +18,5 @@ configMapGenerator:
       # replica.yaml runs SHARDS x REPLICAS pods. Each holds several shards if its memory allows.
       - SHARDS=64
       - REPLICAS=3
+      # For every publish, as --require-filter regions
+      - PUBLISH_FLAGS=

@@ -32,10 +32,14 @@ spec:
                   # Releases before 0.5 left theirs in the export.
                   [ ! -e "$mark" ] && [ ! -e publish-attempted ] || exit 0
                   cluster() { genpin "$@" --etcd "$ETCD" --store "$STORE" --tls-dir /etc/genpin/tls; }
+                  if_there() { [ ! -e "$2" ] || echo "$@"; }
+                  positions=$([ ! -e position.txt ] || cat position.txt)
                   genpin index build --vectors item_vectors.npy --ids item_ids.npy --shards "$SHARDS" \
-                      --training-run "$(cat training_run.txt)" --out /mnt/scratch/index
+                      --training-run "$(cat training_run.txt)" --out /mnt/scratch/index \
+                      $(if_there --attributes attributes.parquet) ${positions:+--position $positions}
                   # The next job tries again after any failure before the export is staged.
-                  id=$(cluster publish --no-wait --tower tower.onnx --index /mnt/scratch/index --histories histories.jsonl)
+                  id=$(cluster publish --no-wait --tower tower.onnx --index /mnt/scratch/index --histories histories.jsonl \
+                      $(if_there --holdout holdout.jsonl) ${PUBLISH_FLAGS-})
                   pwd >"$mark"
                   # Reports its outcome, unless a newer export comes first.
                   is() { echo "$status" | grep -Eq "\"$1\": *$id\b"; }

@@ -1,0 +1,17 @@
+# B1601: attributes in partition folders, or under names in capitals, were misread
+
+**Found by** a model that saved one table in 32 ways with PyArrow, pandas, Polars, DuckDB and fastparquet, for `index build`, `items add` and `items set`, and then read the code for folders. It was never released.
+
+| Input | Before | Now |
+|---|---|---|
+| `language=NULL`, as DuckDB 1.1 names the folder of nulls | The string `NULL`, which passes `none_of` | No value |
+| `adult=true` | A string, though a column of booleans is an int64 | An int64 |
+| A folder of digits for the cluster's string, or of dates for its float | Refused, with the advice to cast it | The cluster's type |
+| `AGE_RATING` for the cluster's `age_rating` | `items add` added the videos without a rating, and printed a note | That attribute |
+
+**Test.** `AttributeFile.*`, which all failed before.
+
+**Left as it is.** CSV, Feather and fastparquet's JSON lists are refused with their cause, and so are ids that pandas keeps only as a range.
+pandas saves integers with gaps as floats, which made five long creator ids one. `items add` and `items set` refuse that. `index build` cannot tell them from real floats, so it prints the type, and a request that lists or caps them is refused.
+
+122 variants of the seals, the holdout, filtered requests and `explain`'s request showed no misreading. Neither did those requests as four libraries save them.

@@ -1,0 +1,20 @@
+# B1603: a proxy's error page can abort a Python caller (open)
+
+**Found by** a model that failed a region over behind HAProxy 2.6.
+
+**How it showed.** While the proxy had no gateway, the process that called `Client.get` aborted inside grpcio: `call_combiner.cc:144 Check failed: prev_size >= 1u`.
+
+**Cause.** It is in gRPC's C core, and needs a 503 that has a body. Each run made 1,500 or 3,000 calls to a proxy with no backend, on grpcio 1.78.1 or 1.86.1:
+
+| Runs that aborted | The usual page | `http-error status 503 hdr grpc-status 14` |
+|---|---|---|
+| Our options, 4 ms between calls | 2 of 6 | 0 of 6 |
+| Our options, no pause | 0 of 4 | |
+| `grpc.enable_retries=0`, 4 ms between calls | 0 of 6 | 0 of 6 |
+| `grpc.enable_retries=0`, no pause | 7 of 14 | 0 of 10 |
+
+grpcio 1.60 did not abort in four runs, nor `get_many` in six.
+
+**What failed.** We guessed that gRPC's own retries were at fault. Without them it aborts too.
+
+**Until it is fixed there,** give a proxy's errors no body. A gateway sends no such page to a gRPC call.
