@@ -136,9 +136,14 @@ Duration Keeper::Step(const std::stop_token& stop) {
     if (ids.staged != 0) staged[{!line.heard.Urgent(ids.staged), ids.staged}] = &line;
   }
   // One at a time, in the same order on every node. Else two might each get half of the memory for one.
+  bool taken = false;
   for (const auto& [turn, line] : staged) {
+    if (taken) {
+      for (LocalCopy& copy : std::views::values(line->CopiesOf(turn.second))) copy.Postpone();
+      continue;
+    }
     if (const std::optional<Duration> pause = Load(*line, turn.second, stop)) return *pause;
-    if (line->UnderWay(turn.second)) break;
+    taken = line->UnderWay(turn.second);
   }
 
   for (Line& line : std::views::values(lines_)) {

@@ -167,6 +167,38 @@ TEST_F(KeeperTest, StagedShardsMakeWayForAServingOneThatComesLate) {
   EXPECT_TRUE(Eventually([&] { return Has(1, 0) && Has(1, 1) && ShortOfMemory(2); }));
 }
 
+// The controller gives a node one large order at a time, so one that it left undone would keep out all
+// others.
+TEST_F(KeeperTest, ANodeAsksOnlyForTheStagedGenerationWhoseTurnItIs) {
+  const auto asks_for = [&](const std::vector<uint64_t>& ids) {
+    return Eventually([&] {
+      const pb::NodeStatus status = node_->status.Read();
+      std::vector<uint64_t> asked;
+      for (const pb::GenerationStatus& copy : status.generations()) {
+        if (copy.state() == pb::GenerationStatus::WAITING) asked.push_back(copy.generation().id());
+      }
+      return asked == ids;
+    });
+  };
+  Start(NodeOptions::Role::kGateway);
+  record_.mutable_lineup()->set_version(1);
+  record_.mutable_lineup()->add_models("wide");
+  pb::Record other = record_;
+  const auto tell_other = [&] {
+    return node_->view.HearRecord(other, BootClock::now(), false, ModelName::Parse("wide").value());
+  };
+  *record_.mutable_floor() = Make(1, {});
+  *record_.mutable_staged() = RefOf({3, Sha256Of("3")});
+  Tell();
+  ASSERT_TRUE(asks_for({3}));
+  *other.mutable_staged() = RefOf({2, Sha256Of("2")});
+  ASSERT_EQ(tell_other(), absl::OkStatus());
+  ASSERT_TRUE(asks_for({2}));
+  other.clear_staged();
+  ASSERT_EQ(tell_other(), absl::OkStatus());
+  EXPECT_TRUE(asks_for({3}));
+}
+
 // A node that rests goes on loading, so it would load the first shard before it read the second.
 TEST_F(KeeperTest, ABusyNodeDoesNotRestWhileItHasATurnAtTheStore) {
   pb::Manifest manifest = SampleManifest(2, 2, 2);

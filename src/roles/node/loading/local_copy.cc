@@ -70,6 +70,10 @@ void LocalCopy::Advance(const std::stop_token& stop) {
   if (!outcome.ok() && !(absl::IsCancelled(outcome) && BackgroundCancelled())) Fail(outcome);
 }
 
+void LocalCopy::Postpone() {
+  if (!resident_ && (state_ == State::WAITING || state_ == State::FETCHING)) Report(State::PENDING);
+}
+
 absl::Status LocalCopy::Step(const std::stop_token& stop) {
   // Verify what the disk has.
   if (!fetch_ || ManifestHasArrived()) {

@@ -62,6 +62,8 @@ class LocalCopy {
   bool metered() const;
   // Takes one step. A failure is reported, and tried again later.
   void Advance(const std::stop_token& stop);
+  // Stops asking the controller for an order, until the next step.
+  void Postpone();
   Instant retry_at() const { return retry_at_; }
   void RetryNow() { retry_at_ = {}; }
   // Whether both are resident, on the same memory.
