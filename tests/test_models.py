@@ -122,6 +122,17 @@ def test_a_gateway_that_has_not_heard_of_the_models_denies_none(start_cluster):
     assert cluster.nodes("gateway")[0].query({"model": "exp"})[0] == 503
 
 
+def test_a_model_that_serves_nothing_gets_no_keys(start_cluster, exports):
+    cluster = start_cluster(2, 1)
+    cluster.publish(exports[0])
+    cluster.run("model create", "exp")
+    for flags in [], ["--accept-cost"]:
+        assert "exp serves nothing" in refusal(cluster, "route set", "feed", "default=50", "exp=50", *flags)
+    assert not cluster.status().get("routes")
+    cluster.route("feed", default=100, exp=0)
+    assert set(arms(cluster.nodes("gateway")[0])) == {"default"}
+
+
 def test_a_dear_arm_gets_no_more_keys_than_the_cores_can_carry(start_cluster, tmp_path_factory):
     cluster = start_cluster(2, 1)
     cluster.relaunch(cluster.nodes("gateway")[0], {"--cores": 0.5})

@@ -34,15 +34,30 @@ void DefineChange(CLI::App& command, const Change& change, const Check& check = 
   });
 }
 
-absl::Status CheckRouteFits(Operator& cluster, std::string_view name, const Change& change) {
+absl::Status CheckGrowingArmsServe(const ClusterState& state, const pb::Route& route) {
+  const pb::Route* const before = FindRoute(state.record->lineup(), route.name());
+  for (const ModelName& model : state.Models()) {
+    const std::string arm(model.text());
+    const uint32_t had = before == nullptr ? 0 : PlacesOf(*before)[arm];
+    if (PlacesOf(route)[arm] <= had || state.Of(model).record->floor().id() != 0) continue;
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the model ", arm, " serves nothing yet, so its keys would be refused; publish to it first"));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckRoute(Operator& cluster, std::string_view name, const Change& change, bool accept_cost) {
   ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
   RETURN_IF_ERROR(state.record.status());
   pb::Lineup next = state.record->lineup();
   RETURN_IF_ERROR(change(next, name));
+  const pb::Route& route = *FindRoute(next, name);
+  RETURN_IF_ERROR(CheckGrowingArmsServe(state, route));
+  if (accept_cost) return absl::OkStatus();
   const pb::Traffic peak = std::ranges::max(
       {PeakOf(state.peaks, absl::Now()), TrafficOf(Gateways(GroupsOf(state.nodes, state.record->config())))},
       {}, &pb::Traffic::requests_per_second);
-  const std::string why = ModelCosts(cluster.catalog()).RouteDoesNotFit(state, *FindRoute(next, name), peak);
+  const std::string why = ModelCosts(cluster.catalog()).RouteDoesNotFit(state, route, peak);
   if (why.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat("for the keys that it moves, this change ", why,
                                                     "; add cores, move fewer keys, or pass --accept-cost"));
@@ -81,7 +96,7 @@ const Command kRoute(36, [](CLI::App& app) {
   set.add_flag("--accept-cost", *accepted,
                "Go on even if the nodes may not carry the peak with these shares");
   DefineChange(set, change, [change, accepted](Operator& cluster, std::string_view name) {
-    return *accepted ? absl::OkStatus() : CheckRouteFits(cluster, name, change);
+    return CheckRoute(cluster, name, change, *accepted);
   });
   set.add_option("arms", *words, "Shares that add up to 100, as default=95 exp=5")->required();
   DefineChange(*route.add_subcommand("delete", "Delete a route; requests that name it are then refused"),
