@@ -67,6 +67,8 @@ def test_query_passes_on_its_flags_and_explains_failures(served):
             "--features"
             in served.run("query", "--features", json.dumps({"hour": feature}), check=False).stderr
         )
+    assert '"any_of_ints": [' in served.run("query", "--filter", "tier=1", check=False).stderr
+    assert '{"floats": [' in served.run("query", "--features", '{"hour": 2}', check=False).stderr
     assert "min_generation" in served.run("query", "--min-generation", 99, check=False).stderr
 
 

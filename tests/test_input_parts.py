@@ -44,6 +44,12 @@ def test_ids_may_not_contradict_those_beside_the_vectors(tmp_path, column):
     assert build(tmp_path, *inputs) == WHOLE
 
 
+def test_a_directory_of_npy_files_is_not_called_damaged_parquet(tmp_path):
+    (tmp_path / "export").mkdir()
+    np.save(tmp_path / "export/item_vectors.npy", VECTORS)
+    assert "give the path of each .npy file" in refusal(tmp_path, "--vectors", tmp_path / "export")
+
+
 def test_row_numbers_beside_the_vectors_contradict_no_ids(tmp_path):
     items = tree(tmp_path / "items", {"a": TABLE.set_column(0, "id", [np.arange(ROWS)])})
     np.save(tmp_path / "ids.npy", IDS)

@@ -81,6 +81,20 @@ def test_a_change_binds_at_once_and_outlasts_additions_rollouts_and_disks(
     assert refused.returncode == 1 and 'no generation has the attribute "craetor"' in refused.stderr
 
 
+def test_forgotten_attributes_need_a_change_as_the_note_says(start_cluster, attributed, tmp_path):
+    ids = np.load(attributed[0].ids)[:3]
+    cluster = start_cluster(1, 1)
+    cluster.publish(without(attributed[0], ids, tmp_path / "catalog"))
+    new = items_of(attributed[0], ids, tmp_path / "new")
+    files = "--vectors", new.vectors, "--ids", new.ids, "--training-run", new.training_run
+    note = cluster.run("items add", *files).stderr
+    assert "no creator, so they fail" in note and "adding them again does not" in note
+    pq.write_table(pa.table({"item_id": ids, "creator": [-7] * 3}), new.attributes)
+    assert marked(cluster, min_position=add_items(cluster, new)) == set()
+    set_creators(cluster, ids, [-7] * 3)
+    assert marked(cluster) == set(ids)
+
+
 def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_cluster, attributed, tmp_path):
     cluster = start_cluster(1, 1)
     cluster.publish(attributed[0])

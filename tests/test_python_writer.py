@@ -72,6 +72,12 @@ def test_an_upload_reaches_a_run_that_is_staged_meanwhile(controllers, writer):
     ]
 
 
+@pytest.mark.parametrize("wrong", [np.ones((1, 2)), np.ones((2, 2)), (iter([]), None), None])
+def test_an_upload_without_sealed_rows_says_how_to_make_them(writer, wrong):
+    with pytest.raises(TypeError, match=r"next\(seal.embed_rows"):
+        writer.upload([7], lambda run, ids: wrong)
+
+
 def test_a_run_that_is_aborted_meanwhile_fails_no_upload_but_a_refusal_does(controllers, writer):
     own = controllers[0]
     own.runs.append(pb.TrainingRun(name="newer", staged=True))

@@ -168,7 +168,12 @@ class Writer:
     def _add_embedded(self, run: str, ids: np.ndarray, embed: Embed) -> LogState:
         """A run that has been aborted meanwhile needs nothing."""
         embedded = embed(run, ids.copy())
-        rows, attributes = (embedded, None) if isinstance(embedded, Rows) else embedded
+        rows, attributes = embedded if isinstance(embedded, tuple) else (embedded, None)
+        if not isinstance(rows, Rows):
+            raise TypeError(
+                f"embed gave {type(rows).__name__} in place of sealed rows: "
+                "make them with next(seal.embed_rows(model, [ids], embed_items))"
+            )
         if not np.array_equal(rows.ids, ids):
             raise ValueError("embed must return the rows of the ids that it is given, in their order")
         try:

@@ -16,6 +16,11 @@
 namespace genpin {
 namespace {
 
+constexpr std::string_view kFeaturesExample = R"({"hour": {"floats": [20.5]}})";
+constexpr std::string_view kFilterExample =
+    R"([{"attribute": "regions", "any_of": ["DE"]}, {"attribute": "creator", "any_of_ints": [7]}])";
+constexpr std::string_view kVectorsExample = R"([{"training_run": "run-7", "values": [0.1, 0.7]}])";
+
 struct QueryFlags {
   Flags<ClientTarget> target;
   std::string history;
@@ -50,11 +55,13 @@ absl::Status ParseIds(std::string_view flag, std::string_view list,
 }
 
 // From the flag that has the field's name.
-absl::Status AddJson(std::string_view field, std::string_view value, v1::CandidatesRequest& request) {
+absl::Status AddJson(std::string_view field, std::string_view value, std::string_view example,
+                     v1::CandidatesRequest& request) {
   v1::CandidatesRequest part;
   const std::string json = absl::StrFormat(R"({"%s":%s})", field, value);
-  RETURN_IF_ERROR(Annotate(ReadJson(json, UnknownFields::kRefuse, part),
-                           "--" + absl::StrReplaceAll(field, {{"_", "-"}})));
+  RETURN_IF_ERROR(Annotate(
+      ReadJson(json, UnknownFields::kRefuse, part),
+      absl::StrCat("--", absl::StrReplaceAll(field, {{"_", "-"}}), " takes JSON such as ", example)));
   request.MergeFrom(part);
   return absl::OkStatus();
 }
@@ -71,9 +78,11 @@ absl::Status ParseCap(std::string_view text, v1::Cap& cap) {
 
 absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   v1::CandidatesRequest request;
-  if (!flags.features.empty()) RETURN_IF_ERROR(AddJson("features", flags.features, request));
-  if (flags.filter) RETURN_IF_ERROR(AddJson("filter", *flags.filter, request));
-  if (flags.query_vectors) RETURN_IF_ERROR(AddJson("query_vectors", *flags.query_vectors, request));
+  if (!flags.features.empty())
+    RETURN_IF_ERROR(AddJson("features", flags.features, kFeaturesExample, request));
+  if (flags.filter) RETURN_IF_ERROR(AddJson("filter", *flags.filter, kFilterExample, request));
+  if (flags.query_vectors)
+    RETURN_IF_ERROR(AddJson("query_vectors", *flags.query_vectors, kVectorsExample, request));
   if (flags.cap) RETURN_IF_ERROR(ParseCap(*flags.cap, *request.mutable_cap()));
   if (!flags.exclude_bloom.empty()) {
     ASSIGN_OR_RETURN(*request.mutable_exclude_bloom(), ReadFile(flags.exclude_bloom));
@@ -131,14 +140,14 @@ void AddQuery(CLI::App& app) {
       ->delimiter(',');
   command.add_option("--like", flags->like, "Item ids whose own vectors take the tower's place");
   command.add_option("--query-vectors", flags->query_vectors,
-                     R"(In place of the tower's, as [{"training_run": "run-7", "values": [0.1, 0.7]}])");
+                     absl::StrCat("In place of the tower's, as ", kVectorsExample));
   command.add_option("--min-per-vector", flags->min_per_vector,
                      "So many of each vector's own best items are in the answer");
   command.add_option("--exclude", flags->exclude, "Item ids to leave out");
   command.add_option("--features", flags->features,
-                     R"(Further tower inputs, as {"hour": {"floats": [20.5]}})");
+                     absl::StrCat("Further tower inputs, as ", kFeaturesExample));
   command.add_option("--filter", flags->filter,
-                     R"(Conditions that must all hold, as [{"attribute": "regions", "any_of": ["DE"]}])");
+                     absl::StrCat("Conditions that must all hold, as ", kFilterExample));
   command.add_option("--cap", flags->cap, "The most items with one value of an attribute, as creator=3");
   command
       .add_option("--exclude-bloom", flags->exclude_bloom, "A file with a Bloom filter of ids to leave out")

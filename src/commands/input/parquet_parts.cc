@@ -193,6 +193,12 @@ bool IsParquet(const Path& path) {
 absl::StatusOr<std::vector<Path>> ListParquetParts(const Path& path) try {
   Listing listing;
   RETURN_IF_ERROR(listing.Add(path));
+  for (const Path& part : listing.parts) {
+    if (part == path || part.extension() != ".npy" || StartsAsParquet(part)) continue;
+    return absl::InvalidArgumentError(absl::StrCat("a directory is read as Parquet parts, and ",
+                                                   part.string(),
+                                                   " is none; give the path of each .npy file itself"));
+  }
   return std::move(listing.parts);
 } catch (const fs::filesystem_error& error) {
   return CannotList(error);

@@ -105,10 +105,10 @@ absl::StatusOr<Attributes> ReadAttributes(const AddItemsOptions& options, const 
         absl::StrFormat("Note: %d items have no row of attributes, and so no values.", aligned.absent));
   for (const pb::Attribute& attribute : schema) {
     if (FindAttribute(aligned.attributes.schema, attribute.name())) continue;
-    notes.push_back(
-        absl::StrFormat("Note: these items have no %s, so filters on it pass over them. `genpin items set` "
-                        "can give them one.",
-                        attribute.name()));
+    notes.push_back(absl::StrFormat(
+        "Note: these items have no %s, so they fail conditions on it that lack allow_missing. "
+        "`genpin items set` gives them one, and adding them again does not.",
+        attribute.name()));
   }
   for (const pb::Attribute& attribute : aligned.attributes.schema) {
     if (!FindAttribute(schema, attribute.name()))

@@ -95,8 +95,8 @@ absl::StatusOr<std::string> GapWatch::FindMissing(const pb::Record& record, cons
   const size_t missing = gap.Missing(*takedowns_.ids).size();
   if (missing == 0) return "";
   return absl::StrFormat(
-      "lacks %d of the items that were added to the serving run. It goes on by itself once they are added to "
-      "its own run too; `genpin items missing --training-run %s` lists them",
+      "lacks %d of the items that were added to the serving run. Adding them to its own run too ends the "
+      "hold for fresh-gap; `genpin items missing --training-run %s` lists them",
       missing, staged_.training_run());
 }
 
