@@ -23,6 +23,27 @@ The five pages that [layout](layout.md) had left at the top of `docs/` went into
 Each task page now starts from the tutorial's first three steps, on a cluster of its own. One shared cluster was cheaper, but its generation ids depended on the order of the pages, so no page could show a canary or a real rollback.
 The docs' test takes four minutes on two cores.
 
+## A trial of the short manual
+
+A language model that had seen no source played a newcomer, with only the package and the manual. It trained its own two towers in PyTorch, on 8,000 synthetic videos.
+It reached a cluster, a filtered query, a served upload, a canary, a rollback, a route and `explain`. Only `Writer.upload` defeated it, in five tries, and it added the video by command.
+A wrong run name, a wrong checkpoint, a NaN for the empty history and a misspelt attribute were each refused with the remedy.
+
+| What stopped or misled it | Change |
+|---|---|
+| `route set` gave half the keys to a model with nothing published, and those got `UNAVAILABLE`. | It refuses to grow such an arm. |
+| The manual did not say how to make sealed rows for `Writer.upload`, whose error was "not enough values to unpack". | The page and the error give the call. |
+| Adding a video again, now with its attributes, reported success and changed nothing. | The first addition's note and the page say so. The repeat is still silent. |
+| "Filters pass over them" could mean that the items pass. | The note says that they fail. |
+| `"any_of": [1]` and `{"country": 2}` work in Python, but gave `query` only protobuf's parse error. | The error shows the form, and the page names `any_of_ints`. |
+| `index build --vectors EXPORT_DIRECTORY` called `histories.jsonl` corrupt Parquet. | It asks for the `.npy` files. |
+| A rollout that was held for two reasons promised to go on by itself once one was gone. | The text speaks only of its own hold. |
+| The canary's page did not say that added videos hold a retrained model. The export's did not mention features, eval mode, the empty history or `--shards`. | A sentence each. |
+| "The whole log counts", "drop a user's" and "a counted rank outside the answer" were unclear. | Rewritten. |
+
+Not changed: `index build` defaults to 64 shards and `cluster up` to 4, so leaving out `--shards` reshards a local cluster, as `publish` then says.
+`query` names a route's arm only with `--json`. While `promote` works, it can print that it waits for `genpin promote`.
+
 ## Where the mechanics are now
 
 | Dropped from the manual | See |
