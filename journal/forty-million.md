@@ -130,3 +130,11 @@ A replica was killed at 120 s, and their counts did not show it. That explains t
 
 `publish` took 239.8 s, which is no margin against four minutes. The last shard was first ready about 125 s after staging, where the quarter, loaded for most of that time, had needed 79. The store's machine had 18% of its time stolen.
 Shards became ready in the order of their numbers, where the quarter had taken one of each set in turn. So the last sets began late, and then had all four shards to copy. Giving the store's turns to the set that lacks most is the next thing to try.
+
+## The third series
+
+Two faults of the rollout were found by reading, and mended. The store's turns now go round the sets. And a busy node, which rests after each fetch, was given a turn just as its rest began, so it held one of the eight for up to 8 s in vain.
+Our store also passed every byte through one machine's link, at 180 to 280 MB/s. Replicas now read from four fronts.
+
+**Is the whole cluster sustained when each load machine has half the share, and how long does its rollout take now?** A slice cannot tell. The half cluster has already predicted success, and both the miss and the slow rollout showed only in the whole.
+We run 192 replicas again, with 20 load machines as they come.
