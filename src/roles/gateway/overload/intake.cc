@@ -55,7 +55,7 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
       Ticket ticket(call, request, life);
       lives += ticket.deadline + call->doubt - call->arrived;
       ticket.work = sender.Price(ticket);
-      ticket.costly = ticket.work >= Ticket::kCostlyWork || requests.size() > kLargestOrdinaryCall;
+      ticket.costly = ticket.CostlyAt(ticket.work) || requests.size() > kLargestOrdinaryCall;
       const bool room = admission_.HasRoom({ticket.costly, false});
       const Admission::Claim claim = room ? Admission::Claim{ticket.costly, false} : ClaimOf(ticket, sender);
       if (now >= ticket.deadline || !admission_.Admit(ticket.work, now - call->arrived, claim)) {
@@ -120,7 +120,7 @@ void Intake::Settle(const Ticket& ticket, double beyond) {
 bool Intake::Underpriced(const Ticket& ticket) {
   if (!overloaded() || ticket.costly) return false;
   const absl::MutexLock lock(mutex_);
-  return ledger_.Find(ticket.call->sender).Price(ticket) >= Ticket::kCostlyWork;
+  return ticket.CostlyAt(ledger_.Find(ticket.call->sender).Price(ticket));
 }
 
 void Intake::ExpectPlanning(Duration each, bool pooled) {

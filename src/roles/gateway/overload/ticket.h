@@ -20,6 +20,7 @@ struct Ticket {
   // It lives no longer than `life`.
   Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life);
 
+  bool CostlyAt(size_t price) const { return price > size ? price >= kCostlyWork : large; }
   uint64_t min_generation() const { return foreign ? 0 : request->min_generation(); }
 
   std::shared_ptr<Call> call;  // keeps `request` valid; null once the outcome is delivered
@@ -27,8 +28,9 @@ struct Ticket {
   Instant deadline;
   size_t size;         // the work that its fields show: a rough measure of both time and memory
   size_t work = size;  // or more, if its sender's requests of this kind have been taking more
+  bool large;          // whether its fields alone make it costly
   uint8_t kind;        // a bit each for being large, a filter, a cap and a Bloom filter
-  bool costly = size >= kCostlyWork;
+  bool costly = large;
   bool started = false;
   bool foreign = false;  // once pinned: whether the request's `cluster_id` is another cluster's
   std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up

@@ -1,0 +1,32 @@
+#include "roles/gateway/overload/ticket.h"
+
+#include <gtest/gtest.h>
+
+#include "roles/gateway/api/test_call.h"
+
+namespace genpin {
+namespace {
+
+TEST(Ticket, AUsualSeenOrBlockedListIsCostlyOnlyOnceItHasProvedSo) {
+  v1::CandidatesRequest request;
+  const auto ticket = [&] {
+    return Ticket(std::make_shared<SilentCall>(), &request, std::chrono::seconds(1));
+  };
+  request.mutable_item_ids()->Resize(300, 1);
+  request.mutable_exclude_bloom()->resize(26 << 10);
+  EXPECT_GE(ticket().size, Ticket::kCostlyWork);
+  EXPECT_FALSE(ticket().costly);
+  EXPECT_TRUE(ticket().CostlyAt(ticket().size + 1));
+  request.mutable_exclude_bloom()->resize(128 << 10);
+  EXPECT_TRUE(ticket().costly);
+
+  request.clear_exclude_bloom();
+  auto& blocked = *request.add_filter()->mutable_none_of_ints();
+  blocked.Resize(2000, 1);
+  EXPECT_FALSE(ticket().costly);
+  blocked.Resize(20'000, 1);
+  EXPECT_TRUE(ticket().costly);
+}
+
+}  // namespace
+}  // namespace genpin
