@@ -152,7 +152,10 @@ void ScanQueue::Work() {
     const Instant now = BootClock::now();
     mutex_.lock();
     scan.Finish(slice, began, now, ended);
-    if (&scan == &scans_.front() && !ended.empty()) turns_.NoteQueueing(ended.back().scan.queued);
+    if (&scan == &scans_.front() && !ended.empty()) {
+      turns_.NoteQueueing(ended.back().scan.queued);
+      turns_.NotePass(now - ended.back().scan.arrived);
+    }
     scan.Expire(now, ended);
     turns_.Charge(*priority, now - began, Waiting());
     ++tally_.slices;

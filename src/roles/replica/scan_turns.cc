@@ -10,6 +10,9 @@ constexpr std::array<int, kPriorities> kOnePartIn = {1, 8, 32};
 // Ordinary passes follow one another without a pause at any real load, so that is no sign that they need the
 // time. Until they queue for this long, costly frames get as much as they do.
 constexpr Duration kHarmless = std::chrono::milliseconds(3);
+// A pass with few queries hardly queues however long it is. So that share also falls from this length of a
+// pass on, and would be nothing at twice that. See journal/costly-share.md.
+constexpr Duration kLongPass = std::chrono::milliseconds(9);
 // A slice that seems to have taken longer has stood still, which is the fault of no priority.
 constexpr Duration kLongestSlice = std::chrono::milliseconds(50);
 
@@ -31,6 +34,13 @@ Duration ScanTurns::ScanAfterYield(Duration away) const {
                                                                 : kOnePartIn[1]);
 }
 
+Duration ScanTurns::Earned(size_t priority, Duration by_higher) const {
+  const Duration least = by_higher / kOnePartIn[priority];
+  if (static_cast<Priority>(priority) != Priority::kCostly || queued_ >= kHarmless) return least;
+  const Duration room = std::clamp((2 * kLongPass) - pass_, Duration(), kLongPass);
+  return std::max(least, by_higher * room.count() / kLongPass.count());
+}
+
 // Time that nobody else wanted is free.
 void ScanTurns::Charge(size_t priority, Duration took, const Waiting& waiting) {
   took = std::min(took, kLongestSlice);
@@ -38,8 +48,7 @@ void ScanTurns::Charge(size_t priority, Duration took, const Waiting& waiting) {
   for (size_t higher = 0; higher < priority; ++higher) contested |= waiting[higher];
   owed_[priority] = contested ? owed_[priority] - took : Duration();
   for (size_t lower = priority + 1; lower < kPriorities; ++lower) {
-    const bool equal = static_cast<Priority>(lower) == Priority::kCostly && queued_ < kHarmless;
-    if (waiting[lower]) owed_[lower] += equal ? took : took / kOnePartIn[lower];
+    if (waiting[lower]) owed_[lower] += Earned(lower, took);
   }
 }
 

@@ -18,12 +18,17 @@ class ScanTurns {
   void Charge(size_t priority, Duration took, const Waiting& waiting);
   // What a lighter load would have saved the ordinary frame that ended last.
   void NoteQueueing(Duration queued) { queued_ = queued; }
+  // How long that frame took in all.
+  void NotePass(Duration pass) { pass_ = pass; }
   // How long a thread scans without yielding, after a yield has given its core to a loader for so long.
   Duration ScanAfterYield(Duration away) const;
 
  private:
+  Duration Earned(size_t priority, Duration by_higher) const;
+
   std::array<Duration, kPriorities> owed_{};  // of its share
   Duration queued_{};
+  Duration pass_{};
 };
 
 }  // namespace genpin

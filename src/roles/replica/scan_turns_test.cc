@@ -39,6 +39,14 @@ TEST(ScanTurns, YieldsGiveALoaderHalfOfTheTimeAtMostAndLessOnceFramesQueue) {
   EXPECT_LT(turns.ScanAfterYield(std::chrono::seconds(8)), std::chrono::seconds(1));
 }
 
+TEST(ScanTurns, CostlyFramesGetLessAsPassesGrowLongThoughNothingQueues) {
+  ScanTurns turns;
+  for (const auto& [pass, costly] : {std::pair(9, 485), {15, 242}, {8000, 108}, {3, 485}}) {
+    turns.NotePass(milliseconds(pass));
+    EXPECT_NEAR(Slices(turns)[1], costly, 2) << pass;
+  }
+}
+
 TEST(ScanTurns, AThreadThatStoodStillInASliceCostsNoPriorityItsShare) {
   for (size_t priority = 0; priority < kPriorities; ++priority) {
     ScanTurns turns;
