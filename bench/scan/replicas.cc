@@ -1,5 +1,7 @@
 #include "replicas.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <atomic>
 #include <barrier>
@@ -39,6 +41,7 @@ Replicas::Cost Replicas::Scan(std::span<const std::vector<Frame*>> passes) {
     return seconds;
   };
   const auto work = [&](size_t thread) {
+    pthread_setname_np(pthread_self(), "scan");  // so that a profile can leave out the planning
     Cost cost;
     std::vector<ScanReader> readers;
     for (const std::vector<Frame*>& frames : passes) {

@@ -33,6 +33,7 @@ struct Flags {
   float mean_recall = 0;
   uint32_t page = 1;
   size_t paging = 1;
+  size_t strict = 0;
   bool unnoticed = false;
   bool avx2 = false;
 };
@@ -177,6 +178,14 @@ class Lab {
     return queries;
   }
 
+  void MakeStrict(Frame& frame) const {
+    const size_t each = sizeof(QueryHeader) + (index_.dim() * sizeof(float));
+    for (size_t i = 0; i < frame.request.size() / each; ++i) {
+      if ((frame.first_query + i) % flags_.strict == 0)
+        frame.request[(i * each) + offsetof(QueryHeader, caution)] = static_cast<char>(Caution::kAnyLook);
+    }
+  }
+
   // One round of `queries` and of `further`, which is left with the frames that need another.
   Turn Run(
       std::span<const Query> queries, size_t pass, std::vector<Frame>& further, size_t unreachable,
@@ -193,6 +202,7 @@ class Lab {
       frame.batch = std::make_unique<SearchBatch>(
           *searcher_, queries.subspan(first, std::min(flags_.frame, queries.size() - first)), nullptr);
       frame.request = frame.batch->Plan(unreachable);
+      if (flags_.strict > 0) MakeStrict(frame);
     }
     turn.planning_seconds = ThreadCpuSeconds() - began;
 
@@ -272,6 +282,9 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 10));
   app.add_option("--paging", flags.paging, "Do that for only one query in so many")
       ->check(CLI::PositiveNumber);
+  app.add_option(
+      "--strict", flags.strict,
+      "Give one query in so many strict bars. A slice cannot page, so this with --count 400 stands for that");
   app.add_option("--frame", flags.frame, "Queries that a gateway plans together")->check(CLI::Range(1, 128));
   app.add_option("--shards", flags.shards, "Scan only this many, and scale the cost")
       ->check(CLI::PositiveNumber);

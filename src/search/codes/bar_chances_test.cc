@@ -66,8 +66,7 @@ double ChanceOver(int bar, double dim, const Look& look, std::span<const double>
 }
 
 // The greatest share of the plan's chance that any bar uses, if all are `lower` by so much.
-double MostUsed(size_t dim, int lower) {
-  const LookPlan plan(dim, kGuaranteedMissChance, CosineSpread({}, dim), {8});
+double MostUsed(size_t dim, const LookPlan& plan, int lower) {
   std::mt19937_64 random(dim);
   double most = 0;
   for (size_t look = 0; look < kLooks.size(); ++look) {
@@ -78,12 +77,25 @@ double MostUsed(size_t dim, int lower) {
       const RotatedQuery query(NormalVector(dim, random));
       const int bar = query.Bar(plan, look, level);
       if (bar == INT_MAX) continue;
-      tilt = Tune(dim, kLooks[look], {CosineAt(level), CosineAt(level)}, kGuaranteedMissChance, tilt).tilt;
+      tilt = Tune(dim, kLooks[look], {CosineAt(level), CosineAt(level)}, plan.miss_chance(), tilt).tilt;
       most = std::max(most, ChanceOver(bar - lower, static_cast<double>(dim), kLooks[look],
                                        query.Picked(kLooks[look]), CosineAt(level), tilt));
     }
   }
-  return most / kGuaranteedMissChance;
+  return most / plan.miss_chance();
+}
+
+double MostUsed(size_t dim, int lower) {
+  return MostUsed(dim, LookPlan(dim, kGuaranteedMissChance, CosineSpread({}, dim), {8}), lower);
+}
+
+TEST(BarChances, ThoseOfADealtShardKeepTheStrictChance) {
+  for (const size_t dim : {128, 256}) {
+    const double used = MostUsed(
+        dim, LookPlan::ForUnevenTiles(dim, kGuaranteedMissChance * kAnyLookShare, CosineSpread({}, dim)), 0);
+    EXPECT_LT(used, 1) << dim;
+    EXPECT_GT(used, 0.1) << dim;
+  }
 }
 
 TEST(BarChances, EveryBarKeepsTheGuaranteedChance) {

@@ -5,8 +5,8 @@
 #include <numbers>
 #include <utility>
 
+#include "search/codes/bar_kernels.h"
 #include "search/codes/descent.h"
-#include "search/math/kernels.h"
 
 namespace genpin {
 namespace {
@@ -53,13 +53,6 @@ Term TermOf(double z, int high_weight, const Cosines& cosines, const Tilt& tilt)
 constexpr double kMostPeak = 0.469;
 
 double LogPeak(const Tilt& tilt) { return std::log(kMostPeak / -std::expm1(-tilt.lean)); }
-
-// At least the logarithm of `value`, by at most 0.06. The bits of a float are nearly its logarithm already.
-float LogAbove(float value) {
-  constexpr float kMostBehind = 0.0861F;
-  return std::numbers::ln2_v<float> *
-         ((static_cast<float>(std::bit_cast<int32_t>(value)) * 0x1p-23F) - 127 + kMostBehind);
-}
 
 }  // namespace
 
@@ -140,22 +133,24 @@ Tuning Tune(size_t rotated_dim, const Look& look, const Cosines& cosines, double
   return {best, shortfall(best, miss_chance)};
 }
 
-Bars::Bars(size_t rotated_dim, const Look& look, int first_level, std::span<const Tilt, kBarLevels> tilts)
-    : rotated_dim_(static_cast<double>(rotated_dim)),
-      look_(look),
-      // The greatest shortfall then fits 16 bits, with each of its terms rounded up.
-      unit_(static_cast<float>(2 * look.MeanShortfall()) / 65'000),
-      terms_(std::bit_width(static_cast<unsigned>(look.HighWeight(0))) * kSteps) {
+Bars::Bars(size_t rotated_dim, const Look& look, int first_level, std::span<const Tilt, kBarLevels> tilts,
+           int steps_per_unit)
+    : terms_{.steps_per_unit = steps_per_unit,
+             .rotated_dim = static_cast<double>(rotated_dim),
+             .look = look,
+             // The greatest shortfall then fits 16 bits, with each of its terms rounded up.
+             .unit = static_cast<float>(2 * look.MeanShortfall()) / 65'000} {
+  terms_.picks.resize(std::bit_width(static_cast<unsigned>(look.HighWeight(0))) * terms_.steps());
   for (int i = 0; i < kBarLevels; ++i) {
     const Cosines cosines = CosinesOf(first_level, i);
-    inverse_leans_[i] = static_cast<float>(1 / tilts[i].lean);
-    squared_peaks_[i] = static_cast<float>(std::exp(2 * LogPeak(tilts[i])) / kBlurUnit);
-    log_factors_[i] = static_cast<float>(LogFactor(rotated_dim_, look, tilts[i]));
-    for (size_t row = 0; row < terms_.size(); ++row) {
-      const double z = static_cast<double>(row % kSteps) / kStepsPerUnit;
-      const Term term = TermOf(z, 1 << (row / kSteps), cosines, tilts[i]);
-      terms_[row][i] = static_cast<uint16_t>(std::ceil(term.log_moment / tilts[i].lean / unit_));
-      terms_[row][kBarLevels + i] = static_cast<uint16_t>(term.blur / kBlurUnit);
+    terms_.inverse_leans[i] = static_cast<float>(1 / tilts[i].lean);
+    terms_.squared_peaks[i] = static_cast<float>(std::exp(2 * LogPeak(tilts[i])) / BarTerms::kBlurUnit);
+    terms_.log_factors[i] = static_cast<float>(LogFactor(terms_.rotated_dim, look, tilts[i]));
+    for (size_t row = 0; BarTerms::OfAPick& own : terms_.picks) {
+      const double z = static_cast<double>(row % terms_.steps()) / steps_per_unit;
+      const Term term = TermOf(z, 1 << (row++ / terms_.steps()), cosines, tilts[i]);
+      own[i] = static_cast<uint16_t>(std::ceil(term.log_moment / tilts[i].lean / terms_.unit));
+      own[kBarLevels + i] = static_cast<uint16_t>(term.blur / BarTerms::kBlurUnit);
     }
   }
 }
@@ -166,37 +161,7 @@ Cosines Bars::CosinesOf(int first_level, int i) {
 }
 
 CounterStarts Bars::For(std::span<const double> picked, double miss_chance) const {
-  std::array<const uint16_t*, 2 * kLooks.back().ranks[0]> rows;
-  double squares = 0;
-  for (int digit = 0; look_.Ranks(digit) > 0; ++digit) {
-    for (int pick = 2 * look_.Ranks(digit + 1); pick < 2 * look_.Ranks(digit); ++pick) {
-      const double z = picked[pick];
-      squares += z * z;
-      rows[pick] =
-          terms_[(digit * kSteps) + static_cast<int>(z > 0 ? std::min(z * kStepsPerUnit, kSteps - 1.) : 0)]
-              .data();
-    }
-  }
-  static_assert(sizeof(Terms) == kRowShorts * sizeof(uint16_t));
-  Terms sums;
-  AddRows(std::span(rows).first(2 * look_.ranks[0]), sums.data());
-  // The last term is for float32.
-  const auto log_rest =
-      static_cast<float>(-std::log(miss_chance * std::sqrt(1 - (squares / rotated_dim_))) + 1e-3);
-  const int highest = (1 << look_.Digits()) - 1;
-  CounterStarts starts;
-  for (int i = 0; i < kBarLevels; ++i) {
-    const float log_peak =
-        LogAbove(squared_peaks_[i] / std::max(squared_peaks_[i], static_cast<float>(sums[kBarLevels + i]))) /
-        2;
-    // A shortfall of this or more has at most that chance, so the bar may be its whole part.
-    const float unlikely =
-        (unit_ * static_cast<float>(sums[i])) + ((log_factors_[i] + log_rest + log_peak) * inverse_leans_[i]);
-    starts[i] = highest - static_cast<int>(std::max(0.F, std::min(static_cast<float>(highest), unlikely)));
-  }
-  const uint8_t last = starts.back();
-  for (uint8_t& start : starts) start = std::min(start, last);
-  return starts;
+  return FindCounterStarts(terms_, picked, miss_chance);
 }
 
 }  // namespace genpin

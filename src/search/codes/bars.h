@@ -67,11 +67,34 @@ inline constexpr int kBarLevels = 32;
 // passes.
 using CounterStarts = std::array<uint8_t, kBarLevels>;
 
+// The parts of one look's bound that all queries share.
+struct BarTerms {
+  static constexpr double kBlurUnit = 1. / 512;
+  // By level, what one pick adds to the bar in units of `unit`, and then its blurs. Each is rounded to the
+  // cautious side.
+  struct alignas(128) OfAPick : std::array<uint16_t, 2 * kBarLevels> {};
+
+  int steps() const { return 4 * steps_per_unit; }
+
+  int steps_per_unit;  // that coordinates are rounded down to
+  double rotated_dim;
+  Look look;
+  float unit;
+  std::vector<OfAPick> picks;  // [the logarithm of the pick's high weight, step]
+  std::array<float, kBarLevels> inverse_leans{};
+  std::array<float, kBarLevels> log_factors{};
+  std::array<float, kBarLevels> squared_peaks{};  // times the sum of the blurs
+};
+
 // One look's bars for any query. Immutable and thread-safe.
 class Bars {
  public:
-  // `tilts` are for the levels from `first_level`.
-  Bars(size_t rotated_dim, const Look& look, int first_level, std::span<const Tilt, kBarLevels> tilts);
+  static constexpr int kFineSteps = 128;
+
+  // `tilts` are for the levels from `first_level`. Coarser steps give slightly looser bars, from smaller
+  // tables.
+  Bars(size_t rotated_dim, const Look& look, int first_level, std::span<const Tilt, kBarLevels> tilts,
+       int steps_per_unit = kFineSteps);
 
   // A level's own bound reaches up to the last level, and that one's up to 1. Its bar is the looser of the
   // two.
@@ -82,21 +105,7 @@ class Bars {
   CounterStarts For(std::span<const double> picked, double miss_chance) const;
 
  private:
-  // Coordinates are rounded down to these steps.
-  static constexpr int kStepsPerUnit = 128;
-  static constexpr int kSteps = 4 * kStepsPerUnit;
-  static constexpr double kBlurUnit = 1. / 512;
-  // By level, what one pick adds to the bar in units of `unit_`, and then its blurs. Each is rounded to the
-  // cautious side.
-  struct alignas(128) Terms : std::array<uint16_t, 2 * kBarLevels> {};
-
-  double rotated_dim_;
-  Look look_;
-  float unit_;
-  std::array<float, kBarLevels> inverse_leans_{};
-  std::array<float, kBarLevels> log_factors_{};
-  std::array<float, kBarLevels> squared_peaks_{};  // times the sum of the blurs
-  std::vector<Terms> terms_;                       // [the logarithm of the pick's high weight, step]
+  BarTerms terms_;
 };
 
 }  // namespace genpin

@@ -91,7 +91,8 @@ void ExpectScalarLooks(const LookPlan& plan) {
 TEST(Kernels, ALookPassesExactlyTheItemsWithinTheirBars) {
   const std::array plans{LookPlan(128, kGuaranteedMissChance, 0.1F, {7}),
                          LookPlan(192, kGuaranteedMissChance, 0.08F, {5}),
-                         LookPlan(kMostAxes, kGuaranteedMissChance, 0.05F, {30})};
+                         LookPlan(kMostAxes, kGuaranteedMissChance, 0.05F, {30}),
+                         LookPlan::ForUnevenTiles(128, kGuaranteedMissChance, 0.1F)};
   for (size_t look = 0; look < kLooks.size(); ++look)
     ASSERT_TRUE(plans[0].bars(look) || plans[1].bars(look) || plans[2].bars(look)) << look;
   for (const LookPlan& plan : plans) ExpectScalarLooks(plan);

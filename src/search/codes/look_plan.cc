@@ -32,34 +32,58 @@ float CosineSpread(const pb::SearchSettings& settings, size_t dim) {
                                       : std::sqrt(2 / static_cast<float>(dim + 1));
 }
 
-LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices, size_t stride)
-    : miss_chance_(miss_chance) {
+LookPlan::LookPlan(double miss_chance) : miss_chance_(miss_chance) {
+  best_from_.fill(kNever);
+  first_levels_.fill(kNever);
+  until_.fill(kNever);
+}
+
+LookPlan::Tilts LookPlan::Study(size_t dim, size_t look, float cosine_spread) {
   const size_t rotated_dim = RotatedDim(dim);
+  const boost::math::normal ordinary(kLooks[look].MeanShortfall(),
+                                     ShortfallSpread(rotated_dim, kLooks[look], cosine_spread));
+  Tilts tilts;
+  Tuning tuning;
+  for (int level = 0; level < kLevels; ++level) {
+    tuning = Tune(rotated_dim, kLooks[look], {CosineAt(level), std::min(1., CosineAt(level + kUsualReach))},
+                  miss_chance_, tuning.tilt);
+    std::fill(tilts.begin() + level, tilts.end(), tuning.tilt);
+    passing_[look][level] =
+        tuning.shortfall < ordinary.mean() ? static_cast<float>(cdf(ordinary, tuning.shortfall)) : 1;
+  }
+  return tilts;
+}
+
+void LookPlan::Adopt(size_t dim, size_t look, int first_level, Tilts tilts, int steps_per_unit) {
+  first_levels_[look] = first_level;
+  const std::span own = std::span(tilts).subspan(first_level).first<kBarLevels>();
+  own.back() = Tune(RotatedDim(dim), kLooks[look], Bars::CosinesOf(first_level, kBarLevels - 1), miss_chance_,
+                    own.back())
+                   .tilt;
+  bars_[look].emplace(RotatedDim(dim), kLooks[look], first_level, own, steps_per_unit);
+  std::ranges::fill(std::span(until_).subspan(look + 1), best_from_[look]);
+}
+
+LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices)
+    : LookPlan(miss_chance) {
   std::array<std::array<double, kLevels>, kNoLook + 1> costs;
   for (auto& of_look : costs) of_look.fill(HUGE_VAL);
   costs[kNoLook].fill(prices.row * kTileItems);
-  std::vector<std::array<Tilt, kLevels + kBarLevels>> tilts(kLooks.size());
-  for (size_t look = 0; look < kLooks.size(); look += stride) {
+  std::vector<Tilts> tilts(kLooks.size());
+  for (size_t look = 0; look < kLooks.size(); ++look) {
     if (!kLooks[look].Fits(CodeAxes(dim))) continue;
-    const boost::math::normal ordinary(kLooks[look].MeanShortfall(),
-                                       ShortfallSpread(rotated_dim, kLooks[look], cosine_spread));
-    Tuning tuning;
+    tilts[look] = Study(dim, look, cosine_spread);
     for (int level = 0; level < kLevels; ++level) {
-      tuning = Tune(rotated_dim, kLooks[look], {CosineAt(level), std::min(1., CosineAt(level + kUsualReach))},
-                    miss_chance, tuning.tilt);
-      std::fill(tilts[look].begin() + level, tilts[look].end(), tuning.tilt);
-      if (tuning.shortfall < kLooks[look].MeanShortfall())
-        costs[look][level] =
-            kLooks[look].Lines() +
-            (kTileItems * ((cdf(ordinary, tuning.shortfall) * prices.pair) +
-                           (SieveShare(dim, CosineAt(level), cosine_spread) * prices.sieved_row)));
+      if (passing_[look][level] == 1) continue;
+      costs[look][level] =
+          kLooks[look].Lines() +
+          (kTileItems * ((passing_[look][level] * prices.pair) +
+                         (SieveShare(dim, CosineAt(level), cosine_spread) * prices.sieved_row)));
     }
   }
 
   // Going down from the top, each look takes the stretch of levels over which it gains most on longer ones.
   std::ranges::copy(costs[kNoLook], costs_.begin());
-  best_from_.fill(kNever);
-  first_levels_.fill(kNever);
   int top = kLevels;
   for (size_t look = 0; look < kLooks.size(); ++look) {
     double gain = 0;
@@ -75,15 +99,33 @@ LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, const Pr
       best_from_[look] = level;
     }
     for (; top > best_from_[look]; --top) costs_[top - 1] = static_cast<float>(costs[look][top - 1]);
-    if (best_from_[look] == kNever) continue;
-    const int first = first_levels_[look] = std::max(0, best_from_[look] - kLevelsBelow);
-    Tilt& last = tilts[look][first + kBarLevels - 1];
-    last = Tune(rotated_dim, kLooks[look], Bars::CosinesOf(first, kBarLevels - 1), miss_chance, last).tilt;
-    bars_[look].emplace(rotated_dim, kLooks[look], first,
-                        std::span(tilts[look]).subspan(first).first<kBarLevels>());
+    if (best_from_[look] != kNever)
+      Adopt(dim, look, std::max(0, best_from_[look] - kLevelsBelow), tilts[look], Bars::kFineSteps);
   }
-  until_[0] = kNever;
-  for (size_t look = 0; look < kNoLook; ++look) until_[look + 1] = std::min(until_[look], best_from_[look]);
+}
+
+LookPlan LookPlan::ForUnevenTiles(size_t dim, double miss_chance, float cosine_spread) {
+  // A look's last level passes this share, and higher ones would save little more.
+  constexpr float kFewEnough = 1e-3F;
+  constexpr int kLeastApart = 4;
+  // Bars are set again for each group, after its scan has emptied the cache.
+  constexpr int kCoarseSteps = 32;
+  LookPlan plan(miss_chance);
+  int first = kLevels - kBarLevels + kLeastApart;
+  for (size_t look = 0; look < kLooks.size() && first > 1; look += 2) {
+    if (!kLooks[look].Fits(CodeAxes(dim))) continue;
+    const Tilts tilts = plan.Study(dim, look, cosine_spread);
+    first -= kLeastApart;
+    while (first > 1 && plan.passing_[look][first + kBarLevels - 2] <= kFewEnough) --first;
+    plan.best_from_[look] = first = std::max(1, first);
+    plan.Adopt(dim, look, first, tilts, kCoarseSteps);
+  }
+  return plan;
+}
+
+double LookPlan::Passing(size_t look, int level) const {
+  const int last = std::min(kLevels, first_levels_[look] + kBarLevels) - 1;
+  return level < first_levels_[look] ? 1 : passing_[look][std::min(level, last)];
 }
 
 size_t LookPlan::For(int level, int usual_class) const {

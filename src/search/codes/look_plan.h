@@ -36,9 +36,10 @@ class LookPlan {
   static constexpr size_t kNoLook = kLooks.size();
 
   // The bound is some times too cautious, so a `miss_chance` over 1 makes sense where nothing is promised.
-  // Each query works out bars for every look of the plan. If it visits few tiles, a `stride` of 2 pays, which
-  // leaves out every other one.
-  LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices, size_t stride = 1);
+  LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices);
+  // For tiles whose lanes differ so much that no one level stands for them. The caller chooses a look by
+  // Passing, and names it by its first level. Each query works out bars for all, so every other is left out.
+  static LookPlan ForUnevenTiles(size_t dim, double miss_chance, float cosine_spread);
 
   double miss_chance() const { return miss_chance_; }
   // Where nothing is promised, a typical query's bars serve for all. Working out a query's own takes longer
@@ -60,14 +61,25 @@ class LookPlan {
   // What a visit is expected to take, with its rows, in reads of a line.
   float Cost(int level) const { return costs_[std::clamp(level, 0, kLevels - 1)]; }
 
+  // The share of ordinary items that pass a look which has bars.
+  double Passing(size_t look, int level) const;
+
  private:
+  using Tilts = std::array<Tilt, kLevels + kBarLevels>;
+
+  explicit LookPlan(double miss_chance);
+  // Fills the look's `passing_`.
+  Tilts Study(size_t dim, size_t look, float cosine_spread);
+  void Adopt(size_t dim, size_t look, int first_level, Tilts tilts, int steps_per_unit);
+
   double miss_chance_;
   std::optional<Starts> shared_starts_;
   std::array<std::optional<Bars>, kLooks.size()> bars_;
   std::array<int, kLooks.size()> first_levels_;
   std::array<int, kLooks.size()> best_from_;
   std::array<int, kNoLook + 1> until_;
-  std::array<float, kLevels> costs_;
+  std::array<float, kLevels> costs_{};
+  std::array<std::array<float, kLevels>, kLooks.size()> passing_{};
 };
 
 }  // namespace genpin

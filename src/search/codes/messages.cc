@@ -1,5 +1,6 @@
 #include "search/codes/messages.h"
 
+#include "hwy/contrib/sort/vqsort.h"
 #include "search/math/ranking.h"
 
 namespace genpin {
@@ -44,6 +45,33 @@ void KeepBest(std::vector<Hit>& hits, size_t count) {
   const std::span order = ranking.Of(all, &Hit::score, &Hit::id);
   hits.resize(std::min(count, all.size()));
   for (size_t i = 0; i < hits.size(); ++i) hits[i] = all[order[i]];
+}
+
+Hit DropWorst(std::vector<Hit>& hits, size_t count) {
+  thread_local std::vector<float> scores;
+  thread_local std::vector<int64_t> tied;
+  scores.resize(hits.size());
+  std::ranges::transform(hits, scores.begin(), &Hit::score);
+  hwy::VQSelect(scores.data(), scores.size(), count - 1, hwy::SortDescending());
+  const float least = scores[count - 1];
+  tied.resize(hits.size());
+  size_t ties = 0;
+  size_t room = count;  // for those
+  for (const Hit& hit : hits) {
+    tied[ties] = hit.id;
+    ties += hit.score == least ? 1 : 0;
+    room -= hit.score > least ? 1 : 0;
+  }
+  hwy::VQSelect(tied.data(), ties, room - 1, hwy::SortAscending());
+  const int64_t last = tied[room - 1];
+  size_t kept = 0;
+  for (const Hit hit : hits) {
+    hits[kept] = hit;
+    kept += static_cast<size_t>(hit.score > least) |
+            (static_cast<size_t>(hit.score == least) & static_cast<size_t>(hit.id <= last));
+  }
+  hits.resize(kept);
+  return {last, least};
 }
 
 void AppendHits(std::string& reply, std::span<const Hit> hits, const Extent& extent) {

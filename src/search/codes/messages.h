@@ -75,6 +75,9 @@ struct Extent {
 // Leaves the best `count`, best first. Ties go by id, so that an answer does not depend on which replicas
 // gave it.
 void KeepBest(std::vector<Hit>& hits, size_t count);
+// Leaves the same hits in the order that they had, which is faster, and returns the last of them by rank.
+// `count` is from 1 to their number.
+Hit DropWorst(std::vector<Hit>& hits, size_t count);
 
 // Appends one query's part of a reply.
 void AppendHits(std::string& reply, std::span<const Hit> hits, const Extent& extent);

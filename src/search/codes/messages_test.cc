@@ -45,5 +45,20 @@ TEST(Messages, AReplyKeepsEachChoiceOfExtras) {
   }
 }
 
+TEST(Messages, DroppingTheWorstLeavesWhatSortingDoes) {
+  std::vector<Hit> all;
+  all.reserve(500);
+  for (int i = 0; i < 500; ++i)
+    all.push_back({(i * 37 % 500) - 250, static_cast<float>((i % 9) - 4) * (i % 2 == 0 ? 1.F : -1.F)});
+  for (const size_t count : {1, 56, 250, 499, 500}) {
+    std::vector<Hit> sorted = all;
+    std::vector<Hit> left = all;
+    KeepBest(sorted, count);
+    const Hit last = DropWorst(left, count);
+    EXPECT_EQ(std::pair(last.id, last.score), std::pair(sorted.back().id, sorted.back().score));
+    EXPECT_TRUE(std::ranges::is_permutation(left, sorted, {}, &Hit::id, &Hit::id)) << count;
+  }
+}
+
 }  // namespace
 }  // namespace genpin

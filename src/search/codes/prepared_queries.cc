@@ -4,11 +4,11 @@
 #include "search/codes/row_kernels.h"
 
 namespace genpin {
-namespace {
 
 // The bars hold for any picks that depend on the query's coordinates alone, so close ones may come in any
 // order.
-void Code(std::span<const double> coordinates, const LookPlan& plan, double miss_chance, CodedQuery& coded) {
+void CodeQuery(std::span<const double> coordinates, const LookPlan& plan, double miss_chance,
+               CodedQuery& coded) {
   constexpr uint32_t kAxisMask = kMostAxes - 1;
   std::array<uint32_t, kMostAxes> keys;
   const auto axes = static_cast<uint32_t>(coordinates.size());
@@ -32,8 +32,6 @@ void Code(std::span<const double> coordinates, const LookPlan& plan, double miss
   }
 }
 
-}  // namespace
-
 size_t PreparedQueries::Bytes(size_t dim) {
   return sizeof(Query) + sizeof(CodedQuery) + ByteWidth(dim) + ByteWidth(CodeAxes(dim));
 }
@@ -47,7 +45,7 @@ PreparedQueries::PreparedQueries(MatrixView units, const Rotation& rotation, con
   const Rotation::Rotated rotated = rotation.Rotate(units);
   const int range = RowKernelsHere().query_range;
   for (Eigen::Index i = 0; i < units.rows(); ++i) {
-    Code(RowOf(rotated.coordinates, i), plan, share_of(i) * plan.miss_chance(), coded_[i]);
+    CodeQuery(RowOf(rotated.coordinates, i), plan, share_of(i) * plan.miss_chance(), coded_[i]);
     int8_t* const bytes = &bytes_[i * ByteWidth(units.cols())];
     const float scale = ByteScale(RowOf(units, i), range);
     int8_t* const rotated_bytes = &rotated_bytes_[i * ByteWidth(rotation.axes())];

@@ -11,6 +11,10 @@
 
 namespace genpin {
 
+// Sets a query's picks, and its bars for the plan's looks, from its coordinates after the rotation.
+void CodeQuery(std::span<const double> coordinates, const LookPlan& plan, double miss_chance,
+               CodedQuery& coded);
+
 class PreparedQueries {
  public:
   PreparedQueries() = default;

@@ -1,6 +1,7 @@
 #include "search/dealt/crowds.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "absl/container/inlined_vector.h"
 #include "search/dealt/query_kernels.h"
@@ -28,22 +29,23 @@ void Crowds::Gather(const DealtShard& shard, std::span<const ScanReader> readers
   for (size_t reader = 0; reader < readers.size(); ++reader) {
     derived_.push_back(&shard.QueriesOf(*readers[reader].job));
     for (size_t query = 0; query < readers[reader].job->size(); ++query) {
-      if (std::ranges::count(kinds, &RulesOf(reader, query)) == 0) kinds.push_back(&RulesOf(reader, query));
+      if (std::ranges::count(kinds, RulesOf(reader, query)) == 0) kinds.push_back(RulesOf(reader, query));
     }
   }
+  std::ranges::sort(kinds, std::greater());  // so that null comes last
   for (size_t met = 0; const LookRules* const rules : kinds) {
     for (uint32_t reader = 0; reader < readers.size(); ++reader) {
       for (uint32_t query = 0, alike = 0; query < readers[reader].job->size(); ++query) {
-        if (&RulesOf(reader, query) != rules) continue;
+        if (RulesOf(reader, query) != rules) continue;
         const Member member{reader, query, alike++, &(*derived_[reader])[query]};
-        if (met++ >= skipped && size < kMostQueries) Add(member, *rules);
+        if (met++ >= skipped && size < kMostQueries) Add(member, rules);
       }
     }
   }
   ReadThresholds();
 }
 
-void Crowds::Add(const Member& member, const LookRules& rules) {
+void Crowds::Place(const Member& member, const LookRules& rules) {
   if (crowd_count_ == 0 || all().back().rules != &rules || all().back().size == kCrowd) {
     Grow(crowds_, ++crowd_count_);
     Placed& crowd = all().back();
@@ -53,6 +55,10 @@ void Crowds::Add(const Member& member, const LookRules& rules) {
     crowd.size = 0;
   }
   all().back().least_depths[all().back().size++] = member.derived->least_depth;
+}
+
+void Crowds::Add(const Member& member, const LookRules* rules) {
+  if (rules != nullptr) Place(member, *rules);
   const DealtQueries::Query& derived = *member.derived;
   const size_t i = size++;
   members[i] = member;
@@ -70,16 +76,11 @@ void Crowds::ReadThresholds() {
     thresholds[i] = readers_[members[i].reader].job->threshold(members[i].query);
 }
 
-PreparedQueries Crowds::PrepareStrict(size_t reader, uint32_t group) const {
-  const ScanJob& job = *readers_[reader].job;
-  std::vector<float> units;
-  for (size_t query = 0; query < job.size(); ++query) {
-    if (&RulesOf(reader, query) == &shard_->rules().strict())
-      units.insert(units.end(), job.vector(query), job.vector(query) + shard_->dim());
-  }
-  if (units.empty()) return {};
-  return {ViewOf(units, shard_->dim()), shard_->RotationOf(group), shard_->rules().strict_plan(),
-          [](size_t) { return 1; }};
+void Crowds::CodeStrictly(std::span<const double> coordinates, StrictTerms& terms, int8_t* weights) const {
+  const StrictRules& rules = shard_->rules().strict();
+  CodeQuery(coordinates, rules.plan, rules.plan.miss_chance(), terms.coded);
+  std::fill(weights + coordinates.size(), weights + ByteWidth(coordinates.size()), 0);
+  terms.sieve = PrepareForSieve(shard_->dim(), coordinates, rules.sieve_margin, weights);
 }
 
 // Small jobs are rotated together, so that the matrix is read less often. Threads that start on one group at
@@ -90,13 +91,24 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
   const PackedMatrix<double>& matrix = shard_->RotationOf(group).query_axes();
   Grow(units_, kRotatedAtOnce * dim);
   Grow(coordinates_, kRotatedAtOnce * matrix.stride());
-  absl::InlinedVector<std::pair<Picks*, int8_t*>, kRotatedAtOnce> waiting;
+  struct Waiting {
+    const RotatedQueries* job;
+    bool loose;
+    size_t alike;
+  };
+  absl::InlinedVector<Waiting, kRotatedAtOnce> waiting;
   const uint32_t number = shard_->NumberOf(group);
   absl::InlinedVector<size_t, kRotatedAtOnce> unkept;  // readers whose queries are all done, or waiting
   const auto flush = [&] {
     matrix.Multiply(units_.data(), waiting.size(), coordinates_.data());
-    for (size_t i = 0; const auto [picks, weights] : waiting)
-      PickAxes({&coordinates_[i++ * matrix.stride()], axes}, *picks, weights);
+    for (size_t i = 0; const auto [job, loose, alike] : waiting) {
+      const std::span own(&coordinates_[i++ * matrix.stride()], axes);
+      if (loose) {
+        PickAxes(own, job->loose.terms(alike), job->loose.weights(alike));
+      } else {
+        CodeStrictly(own, job->strict.terms(alike), job->strict.weights(alike));
+      }
+    }
     waiting.clear();
     for (const size_t reader : unkept) derived_[reader]->Keep(number, rotated_[reader]);
     unkept.clear();
@@ -105,16 +117,21 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
   const auto rotate = [&](size_t reader) {
     const ScanJob& job = *readers_[reader].job;
     std::shared_ptr<RotatedQueries>& rotated = own_[reader];
-    if (kept || rotated == nullptr || rotated->room < job.size() || rotated->axes != axes)
-      rotated = std::make_shared<RotatedQueries>(job.size(), axes);
-    rotated->strict = PrepareStrict(reader, group);
-    for (size_t query = 0; query < job.size(); ++query) {
-      if (&RulesOf(reader, query) != &shard_->rules().loose()) continue;
+    if (kept || rotated == nullptr) rotated = std::make_shared<RotatedQueries>();
+    const auto count_of = [&](const LookRules& rules) {
+      return std::ranges::count_if(std::views::iota(size_t{0}, job.size()),
+                                   [&](size_t query) { return RulesOf(reader, query) == &rules; });
+    };
+    rotated->loose.Reserve(count_of(shard_->rules().loose()), axes);
+    rotated->strict.Reserve(count_of(shard_->rules().strict()), axes);
+    for (size_t query = 0, loose_ones = 0, strict_ones = 0; query < job.size(); ++query) {
+      const bool loose = RulesOf(reader, query) == &shard_->rules().loose();
+      if (!loose && RulesOf(reader, query) != &shard_->rules().strict()) continue;
       if (waiting.size() == kRotatedAtOnce) flush();
       const double scale = (*derived_[reader])[query].inverse_length;
       std::transform(job.vector(query), job.vector(query) + dim, &units_[waiting.size() * dim],
                      [&](float value) { return value * scale; });
-      waiting.emplace_back(&rotated->picks[query], &rotated->weights[query * axes]);
+      waiting.emplace_back(rotated.get(), loose, (loose ? loose_ones : strict_ones)++);
     }
     rotated_[reader] = kept ? std::move(rotated) : rotated;
     count += job.size();
@@ -141,20 +158,31 @@ size_t Crowds::Rotate(uint32_t group, bool kept) {
   Grow(weights_, crowd_count_ * axes);
   Grow(weight_rows_, (size + kCrowd) * axes);
   for (size_t i = 0; i < crowd_count_; ++i) {
-    if (crowds_[i].rules == &shard_->rules().loose()) Fill(crowds_[i], &weights_[i * axes]);
+    if (crowds_[i].rules == &shard_->rules().loose()) FillLoose(crowds_[i], &weights_[i * axes]);
+    if (crowds_[i].rules == &shard_->rules().strict()) FillStrict(crowds_[i]);
   }
   return count;
 }
 
-void Crowds::Fill(Placed& crowd, CrowdBytes* weights) {
+void Crowds::FillStrict(const Placed& crowd) {
+  for (size_t i = crowd.first; i < crowd.first + crowd.size; ++i) {
+    const Member& member = members[i];
+    const Rotated<StrictTerms>& own = rotated_[member.reader]->strict;
+    coded[i] = &own.terms(member.alike).coded;
+    strict[i] = {own.weights(member.alike), own.terms(member.alike).sieve,
+                 static_cast<float>(member.derived->inverse_length)};
+  }
+}
+
+void Crowds::FillLoose(Placed& crowd, CrowdBytes* weights) {
   const size_t axes = crowd.axes;
   uint8_t* const rows = &weight_rows_[crowd.first * axes];
   for (size_t i = 0; const Member& member : std::span(members).subspan(crowd.first, crowd.size)) {
-    const RotatedQueries& rotated = *rotated_[member.reader];
-    const auto start = static_cast<uint16_t>((crowd.picks[i] = rotated.picks[member.query]).sieve_start);
+    const Rotated<Picks>& rotated = rotated_[member.reader]->loose;
+    const auto start = static_cast<uint16_t>((crowd.picks[i] = rotated.terms(member.alike)).sieve_start);
     crowd.sieve_starts[0][i] = start;
     crowd.sieve_starts[1][i] = start >> 8U;
-    std::copy_n(&rotated.weights[member.query * axes], axes, &rows[i++ * axes]);
+    std::copy_n(rotated.weights(member.alike), axes, &rows[i++ * axes]);
   }
   for (size_t axis = 0; axis < axes; axis += 32)
     kernels_->turn(&rows[axis], axes, crowd.size, weights + axis);

@@ -33,16 +33,16 @@ struct Crowds {
   // The jobs' thresholds rise with their hits.
   void ReadThresholds();
 
-  // Of a member that takes strict looks, for the present group.
-  const PreparedQueries::Query& StrictOf(size_t i) const {
-    return rotated_[members[i].reader]->strict[members[i].alike];
-  }
   // What a member's product with a residual from that list's centroid must reach.
   float NeedOf(size_t i, size_t list) const { return ProductUnder(thresholds[i]) - scores[i][list]; }
   // Lets go of all that belongs to the jobs.
   void Release() { rotated_.clear(); }
 
   std::span<Placed> all() { return std::span(crowds_).first(crowd_count_); }
+  // The members after so many probe strips.
+  size_t in_crowds() const {
+    return crowd_count_ == 0 ? 0 : crowds_[crowd_count_ - 1].first + crowds_[crowd_count_ - 1].size;
+  }
 
   size_t size = 0;
   ByQuery<Member> members;
@@ -54,14 +54,24 @@ struct Crowds {
   ByQuery<float> errors;
   ByQuery<int32_t> sums;
   ByQuery<float> thresholds;
+  // Of the members that take strict looks, for the present group.
+  struct Strict {
+    const int8_t* weights;
+    SieveTerms sieve;
+    float inverse_length;
+  };
+  ByQuery<Strict> strict;
+  ByQuery<const CodedQuery*> coded;
 
  private:
-  void Add(const Member& member, const LookRules& rules);
-  const LookRules& RulesOf(size_t reader, size_t query) const {
-    return shard_->rules().Of(readers_[reader].job->header(query).caution);
+  void Place(const Member& member, const LookRules& rules);
+  void Add(const Member& member, const LookRules* rules);
+  const LookRules* RulesOf(size_t reader, size_t query) const {
+    return shard_->rules().Of(*readers_[reader].job, query);
   }
-  PreparedQueries PrepareStrict(size_t reader, uint32_t group) const;
-  void Fill(Placed& crowd, CrowdBytes* weights);
+  void CodeStrictly(std::span<const double> coordinates, StrictTerms& terms, int8_t* weights) const;
+  void FillLoose(Placed& crowd, CrowdBytes* weights);
+  void FillStrict(const Placed& crowd);
   size_t RotateJobs(uint32_t group, bool kept);
 
   const DealtShard* shard_ = nullptr;

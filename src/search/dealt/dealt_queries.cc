@@ -29,16 +29,6 @@ const auto kDepthsByBits = [] {
 
 }  // namespace
 
-ListScorer::ListScorer(MatrixView centroids) : packed(centroids.transpose()), errors(packed.stride()) {
-  // A product errs by at most `dim` roundings of the centroid's length. The rest is for the sums that compare
-  // scores.
-  const auto roundings = static_cast<double>((2 * centroids.cols()) + 32);
-  for (Eigen::Index i = 0; i < centroids.rows(); ++i) {
-    errors[i] = static_cast<float>(
-        roundings * ((0x1p-24 * centroids.row(i).cast<double>().norm()) + std::numeric_limits<float>::min()));
-  }
-}
-
 int DealtQueries::Query::Need(const Residual& item) const {
   return std::clamp(reaches[item.list] + item.size, 0, kDepths - 1);
 }
@@ -55,24 +45,26 @@ int DealtQueries::Query::Has(const Residual& item, float score) const {
 DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Rotation& rotation,
                            const Rulebook& rules)
     : queries_(job.size()),
-      scores_(std::make_unique_for_overwrite<float[]>(job.size() * lists.packed.stride())),
+      scores_(std::make_unique_for_overwrite<float[]>(job.size() * lists.stride())),
       // The last window may reach past the lists.
-      reaches_(std::make_unique_for_overwrite<int16_t[]>((job.size() * lists.packed.stride()) + kWindow)),
-      bytes_(job.size() * ByteWidth(rotation.dim())) {
+      reaches_(std::make_unique_for_overwrite<int16_t[]>((job.size() * lists.stride()) + kWindow)),
+      bytes_(job.size() * ByteWidth(rotation.dim())),
+      probe_tables_(rules.lossy() ? job.size() * rotation.axes() * kTableBytesForAnAxis : 0) {
   const size_t dim = rotation.dim();
-  const size_t stride = lists.packed.stride();
+  const size_t stride = lists.stride();
   const MatrixView units = ViewOf({job.vector(0), job.size() * dim}, dim);
-  const Eigen::VectorXd lengths = rotation.Rotate(units).lengths;
-  lists.packed.Multiply(units.data(), job.size(), scores_.get());
+  const auto [coordinates, lengths] = rotation.Rotate(units);
+  lists.Score(units, scores_.get());
   std::fill_n(&reaches_[job.size() * stride], kWindow, 0);
   const int range = RowKernelsHere().query_range;
   for (size_t i = 0; i < job.size(); ++i) {
     const QueryHeader& header = job.header(i);
     // Each shard's rotation gives the length with another rounding, which this takes off again.
     const double length = std::max(static_cast<float>(lengths[static_cast<Eigen::Index>(i)]), 1e-30F);
-    const int extra = rules.ExtraDepthOf(header);
+    const bool probes = rules.Of(job, i) == nullptr;
+    const int extra = probes ? 0 : rules.ExtraDepthOf(header);
     const int least_depth = header.end_level < kLevels ? kLevels - header.end_level + extra : 0;
-    FindReaches({&scores_[i * stride], stride}, lists.errors.data(), ProductUnder(header.threshold),
+    FindReaches({&scores_[i * stride], stride}, ProductUnder(header.threshold),
                 static_cast<float>((kLevelsPerE * std::log(length)) + kMargin + extra),
                 &reaches_[i * stride]);
     int8_t* const bytes = &bytes_[i * ByteWidth(dim)];
@@ -84,6 +76,9 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
                    RoundToBytes(RowOf(units, i), scale, bytes),
                    1 / std::max(lengths[static_cast<Eigen::Index>(i)], 1e-30),
                    static_cast<uint8_t>(std::clamp(least_depth, 0, UINT8_MAX))};
+    if (!probes) continue;
+    queries_[i].probe = PrepareProbes(RowOf(coordinates, i), RotatedDim(dim), rules.ProbeMarginOf(header),
+                                      &probe_tables_[i * rotation.axes() * kTableBytesForAnAxis]);
   }
 }
 

@@ -8,34 +8,47 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/synchronization/mutex.h"
 #include "search/dealt/lane_tiles.h"
+#include "search/dealt/list_scorer.h"
 #include "search/dealt/look_rules.h"
+#include "search/dealt/probe_kernels.h"
 #include "search/scan/scan_job.h"
 
 namespace genpin {
 
-// The centroids of all lists, which are the same in every shard.
-struct ListScorer {
-  explicit ListScorer(MatrixView centroids);
+// A job's queries of one kind, in their order, after one group's rotation.
+template <class Terms>
+class Rotated {
+ public:
+  // What it held is lost.
+  void Reserve(size_t queries, size_t axes) {
+    if (queries == 0 || (queries <= room_ && ByteWidth(axes) / sizeof(Line) == lines_)) return;
+    room_ = queries;
+    lines_ = ByteWidth(axes) / sizeof(Line);
+    terms_ = std::make_unique_for_overwrite<Terms[]>(room_);
+    weights_ = std::make_unique_for_overwrite<Line[]>(room_ * lines_);
+  }
 
-  PackedMatrix<float> packed;
-  std::vector<float> errors;  // bound what float32 adds to a unit query's scores
+  Terms& terms(size_t i) const { return terms_[i]; }
+  // The sieve's, with room for ByteWidth(axes).
+  int8_t* weights(size_t i) const { return weights_[i * lines_].data(); }
+
+ private:
+  struct alignas(64) Line : std::array<int8_t, 64> {};
+
+  size_t room_ = 0;
+  size_t lines_ = 0;
+  std::unique_ptr<Terms[]> terms_;
+  std::unique_ptr<Line[]> weights_;
 };
 
-// A job's queries after one group's rotation.
-struct RotatedQueries {
-  RotatedQueries(size_t room, size_t axes)
-      : room(room),
-        axes(axes),
-        picks(std::make_unique_for_overwrite<Picks[]>(room)),
-        weights(std::make_unique_for_overwrite<int8_t[]>(room * axes)) {}
+struct StrictTerms {
+  SieveTerms sieve;
+  CodedQuery coded;
+};
 
-  size_t room;  // for so many queries
-  size_t axes;
-  // By query, for those that take loose looks.
-  std::unique_ptr<Picks[]> picks;
-  std::unique_ptr<int8_t[]> weights;  // [queries, axes]
-  // Of those that take strict looks, in their order.
-  PreparedQueries strict;
+struct RotatedQueries {
+  Rotated<Picks> loose;
+  Rotated<StrictTerms> strict;
 };
 
 // Thread-safe.
@@ -53,6 +66,7 @@ class DealtQueries {
     Rounding rounding;
     double inverse_length;  // after the map
     uint8_t least_depth;    // as in Crowd
+    ProbeTerms probe;
   };
 
   // Any of the generation's rotations serves.
@@ -71,6 +85,7 @@ class DealtQueries {
   std::unique_ptr<float[]> scores_;
   std::unique_ptr<int16_t[]> reaches_;
   hwy::AlignedVector<int8_t> bytes_;
+  hwy::AlignedVector<uint8_t> probe_tables_;
   mutable absl::Mutex mutex_;
   mutable absl::flat_hash_map<uint32_t, std::shared_ptr<const RotatedQueries>> kept_ ABSL_GUARDED_BY(mutex_);
 };

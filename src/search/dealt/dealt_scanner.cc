@@ -4,6 +4,7 @@
 #include <bit>
 #include <vector>
 
+#include "search/dealt/prober.h"
 #include "search/dealt/single_sieve.h"
 #include "search/dealt/strict_looks.h"
 #include "search/dealt/sure_tests.h"
@@ -36,8 +37,8 @@ class DealtScanner::Pass {
     stats_ = {};
     attributes_ = shard.attributes().Current();
     crowds_.Gather(shard, readers, skipped);
-    usual_lines_ = std::min(tile_lines(), 32 * crowds_.size);
-    usual_work_ = (shard.rules().lossy() ? kUsualWork / 4 : kUsualWork) * crowds_.size;
+    usual_lines_ = std::min(tile_lines(), 32 * crowds_.in_crowds());
+    usual_work_ = kUsualWork * crowds_.in_crowds();
     plans_.resize(crowds_.all().size());
     singles_.Start(*tiles_);
     sure_.Start(shard, readers, attributes_->attributes());
@@ -55,17 +56,18 @@ class DealtScanner::Pass {
  private:
   void ScanStretch(const DealtShard::Stretch& stretch) {
     const auto& [group, first, end] = stretch;
+    if (crowds_.in_crowds() < crowds_.size) prober_.Scan(*shard_, first, end, readers_);
+    if (crowds_.in_crowds() == 0) return;
     const bool whole = first == tiles_->FirstOf(group) && end == tiles_->FirstOf(group + 1);
     stats_.rotations += crowds_.Rotate(group, !whole || shard_->rules().lossy());
     for (size_t tile = first; tile < end; tile += DealtShard::kSliceTiles)
       ScanTiles(tile, std::min(end, tile + DealtShard::kSliceTiles));
   }
 
-  // So few that their places fit a Pair.
+  // So few that their masks are small.
   void ScanTiles(size_t first, size_t end) {
-    static_assert(DealtShard::kSliceTiles * kTileItems <= 1U << 16U);
     masks_.Start(tiles_->places().every_item(), *attributes_, first, end - first);
-    for (size_t i = 0; i < crowds_.size; ++i) {
+    for (size_t i = 0; i < crowds_.in_crowds(); ++i) {
       const ScanReader& reader = readers_[crowds_.members[i].reader];
       masks_.Add(reader.eligible, reader.job->masked(crowds_.members[i].query));
     }
@@ -79,7 +81,6 @@ class DealtScanner::Pass {
       usual_lines_ = (lines + (3 * usual_lines_)) / 4;
     }
     singles_.Finish();
-    sure_.TestWaitingRows();
   }
 
   size_t tile_lines() const { return tiles_->stride() / kLine; }
@@ -127,7 +128,6 @@ class DealtScanner::Pass {
     burst_ = (bytes - in_looks) / 4;
     Burst(fetching.stream);
     ++stats_.tiles;
-    swept_.clear();
     for (const TilePlan* next = plans_.data(); const Crowds::Placed& crowd : crowds_.all()) {
       const TilePlan& plan = *next++;
       for (const uint8_t query : plan.swept()) swept_.push_back(static_cast<Key>(crowd.first + query));
@@ -141,7 +141,12 @@ class DealtScanner::Pass {
       sure_.Test(number, {pairs_.get(), std::exchange(pair_count_, 0)});
     }
     Burst(fetching.stream);
-    if (!swept_.empty()) sure_.Sweep(number, hidden, swept_);
+    if (!swept_.empty()) Sweep(number);
+  }
+
+  void Sweep(size_t number) {
+    sure_.Sweep(number, masks_.HiddenFromAll(number), swept_);
+    swept_.clear();
   }
 
   void LookLoosely(size_t number, const Bits& hidden, const Crowds::Placed& crowd, const TilePlan& plan,
@@ -173,8 +178,10 @@ class DealtScanner::Pass {
     const size_t unseen = pair_count_;
     if (plan.firsts[kBlind] == 0) return;
     pair_count_ +=
-        strict_.Take(tiles_->At(number), masks_.HiddenFromAll(number), shard_->rules(), crowd,
+        strict_.Take(tiles_->At(number), masks_.HiddenFromAll(number), shard_->rules().strict(), crowd,
                      std::span(plan.order).first(plan.firsts[kBlind]), fetching, &pairs_[unseen], swept_);
+    // A sweep brings the rows into the cache, where testing one is as cheap as sieving it.
+    if (!swept_.empty()) return Sweep(number);
     const std::span passed(&pairs_[unseen], pair_count_ - unseen);
     if (passed.size() >= (Streams() ? kLeastSifted : 3 * kLeastSifted))
       pair_count_ = unseen + strict_.Sift(*tiles_, number, passed);
@@ -204,6 +211,7 @@ class DealtScanner::Pass {
   StrictLooks strict_{crowds_, stats_};
   SureTests sure_{crowds_, masks_, stats_};
   SingleSieve singles_{sure_};
+  Prober prober_{crowds_, sure_, stats_};
   std::vector<TilePlan> plans_;  // by crowd
   // Only what is used of these two is ever touched.
   std::unique_ptr<VisitRoom> room_ = std::make_unique_for_overwrite<VisitRoom>();

@@ -28,8 +28,12 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
   // Tiles of one length take shorter looks, and tiles of few lists are more often left out.
   static_assert(kWindow / 2 % (2 * kBlockLists) == 0);
   ASSIGN_OR_RETURN(LaneTiles tiles, LaneTiles::Build(items, rotations, rules->lossy() ? 1 : 2 * kBlockLists));
+  Strips strips;
+  if (rules->probed()) {
+    ASSIGN_OR_RETURN(strips, Strips::Build(tiles, items));
+  }
   return std::make_unique<DealtShard>(std::move(items), std::move(rotations), std::move(tiles),
-                                      std::move(rules));
+                                      std::move(strips), std::move(rules));
 }
 
 LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t number) {
@@ -42,7 +46,7 @@ LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t 
   const uint64_t places =
       items + (groups * ((lists * kLaneItems) + (((lists / (kWindow / 2)) + 4) * kTileItems)));
   const uint64_t place = (CodeAxes(dim) / 4) + CodeBytes(CodeAxes(dim)) + ByteWidth(dim) + sizeof(Fit) +
-                         sizeof(Residual) + sizeof(uint32_t) + 1;
+                         sizeof(Residual) + sizeof(uint32_t) + Strips::BytesForAnItem(dim) + 2;
   const uint64_t rotation = RotatedDim(dim) * CodeAxes(dim) * sizeof(double);
   // Ordering the items takes a few numbers for each. A thread makes a rotation, or holds a tile as doubles.
   return {
@@ -51,18 +55,21 @@ LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t 
       {.once = 32 * places, .each_thread = std::max(6 * rotation, 4 * kTileItems * dim * sizeof(double))}};
 }
 
-DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles tiles,
+DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles tiles, Strips strips,
                        std::shared_ptr<const Rulebook> rules)
     : items_(std::move(items)),
       rotations_(std::move(rotations)),
       tiles_(std::move(tiles)),
+      strips_(std::move(strips)),
       rules_(std::move(rules)),
       lists_(ViewOf(items_.centroids, items_.dim)),
       attributes_({items_.attributes, tiles_.places().items(), tiles_.places().every_item()}, items_.ids) {
+  // Probes read so little that setting out on a slice would be a tenth of their time.
+  const size_t slice = rules_->probed() ? 4 * kSliceTiles : kSliceTiles;
   for (uint32_t group = 0; group < rotations_.size(); ++group) {
     const size_t first = tiles_.FirstOf(group);
     const size_t count = tiles_.FirstOf(group + 1) - first;
-    const size_t runs = (count + kSliceTiles - 1) / kSliceTiles * kSliceRuns;
+    const size_t runs = (count + slice - 1) / slice * kSliceRuns;
     for (size_t run = 0; run < runs; ++run)
       runs_.push_back({group, first + (run * count / runs), first + ((run + 1) * count / runs)});
   }

@@ -18,7 +18,7 @@ class DealtShard final : public LoadedShard {
  public:
   // A group has a multiple of so many runs, so that no slice of as many spans two.
   static constexpr size_t kSliceRuns = 8;
-  // No such slice has more tiles.
+  // No such slice has more tiles, unless the shard is probed.
   static constexpr size_t kSliceTiles = 128;
 
   // DATA_LOSS if the file is not that shard of `index`, which has groups.
@@ -27,7 +27,7 @@ class DealtShard final : public LoadedShard {
                                                           const Path& path);
   static LoadMemory MemoryToOpen(const pb::IndexDescription& index, uint32_t number);
 
-  DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles tiles,
+  DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles tiles, Strips strips,
              std::shared_ptr<const Rulebook> rules);
 
   uint32_t number() const override { return items_.shard; }
@@ -54,6 +54,8 @@ class DealtShard final : public LoadedShard {
 
   const Items& items() const override { return items_; }
   const LaneTiles& tiles() const { return tiles_; }
+  // Only if the rules are probed.
+  const Strips& strips() const { return strips_; }
   const Rulebook& rules() const { return *rules_; }
   const Rotation& RotationOf(uint32_t group) const { return rotations_[group]; }
   // Which of the index's rotations that is.
@@ -66,6 +68,7 @@ class DealtShard final : public LoadedShard {
   Items items_;
   std::vector<Rotation> rotations_;
   LaneTiles tiles_;
+  Strips strips_;
   std::shared_ptr<const Rulebook> rules_;
   ListScorer lists_;
   std::vector<Stretch> runs_;

@@ -133,6 +133,7 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
     return absl::FailedPreconditionError("a shard is too large; build the index with more");
 
   const size_t count = tiles.firsts_.back();
+  tiles.tile_rows_.resize(count);
   tiles.stride_ = sizeof(LaneTile) + (rotations.front().axes() * sizeof(Codes));
   tiles.width_ = ByteWidth(items.dim);
   tiles.code_bytes_ = CodeBytes(rotations.front().axes());
@@ -183,7 +184,8 @@ void LaneTiles::DescribeLanes(size_t number, std::span<const uint32_t> members) 
     share.least_class = std::min<int>(share.least_class, tile.classes[lane]);
     share.passing += std::exp(-tile.classes[lane] / kFade) / kTileLanes;
   }
-  tile.main_list = tile.first_list + (std::ranges::max_element(shares, {}, &Share::lanes) - shares.begin());
+  tile_rows_[number].list =
+      tile.first_list + (std::ranges::max_element(shares, {}, &Share::lanes) - shares.begin());
   for (uint8_t slot = 0; slot < kWindow; ++slot) {
     if (shares[slot].lanes == 0) continue;
     tile.all_parts[tile.part_count++] = {
@@ -205,11 +207,11 @@ void LaneTiles::Fill(size_t number, std::span<const uint32_t> members, const Ite
       fits_[first + SlotOf(i)] =
           FitOf(items.dim, sums[i], double{tile.radius} / residuals_[first + i].radius);
   }
-  tile.rounding =
-      RoundRows(ResidualsOf(items, members, [&](uint32_t) { return tile.main_list; }).cast<float>(),
-                &rows_[number * kTileItems * width_]);
+  auto& [list, rounding] = tile_rows_[number];
+  rounding = RoundRows(ResidualsOf(items, members, [&](uint32_t) { return list; }).cast<float>(),
+                       &rows_[number * kTileItems * width_]);
   // For the residuals' cast to float32, and the sums that compare their products.
-  tile.rounding.error += static_cast<float>(items.dim + 32) * 0x1p-23F * tile.rounding.longest;
+  rounding.error += static_cast<float>(items.dim + 32) * 0x1p-23F * rounding.longest;
 }
 
 }  // namespace genpin

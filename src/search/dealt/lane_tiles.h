@@ -26,6 +26,12 @@ struct Residual {
   uint32_t item;  // Places has that too, but here it comes with the same fetch.
 };
 
+// A tile's rows at 8 bits are residuals from the centroid of one of its lists.
+struct TileRows {
+  uint32_t list = 0;
+  TileRounding rounding;
+};
+
 // Immutable and thread-safe.
 class LaneTiles {
  public:
@@ -48,6 +54,7 @@ class LaneTiles {
   }
   // The residuals at 8 bits, from that place on.
   const uint8_t* Rows(size_t place) const { return &rows_[place * width_]; }
+  const TileRows& RowsIn(size_t tile) const { return tile_rows_[tile]; }
   const uint8_t* OwnCodes(size_t place) const { return &own_codes_[place * code_bytes_]; }
 
   const Places& places() const { return places_; }
@@ -65,6 +72,7 @@ class LaneTiles {
   size_t code_bytes_ = 0;
   std::vector<size_t> firsts_;
   std::vector<int16_t> list_sizes_;
+  std::vector<TileRows> tile_rows_;
   Pages memory_;
   std::span<char> tiles_;
   std::span<uint8_t> rows_;

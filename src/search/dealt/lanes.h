@@ -41,8 +41,6 @@ struct alignas(128) LaneTile {
   // By lane, its list less `first_list`.
   std::array<uint8_t, kTileLanes> slots;
   uint32_t first_list;
-  uint32_t main_list;  // the rows at 8 bits are residuals from its centroid
-  TileRounding rounding;
   float radius;  // of its longest mapped residual
   uint32_t part_count;
   std::array<Part, kWindow> all_parts;

@@ -1,6 +1,7 @@
 #include "search/dealt/look_rules.h"
 
 #include <algorithm>
+#include <boost/math/distributions/normal.hpp>
 
 #include "search/codes/look_plan.h"
 #include "search/scan/shared.h"
@@ -13,29 +14,12 @@ constexpr double kPairPrice = 6;
 // A sweep loses nothing, so whether a query takes one may not depend on the crowd. At this cosine it pays
 // even for a query alone.
 constexpr double kSweptCosine = 0.2;
-// A strict look takes as long as fetching the rows of so many times four items.
-constexpr uint8_t kStrictBlindFours = 2;
-// And a sweep. The rare filters that are scored exactly seldom fill its blocks.
+// A sweep takes as long as fetching the rows of so many times four items. The rare filters that are scored
+// exactly seldom fill its blocks.
 constexpr uint8_t kExactBlindFours = 32;
-// In a group of fewer items, the bars of all strict looks take longer than the choice among them saves.
-constexpr uint64_t kSmallGroup = 100'000;
 
-// Likewise. A row comes from memory.
+// In reads of a line. A row comes from memory.
 float RowPrice(size_t dim) { return 8 + (8 * static_cast<float>(ByteWidth(dim)) / 64); }
-
-// The sieve takes a third of that for a pair.
-Prices StrictPrices(size_t dim) { return {RowPrice(dim) / 3, RowPrice(dim), RowPrice(dim) / 3}; }
-
-// For each query of a full block.
-float SweepPrice(size_t dim) { return RowKernelsHere().sweep_cost * static_cast<float>(ByteWidth(dim)) / 64; }
-// Fetching a tile's rows takes as long as sweeping it for so many queries.
-constexpr float kSweepStart = 8;
-
-LookRules StrictRules() {
-  LookRules rules{};
-  rules.most_blind.fill(kStrictBlindFours);
-  return rules;
-}
 
 LookRules ExactRules() {
   LookRules rules{.sweep_depth = 0};
@@ -71,44 +55,37 @@ int SparedDepthFor(float mean_recall) {
   return std::max(0, static_cast<int>(2 * std::log((1 - mean_recall) / 1e-4)));
 }
 
+// The best items lie well above the threshold, so one that barely reaches it may be missed more often.
+double ProbeMarginFor(float mean_recall) {
+  return -quantile(boost::math::normal(), std::clamp(3. * (1 - mean_recall), 1e-6, 0.3));
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const Rulebook>> Rulebook::For(const pb::IndexDescription& index,
                                                               const pb::SearchSettings& settings) {
   const float spread = CosineSpread(settings, index.dim());
-  const bool small = index.items() < kSmallGroup * index.groups();
-  return Shared<Rulebook>(std::tuple(index.loss_table(), index.dim(), spread, settings.mean_recall(), small),
+  const bool probed = settings.mean_recall() > 0 && settings.scanned_share() <= kMostProbedShare;
+  return Shared<Rulebook>(std::tuple(index.loss_table(), index.dim(), spread, settings.mean_recall(), probed),
                           [&]() -> absl::StatusOr<std::shared_ptr<const Rulebook>> {
                             ASSIGN_OR_RETURN(const LossTable losses, LossTable::Parse(index.loss_table()));
                             return std::make_shared<const Rulebook>(losses, index.dim(), spread,
-                                                                    settings.mean_recall(), small);
+                                                                    settings.mean_recall(), probed);
                           });
 }
 
-Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall,
-                   bool small_groups)
+Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall, bool probed)
     : lossy_(mean_recall > 0),
+      probed_(probed),
       spared_depth_(lossy_ ? SparedDepthFor(mean_recall) : 0),
-      strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, StrictPrices(dim),
-                   small_groups ? 2 : 1),
-      sweep_block_(RowKernelsHere().block_size),
-      sweep_price_(SweepPrice(dim)),
+      probe_margin_(lossy_ ? ProbeMarginFor(mean_recall) : 0),
       loose_(LooseRules(losses, dim, cosine_spread, lossy_ ? RowPrice(dim) / 2 : kPairPrice)),
-      strict_(StrictRules()),
+      strict_(dim, cosine_spread),
       exact_(ExactRules()) {}
 
-size_t Rulebook::StrictSweepers(std::span<const Key> visitors) const {
-  float gain = -kSweepStart * sweep_price_;
-  size_t count = 0;
-  while (count < visitors.size()) {
-    const std::span block = visitors.subspan(count, std::min(sweep_block_, visitors.size() - count));
-    float own = -static_cast<float>(sweep_block_) * sweep_price_;
-    for (const Key visitor : block) own += strict_plan_.Cost(LevelOf(visitor, 0));
-    if (own <= 0) break;
-    gain += own;
-    count += block.size();
-  }
-  return gain > 0 ? count : 0;
+// A further round follows one that found too few.
+double Rulebook::ProbeMarginOf(const QueryHeader& header) const {
+  return probe_margin_ + (header.caution == Caution::kFirstRound ? 0 : 1);
 }
 
 int Rulebook::ExtraDepthOf(const QueryHeader& header) const {

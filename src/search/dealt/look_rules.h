@@ -6,42 +6,47 @@
 #include "absl/status/statusor.h"
 #include "genpin/internal/index.pb.h"
 #include "search/codes/messages.h"
-#include "search/dealt/kernels.h"
+#include "search/dealt/strict_rules.h"
+#include "search/scan/scan_job.h"
 
 namespace genpin {
+
+// Up to this scanned share, probes cost less than looks.
+inline constexpr float kMostProbedShare = 1.F / 8;
 
 // All shards of a generation share one. Immutable and thread-safe.
 class Rulebook {
  public:
   static absl::StatusOr<std::shared_ptr<const Rulebook>> For(const pb::IndexDescription& index,
                                                              const pb::SearchSettings& settings);
-  Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall, bool small_groups);
+  Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall, bool probed);
 
-  const LookRules& Of(Caution caution) const {
-    if (caution == Caution::kExact) return exact_;
-    return caution == Caution::kLoose || lossy_ ? loose_ : strict_;
+  // Null if the query takes no looks at tiles, but probes strips.
+  const LookRules* Of(const ScanJob& job, size_t query) const {
+    const QueryHeader& header = job.header(query);
+    if (header.caution == Caution::kExact) return &exact_;
+    if (!lossy_) return header.caution == Caution::kLoose ? &loose_ : &strict_;
+    return probed_ && header.end_level < kLevels && job.masked(query).empty() ? nullptr : &loose_;
   }
-  // What is added to the depth of every item for that query.
+  // What is added to the depth of every item, for a query that takes looks.
   int ExtraDepthOf(const QueryHeader& header) const;
+  // How many standard deviations a probe forgives.
+  double ProbeMarginOf(const QueryHeader& header) const;
   // Under --mean-recall nothing is proved, so all groups share one rotation. But misses show in answers, so a
   // query meets the same tests in any batch.
   bool lossy() const { return lossy_; }
+  bool probed() const { return probed_; }
 
   const LookRules& loose() const { return loose_; }
-  // These only say who visits a tile. They take the looks of that plan, by strict_looks.h.
-  const LookRules& strict() const { return strict_; }
-  const LookPlan& strict_plan() const { return strict_plan_; }
-  // So many of the first had better sweep the tile. They ascend, and its key is 0.
-  size_t StrictSweepers(std::span<const Key> visitors) const;
+  const StrictRules& strict() const { return strict_; }
 
  private:
   bool lossy_;
+  bool probed_;
   int spared_depth_;
-  LookPlan strict_plan_;
-  size_t sweep_block_;
-  float sweep_price_;
+  double probe_margin_;
   LookRules loose_;
-  LookRules strict_;
+  StrictRules strict_;
   LookRules exact_;
 };
 

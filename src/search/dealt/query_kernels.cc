@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "hwy/contrib/sort/vqsort.h"
 
@@ -28,15 +29,54 @@ const DealtKernels* DealtKernelsHere() {
 #endif
 }
 
-void FindReaches(float* scores, size_t count, const float* errors, float threshold, float offset,
-                 int16_t* reaches) {
+void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const float> offsets, float* scores,
+                size_t stride) {
+  constexpr hn::CappedTag<int32_t, 16> kInts;
+  constexpr hn::Repartition<int16_t, decltype(kInts)> kShorts;
+  constexpr hn::RebindToFloat<decltype(kInts)> kFloats;
+  constexpr size_t kLanes = hn::MaxLanes(kInts);
+  constexpr size_t kVectors = HWY_TARGET <= HWY_AVX3 || HWY_ARCH_ARM_A64 ? 4 : 2;
+  for (size_t query = 0; query < offsets.size(); query += kScoredAtOnce) {
+    for (size_t first = 0; first < ListPanel::kLists; first += kVectors * kLanes) {
+      hn::Vec<decltype(kInts)> sums[kScoredAtOnce * kVectors];
+#pragma GCC unroll 16
+      for (auto& sum : sums) sum = hn::Zero(kInts);
+      for (size_t pair = 0; pair < panel.pairs; ++pair) {
+        const int16_t* const lists = panel.rounded + (2 * ((pair * ListPanel::kLists) + first));
+#pragma GCC unroll 16
+        for (size_t i = 0; i < kScoredAtOnce * kVectors; ++i) {
+          int32_t two = 0;
+          std::memcpy(&two, queries + (2 * (((query + (i / kVectors)) * panel.pairs) + pair)), sizeof two);
+          const auto own = hn::BitCast(kShorts, hn::Set(kInts, two));
+          const auto some = hn::Load(kShorts, lists + (i % kVectors * 2 * kLanes));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+          // With the intrinsic, GCC copies each sum.
+          asm("vpdpwssd %2, %1, %0" : "+v"(sums[i].raw) : "v"(own.raw), "v"(some.raw));
+#else
+          sums[i] = hn::Add(sums[i], hn::WidenMulPairwiseAdd(kInts, own, some));
+#endif
+        }
+      }
+#pragma GCC unroll 16
+      for (size_t i = 0; i < kScoredAtOnce * kVectors; ++i) {
+        const size_t row = query + (i / kVectors);
+        const size_t list = first + (i % kVectors * kLanes);
+        if (row >= offsets.size()) break;
+        const auto rest = hn::Add(hn::LoadU(kFloats, panel.errors + list), hn::Set(kFloats, offsets[row]));
+        hn::StoreU(hn::MulAdd(hn::ConvertTo(kFloats, sums[i]), hn::LoadU(kFloats, panel.scales + list), rest),
+                   kFloats, scores + (row * stride) + list);
+      }
+    }
+  }
+}
+
+void FindReaches(const float* scores, size_t count, float threshold, float offset, int16_t* reaches) {
   constexpr hn::ScalableTag<float> kFloats;
   constexpr hn::Rebind<int16_t, decltype(kFloats)> kShorts;
   constexpr float kLeastNeed = 1e-37F;  // far below any residual's length
   constexpr float kMostNeed = 1e38F;
   for (size_t i = 0; i < count; i += hn::Lanes(kFloats)) {
-    const auto score = hn::Add(hn::LoadU(kFloats, scores + i), hn::LoadU(kFloats, errors + i));
-    hn::StoreU(score, kFloats, scores + i);
+    const auto score = hn::LoadU(kFloats, scores + i);
     const auto need = hn::Clamp(hn::Sub(hn::Set(kFloats, threshold), score), hn::Set(kFloats, kLeastNeed),
                                 hn::Set(kFloats, kMostNeed));
     const auto reach =
@@ -168,6 +208,7 @@ HWY_AFTER_NAMESPACE();
 namespace genpin {
 
 HWY_EXPORT(DealtKernelsHere);
+HWY_EXPORT(ScorePanel);
 HWY_EXPORT(FindReaches);
 HWY_EXPORT(FillWindows);
 HWY_EXPORT(PickAxes);
@@ -175,9 +216,13 @@ HWY_EXPORT(WeighCodes);
 
 const DealtKernels& DealtKernelsHere() { return *HWY_DYNAMIC_DISPATCH(DealtKernelsHere)(); }
 
-void FindReaches(std::span<float> scores, const float* errors, float threshold, float offset,
-                 int16_t* reaches) {
-  HWY_DYNAMIC_DISPATCH(FindReaches)(scores.data(), scores.size(), errors, threshold, offset, reaches);
+void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const float> offsets, float* scores,
+                size_t stride) {
+  HWY_DYNAMIC_DISPATCH(ScorePanel)(panel, queries, offsets, scores, stride);
+}
+
+void FindReaches(std::span<const float> scores, float threshold, float offset, int16_t* reaches) {
+  HWY_DYNAMIC_DISPATCH(FindReaches)(scores.data(), scores.size(), threshold, offset, reaches);
 }
 
 void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, size_t first_list,

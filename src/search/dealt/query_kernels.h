@@ -8,11 +8,25 @@
 
 namespace genpin {
 
-// Adds `errors` to the centroids' `scores`, and writes the query's reach in each list (lane_tiles.h):
-// `offset` less the depths of what a residual must add to get to `threshold`. The size is a multiple of 16.
-// All machines that fuse their multiplications get the same.
-void FindReaches(std::span<float> scores, const float* errors, float threshold, float offset,
-                 int16_t* reaches);
+// Some centroids in 16 bits.
+struct ListPanel {
+  static constexpr size_t kLists = 64;
+
+  const int16_t* rounded;  // [pairs, kLists, 2]
+  const float* scales;
+  const float* errors;
+  size_t pairs;
+};
+inline constexpr size_t kScoredAtOnce = 4;
+// Sets a row of `scores` for each of `queries` [offsets.size() + kScoredAtOnce, 2 * pairs]: its product with
+// each list times the scale, plus the error and its offset.
+void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const float> offsets, float* scores,
+                size_t stride);
+
+// From the centroids' `scores`, writes the query's reach in each list (lane_tiles.h): `offset` less the
+// depths of what a residual must add to get to `threshold`. The size is a multiple of 16. All machines that
+// fuse their multiplications get the same.
+void FindReaches(std::span<const float> scores, float threshold, float offset, int16_t* reaches);
 
 // Sets each query's window to its reaches from `first_list` plus `sizes`, within what a byte holds.
 void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, size_t first_list,

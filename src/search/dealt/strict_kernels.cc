@@ -13,36 +13,63 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::CappedTag<uint8_t, kTileLanes> kBytes;
+using Bytes = hn::Vec<decltype(kBytes)>;
 
-void FindTileDepths(const LaneTile& tile, const Crowd& crowd, TileDepths& depths) {
-  constexpr uint8_t kNoGainFrom = 20;  // a quarter of what a gap lacks of this is nearly its kSoftGains
-  for (size_t first = 0; first < crowd.size; first += hn::Lanes(kBytes)) {
-    auto deepest = hn::Zero(kBytes);
-    auto soft = deepest;
-    for (const LaneTile::Part& part : tile.parts()) {
-      const auto list = hn::Load(kBytes, &crowd.depths[part.slot][first]);
-      deepest = hn::Max(deepest, hn::SaturatedSub(list, hn::Set(kBytes, part.least_class)));
-      const auto own = hn::SaturatedSub(list, hn::Set(kBytes, part.lag));
-      const auto lack = hn::SaturatedSub(hn::Set(kBytes, kNoGainFrom), hn::AbsDiff(soft, own));
-      soft = hn::SaturatedAdd(hn::Max(soft, own), hn::ShiftRight<2>(lack));
+// The depths of a vector of a tile's lanes, for any query.
+class LaneDepths {
+ public:
+  HWY_INLINE LaneDepths(const LaneTile& tile, size_t lane)
+      : slots_(hn::Load(kBytes, &tile.slots[lane])), classes_(hn::Load(kBytes, &tile.classes[lane])) {}
+
+  HWY_INLINE Bytes Of(const Crowd& crowd, size_t query) const {
+    static_assert(kWindow == 32);
+    const uint8_t* const window = crowd.windows[query].data();
+    const auto places = hn::And(slots_, hn::Set(kBytes, 15));
+    const auto lists =
+        hn::IfThenElse(hn::Eq(slots_, places), hn::TableLookupBytes(hn::LoadDup128(kBytes, window), places),
+                       hn::TableLookupBytes(hn::LoadDup128(kBytes, window + 16), places));
+    return hn::SaturatedSub(lists, classes_);
+  }
+
+ private:
+  Bytes slots_;
+  Bytes classes_;
+};
+
+void ChooseLooks(const LaneTile& tile, const Crowd& crowd, const LookCosts& costs,
+                 std::span<const uint8_t> visitors, Choice* choices) {
+  constexpr hn::Repartition<uint64_t, decltype(kBytes)> kFours;
+  constexpr hn::FixedTag<uint16_t, LookCosts::kLookCount> kAll;
+  for (const uint8_t query : visitors) {
+    // Each has the sums of four looks, in 16 bits each.
+    hn::Vec<decltype(kFours)> sums[2]{hn::Zero(kFours), hn::Zero(kFours)};
+    for (size_t lane = 0; lane < kTileLanes; lane += hn::Lanes(kBytes)) {
+      static_assert(LookCosts::kDepthsInAStep == 1 << 3);
+      const auto steps =
+          hn::ShiftRight<3>(hn::Min(LaneDepths(tile, lane).Of(crowd, query), hn::Set(kBytes, kDepths - 1)));
+#pragma GCC unroll 8
+      for (size_t look = 0; look < LookCosts::kLookCount; ++look) {
+        const auto own = hn::TableLookupBytes(hn::LoadDup128(kBytes, costs.lanes[look].data()), steps);
+        sums[look / 4] =
+            hn::Add(sums[look / 4], hn::ShiftLeftSame(hn::SumsOf8(own), static_cast<int>(look % 4 * 16)));
+      }
     }
-    hn::Store(deepest, kBytes, &depths.deepest[first]);
-    hn::Store(hn::Min(soft, deepest), kBytes, &depths.soft[first]);
+    auto pairs =
+        hn::BitCast(kAll, hn::Dup128VecFromValues(hn::Full128<uint64_t>(), hn::ReduceSum(kFours, sums[0]),
+                                                  hn::ReduceSum(kFours, sums[1])));
+    if (crowd.shown != nullptr)
+      pairs = hn::MulHigh(pairs, hn::Set(kAll, crowd.shown[query] * (UINT16_MAX / kTileItems)));
+    const auto whole = hn::SaturatedAdd(pairs, hn::Load(kAll, costs.lines.data()));
+    const auto named = hn::Or(hn::AndNot(hn::Set(kAll, LookCosts::kLookCount - 1), whole), hn::Iota(kAll, 0));
+    *choices++ = (hn::ReduceMin(kAll, named) << kQueryBits) | query;
   }
 }
 
 void FindClasses(const LaneTile& tile, const Crowd& crowd, std::span<const Key> visitors, Bits* classes) {
-  static_assert(kWindow == 32);
   for (size_t lane = 0; lane < kTileLanes; lane += hn::Lanes(kBytes)) {
-    const auto slots = hn::Load(kBytes, &tile.slots[lane]);
-    const auto places = hn::And(slots, hn::Set(kBytes, 15));
-    const auto early = hn::Eq(slots, places);
-    const auto below = hn::Load(kBytes, &tile.classes[lane]);
+    const LaneDepths lanes(tile, lane);
     for (const Key visitor : visitors) {
-      const uint8_t* const window = crowd.windows[QueryOf(visitor)].data();
-      const auto lists = hn::IfThenElse(early, hn::TableLookupBytes(hn::LoadDup128(kBytes, window), places),
-                                        hn::TableLookupBytes(hn::LoadDup128(kBytes, window + 16), places));
-      const auto depths = hn::SaturatedSub(lists, below);
+      const auto depths = lanes.Of(crowd, QueryOf(visitor));
       // From the last depth on, a window's bytes may have been cut off.
       const auto own = hn::IfThenElse(
           hn::Lt(depths, hn::Set(kBytes, kDepths - 1)),
@@ -60,11 +87,12 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace genpin {
 
-HWY_EXPORT(FindTileDepths);
+HWY_EXPORT(ChooseLooks);
 HWY_EXPORT(FindClasses);
 
-void FindTileDepths(const LaneTile& tile, const Crowd& crowd, TileDepths& depths) {
-  HWY_DYNAMIC_DISPATCH(FindTileDepths)(tile, crowd, depths);
+void ChooseLooks(const LaneTile& tile, const Crowd& crowd, const LookCosts& costs,
+                 std::span<const uint8_t> visitors, Choice* choices) {
+  HWY_DYNAMIC_DISPATCH(ChooseLooks)(tile, crowd, costs, visitors, choices);
 }
 
 void FindClasses(const LaneTile& tile, const Crowd& crowd, std::span<const Key> visitors, Bits* classes) {

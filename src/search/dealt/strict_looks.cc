@@ -7,28 +7,21 @@
 
 namespace genpin {
 
-size_t StrictLooks::Take(const LaneTile& tile, const Bits& hidden, const Rulebook& rules,
+size_t StrictLooks::Take(const LaneTile& tile, const Bits& hidden, const StrictRules& rules,
                          const Crowds::Placed& crowd, std::span<const uint8_t> visitors, Fetching& fetching,
                          Pair* pairs, std::vector<Key>& swept) {
-  const LookPlan& plan = rules.strict_plan();
-  TileDepths depths;
-  FindTileDepths(tile, crowd, depths);
-  const int last_looked = kLevels - LevelOf(plan.Until(LookPlan::kNoLook, 0, 0), 0);
-  std::array<Key, kCrowd> all;
-  std::array<const CodedQuery*, kCrowd> coded;
-  std::span keys(all.data(), visitors.size());
-  for (Key* key = keys.data(); const uint8_t i : visitors) {
-    // Lanes that are deeper than the look has bars for pass whole.
-    const int least = std::clamp(depths.deepest[i] - kLevelsBelow, 1, std::max(1, last_looked));
-    *key++ = ((kLevels - std::min(kDepths - 1, std::max<int>(depths.soft[i], least))) << kLevelBits) | i;
-    coded[i] = crowds_.StrictOf(crowd.first + i).coded;
-  }
+  std::array<Choice, kCrowd> all;
+  const std::span choices(all.data(), visitors.size());
+  ChooseLooks(tile, crowd, rules.costs, visitors, choices.data());
+  const size_t sweeping = rules.MoveSweepersAhead(choices);
+  for (const Choice choice : choices.first(sweeping))
+    swept.push_back(static_cast<Key>(crowd.first + QueryOf(choice)));
+  const std::span<Key> keys = choices.subspan(sweeping);
+  for (Key& key : keys) key = rules.KeyOf(key);
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
-  const size_t sweeping = rules.StrictSweepers(keys);
-  for (const Key key : keys.first(sweeping)) swept.push_back(static_cast<Key>(crowd.first + QueryOf(key)));
-  keys = keys.subspan(sweeping);
 
-  for (const Key key : keys) __builtin_prefetch(&crowds_.scores[crowd.first + QueryOf(key)][tile.main_list]);
+  for (const Key key : keys)
+    __builtin_prefetch(&crowds_.scores[crowd.first + QueryOf(key)][tile.first_list + tile.slots[0]]);
   FindClasses(tile, crowd, keys, classes_.data());
   ahead_.stream = fetching.stream;
   const Passed passed = LookAtTile({.codes = tile.codes(),
@@ -36,7 +29,7 @@ size_t StrictLooks::Take(const LaneTile& tile, const Bits& hidden, const Ruleboo
                                     .hidden = &hidden,
                                     .own = crowd.hidden,
                                     .own_classes = true},
-                                   plan, keys, coded.data(), ahead_, pairs);
+                                   rules.plan, keys, &crowds_.coded[crowd.first], ahead_, pairs);
   fetching.stream = ahead_.stream;
   stats_.lines += passed.lines;
   for (Pair& pair : std::span(pairs, passed.pairs)) pair.query += crowd.first;
@@ -51,7 +44,7 @@ size_t StrictLooks::Sift(const LaneTiles& tiles, size_t number, std::span<Pair> 
   for (size_t first = 0; first < pairs.size(); first += kMostQueries) {
     uint16_t count = 0;
     for (const Pair pair : pairs.subspan(first, std::min<size_t>(kMostQueries, pairs.size() - first))) {
-      const PreparedQueries::Query& prepared = crowds_.StrictOf(pair.query);
+      const Crowds::Strict& prepared = crowds_.strict[pair.query];
       const float length = crowds_.NeedOf(pair.query, tile.first_list + tile.slots[pair.item / kLaneItems]) *
                            prepared.inverse_length;
       if (!(length > 0)) {
@@ -60,7 +53,7 @@ size_t StrictLooks::Sift(const LaneTiles& tiles, size_t number, std::span<Pair> 
       }
       asked_[count] = {pair.item, count};
       queries_[count] = pair.query;
-      bytes_[count] = prepared.rotated_bytes;
+      bytes_[count] = prepared.weights;
       alongs_[count] = prepared.sieve.along;
       acrosses_[count] = prepared.sieve.across;
       starts_[count] = prepared.sieve.start;

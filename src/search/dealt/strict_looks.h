@@ -17,7 +17,7 @@ class StrictLooks {
 
   // Writes a pair for each item that passes the look of one of the crowd's `visitors`, and returns how many.
   // Those that had better sweep the tile are added to `swept`. `hidden` counts unless the crowd has masks.
-  size_t Take(const LaneTile& tile, const Bits& hidden, const Rulebook& rules, const Crowds::Placed& crowd,
+  size_t Take(const LaneTile& tile, const Bits& hidden, const StrictRules& rules, const Crowds::Placed& crowd,
               std::span<const uint8_t> visitors, Fetching& fetching, Pair* pairs, std::vector<Key>& swept);
   // Moves to the front the pairs that pass, and returns how many.
   size_t Sift(const LaneTiles& tiles, size_t tile, std::span<Pair> pairs);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "search/scan/scoring_burst.h"
+
 namespace genpin {
 namespace {
 
@@ -19,7 +21,7 @@ void SureTests::Start(const DealtShard& shard, std::span<const ScanReader> reade
   readers_ = readers;
   attributes_ = &attributes;
   width_ = ByteWidth(shard.dim());
-  needs_list_ = SIZE_MAX;
+  swept_tile_ = needs_list_ = SIZE_MAX;
   found_.resize(std::max(found_.size(), readers.size()));
   sweeper_.Forget();
   for (size_t i = 0; i < crowds_.size; ++i) {
@@ -31,9 +33,9 @@ void SureTests::Start(const DealtShard& shard, std::span<const ScanReader> reade
 }
 
 RowTest SureTests::RowTestOf(size_t number) {
-  const LaneTile& tile = tiles_->At(number);
-  if (std::exchange(needs_list_, tile.main_list) != tile.main_list) {
-    for (size_t i = 0; i < crowds_.size; ++i) needs_[i] = crowds_.NeedOf(i, tile.main_list);
+  const TileRows& tile = tiles_->RowsIn(number);
+  if (std::exchange(needs_list_, tile.list) != tile.list) {
+    for (size_t i = 0; i < crowds_.size; ++i) needs_[i] = crowds_.NeedOf(i, tile.list);
   }
   FindStarts({needs_.data(), crowds_.size},
              {crowds_.inverse_scales.data(), crowds_.errors.data(), crowds_.sums.data(), 1}, tile.rounding,
@@ -44,31 +46,31 @@ RowTest SureTests::RowTestOf(size_t number) {
 void SureTests::Test(size_t tile, std::span<Pair> pairs) {
   stats_.rows += pairs.size();
   const size_t first = tile * kTileItems;
-  if (pairs.size() < std::max(2 * kBurst, 4 * crowds_.size)) {
-    for (const size_t list = tiles_->At(tile).main_list; const Pair pair : pairs) {
-      __builtin_prefetch(&crowds_.scores[pair.query][list]);
-      candidates_.emplace_back(first + pair.item, pair.query);
-    }
+  if (tile != swept_tile_ && pairs.size() < std::max(2 * kBurst, 4 * crowds_.size)) {
+    for (const Pair pair : pairs) candidates_.emplace_back(first + pair.item, pair.query);
     if (candidates_.size() >= 2 * kBurst) TestWaitingRows();
     return;
   }
-  const auto width = static_cast<ptrdiff_t>(width_);
-  if (pairs.size() >= kTileItems) {
-    FetchSoon(tiles_->Rows(first), width * ptrdiff_t{kTileItems});
-  } else {
-    for (const Pair pair : pairs) FetchSoon(tiles_->Rows(first + pair.item), width);
-  }
+  if (tile != swept_tile_) FetchRows(first, pairs);
   for (const Pair pair : pairs.first(TestPairs(RowTestOf(tile), pairs, nothing_, nullptr)))
     AddContender(first + pair.item, pair.query);
+}
+
+void SureTests::FetchRows(size_t first, std::span<const Pair> pairs) const {
+  const auto width = static_cast<ptrdiff_t>(width_);
+  if (pairs.size() >= kTileItems) return FetchSoon(tiles_->Rows(first), width * ptrdiff_t{kTileItems});
+  for (const Pair pair : pairs) FetchSoon(tiles_->Rows(first + pair.item), width);
 }
 
 void SureTests::Test(size_t place, size_t query) {
   ++stats_.rows;
   candidates_.emplace_back(place, query);
+  if (candidates_.size() >= 2 * kBurst) TestWaitingRows();
 }
 
 void SureTests::Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries) {
   stats_.sweeps += queries.size();
+  swept_tile_ = tile;
   const RowTest test = RowTestOf(tile);
   for (size_t first = 0; first < queries.size(); first += Sweeper::kMostAtOnce) {
     for (const Pair pair :
@@ -80,15 +82,24 @@ void SureTests::Sweep(size_t tile, const Bits& hidden, std::span<const Key> quer
 }
 
 void SureTests::TestWaitingRows() {
-  for (size_t first = 0; first < candidates_.size(); first += kBurst)
-    TestRows(std::span(candidates_).subspan(first, std::min(kBurst, candidates_.size() - first)));
+  // A burst's places must lie so close together that a Pair can number them.
+  constexpr int64_t kMostApart = INT16_MAX;
+  for (std::span left = candidates_; !left.empty();) {
+    size_t count = 1;
+    while (count < std::min(kBurst, left.size()) &&
+           std::abs(int64_t{left[count].place} - left[0].place) <= kMostApart)
+      ++count;
+    TestRows(std::exchange(left, left.subspan(count)).first(count));
+  }
   candidates_.clear();
 }
 
 // The kernels take each candidate for a query of its own, since the tiles differ.
 void SureTests::TestRows(std::span<const Candidate> some) {
-  for (const Candidate& candidate : some)
-    FetchSoon(tiles_->Rows(candidate.place), static_cast<ptrdiff_t>(width_));
+  for (const auto [place, query] : some) {
+    FetchSoon(tiles_->Rows(place), static_cast<ptrdiff_t>(width_));
+    __builtin_prefetch(&crowds_.scores[query][tiles_->RowsIn(place / kTileItems).list]);
+  }
   std::array<const int8_t*, kBurst> bytes;
   std::array<float, kBurst> needs;
   std::array<float, kBurst> inverse_scales;
@@ -96,23 +107,21 @@ void SureTests::TestRows(std::span<const Candidate> some) {
   std::array<int32_t, kBurst> sums;
   std::array<int32_t, kBurst + kPadding> starts;
   std::array<Pair, kBurst + kPadding> pairs;
-  const size_t first_place = std::ranges::min(some, {}, &Candidate::place).place / kTileItems * kTileItems;
-  for (size_t i = 0; i < some.size();) {
-    const size_t first = i;
-    const size_t number = some[i].place / kTileItems;
-    const LaneTile& tile = tiles_->At(number);
-    for (; i < some.size() && some[i].place / kTileItems == number; ++i) {
-      const size_t query = some[i].query;
-      bytes[i] = crowds_.bytes[query];
-      needs[i] = crowds_.NeedOf(query, tile.main_list);
-      inverse_scales[i] = crowds_.inverse_scales[query];
-      errors[i] = crowds_.errors[query];
-      sums[i] = crowds_.sums[query];
-      pairs[i] = {static_cast<uint16_t>(some[i].place - first_place), static_cast<uint16_t>(i)};
-    }
-    FindStarts({&needs[first], i - first}, {&inverse_scales[first], &errors[first], &sums[first], 1},
-               tile.rounding, &starts[first]);
+  const size_t first_place = std::ranges::min(some, {}, &Candidate::place).place;
+  for (uint16_t i = 0; const auto [place, query] : some) {
+    // As if all were of one tile, whose scale and length are 1.
+    const auto& [list, rounding] = tiles_->RowsIn(place / kTileItems);
+    const float inverse_scale = 1 / rounding.scale;
+    needs[i] = (crowds_.NeedOf(query, list) - rounding.error) * inverse_scale;
+    errors[i] = crowds_.errors[query] * (rounding.longest * inverse_scale);
+    bytes[i] = crowds_.bytes[query];
+    inverse_scales[i] = crowds_.inverse_scales[query];
+    sums[i] = crowds_.sums[query];
+    pairs[i] = {static_cast<uint16_t>(place - first_place), i};
+    ++i;
   }
+  FindStarts(std::span(needs).first(some.size()), {inverse_scales.data(), errors.data(), sums.data(), 1},
+             {.scale = 1, .longest = 1}, starts.data());
   const RowTest test{tiles_->Rows(first_place), width_, bytes.data(), starts.data()};
   for (const Pair pair :
        std::span(pairs).first(TestPairs(test, {pairs.data(), some.size()}, nothing_, nullptr)))
@@ -149,26 +158,19 @@ void SureTests::DropSeen() {
 }
 
 void SureTests::ScoreContenders() {
-  constexpr size_t kAhead = 12;
-  const Items& items = shard_->items();
-  const std::span some = contenders_;
-  std::array<uint32_t, kBurst> numbers;
-  for (size_t i = 0; i < some.size(); ++i) numbers[i] = tiles_->ResidualAt(some[i].place).item;
-  for (size_t i = 0; i < some.size(); ++i) __builtin_prefetch(items.Row(numbers[i]).data());
-  std::array<float, kBurst> scores;
-  std::array<uint8_t, kBurst> hits;
-  size_t count = 0;
-  for (size_t i = 0; i < some.size() + kAhead; ++i) {
-    if (i < some.size())
-      FetchSoon(items.Row(numbers[i]).data(), static_cast<ptrdiff_t>(items.dim * sizeof(float)));
-    if (i < kAhead) continue;
-    const size_t own = hits[count] = i - kAhead;
-    scores[own] = Score(crowds_.vectors[some[own].query], items.Row(numbers[own]).data(), items.dim);
-    count += scores[own] >= crowds_.thresholds[some[own].query] ? 1 : 0;
+  static_assert(kBurst <= ScoringBurst::kMost);
+  for (const Candidate& contender : contenders_) __builtin_prefetch(&tiles_->ResidualAt(contender.place));
+  ScoringBurst burst;
+  for (const auto [place, query] : contenders_)
+    burst.Add(crowds_.vectors[query], crowds_.thresholds[query], tiles_->ResidualAt(place).item);
+  const std::span hits = burst.Run(shard_->items());
+  for (const ScoringBurst::Reached& hit : hits) {
+    const auto [place, query] = contenders_[hit.number];
+    __builtin_prefetch(&crowds_.scores[query][tiles_->ResidualAt(place).list]);
+    __builtin_prefetch(&crowds_.reaches[query][tiles_->ResidualAt(place).list]);
   }
-  for (const size_t i : std::span(hits).first(count)) __builtin_prefetch(&items.ids[numbers[i]]);
-  for (const size_t i : std::span(hits).first(count)) AddHit(some[i], numbers[i], scores[i]);
-  stats_.exact += some.size();
+  for (const auto [number, item, score] : hits) AddHit(contenders_[number], item, score);
+  stats_.exact += contenders_.size();
   contenders_.clear();
   unseen_ = 0;
   if (found_count_ < kMostFoundEach * crowds_.size) return;
@@ -200,6 +202,7 @@ void SureTests::Deliver() {
 }
 
 void SureTests::Finish() {
+  TestWaitingRows();
   DropSeen();
   ScoreContenders();
   Deliver();

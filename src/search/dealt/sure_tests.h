@@ -25,8 +25,6 @@ class SureTests {
   void Test(size_t place, size_t query);
   // Tests all of a tile's items that are not `hidden`.
   void Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries);
-  // Call before the waiting pairs span more places than a Pair can number.
-  void TestWaitingRows();
   // Gives the jobs their hits.
   void Finish();
 
@@ -37,6 +35,8 @@ class SureTests {
   };
 
   RowTest RowTestOf(size_t tile);
+  void FetchRows(size_t first, std::span<const Pair> pairs) const;
+  void TestWaitingRows();
   void TestRows(std::span<const Candidate> some);
   void AddContender(size_t place, uint32_t query);
   void DropSeen();
@@ -53,6 +53,7 @@ class SureTests {
   const Attributes* attributes_ = nullptr;
   size_t width_ = 0;
 
+  size_t swept_tile_ = 0;  // whose rows are in the cache
   size_t needs_list_ = 0;  // whose centroid the needs allow for
   ByQuery<float> needs_;
   ByQuery<int32_t> starts_;

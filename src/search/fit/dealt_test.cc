@@ -146,6 +146,41 @@ TEST_F(DealtTest, KeepsAMeanRecallWithFewerVisitsAndTheSameAnswersInAnyBatch) {
   EXPECT_LT(spent.rotations, 2 * kUsers);
 }
 
+TEST_F(DealtTest, ASmallShareIsProbedAlikeInAnySlicesAndBatches) {
+  TestIndex lossy(Index().items(), {.shards = 2,
+                                    .users = Topics(600, 40, 4),
+                                    .mean_recall = 0.95F,
+                                    .scanned_share = 0.1F,
+                                    .dealing = Dealing::kAtRandom});
+  std::string request = Request(Caution::kFirstRound, 30);
+  const size_t each = request.size() / kUsers;
+  ScanStats looked;
+  lossy.search.Scan(request, looked);
+  EXPECT_GT(looked.visits, 0);
+  for (size_t at = offsetof(QueryHeader, end_level); at < request.size(); at += each)
+    request[at] = kLevels - 1;
+  ScanStats probed;
+  Chances found;
+  Read(lossy.search.Scan(request, probed), 0, found);
+  EXPECT_EQ(probed.visits, 0);
+  EXPECT_GT(found.size(), 27 * kUsers);
+  EXPECT_LT(probed.rows, 600 * kUsers);
+
+  // Beside an exact query, run by run, and with odd ids taken down.
+  const auto job = ScanJob::Parse(request + Request(Caution::kExact, 30).substr(0, each), lossy.dim());
+  const std::unique_ptr<ScanWorker> worker = CpuBackEnd().NewWorker();
+  for (const auto& shard : lossy.search.shards) {
+    const Eligibility even = shard->Hide([](int64_t id) { return id % 2 != 0; });
+    for (size_t run = 0; run < shard->runs(); ++run)
+      worker->Scan(*shard, run, 1, std::array{ScanReader{job.get(), &even}});
+  }
+  Chances again;
+  Read(job->Reply(), 0, again);
+  EXPECT_GT(std::erase_if(again, [](const auto& hit) { return hit.first.first == kUsers; }), 0);
+  std::erase_if(found, [](const auto& hit) { return hit.first.second % 2 != 0; });
+  EXPECT_EQ(again, found);
+}
+
 TEST_F(DealtTest, AQueryLosesTheSameItemsInAnyBatchAndOnAnyProcessor) {
   for (const size_t reach : {30, 1000}) {  // The second is deep enough for sweeps.
     const std::string request = Request(Caution::kLoose, reach);

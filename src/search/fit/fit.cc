@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "base/threads.h"
+#include "search/dealt/look_rules.h"
 #include "search/fit/local_search.h"
 #include "search/fit/scanned_share.h"
 #include "search/format/description.h"
@@ -22,6 +23,7 @@ constexpr size_t kMostRows = 16384;
 constexpr size_t kTimedQueries = 768;
 constexpr size_t kTimedItems = 200'000;
 constexpr size_t kJudgedItems = 2'500'000;
+constexpr float kLeastShare = 1.F / 4096;
 
 // The sum of the outer products of the rows' directions.
 Square Moments(Matrix rows) {
@@ -104,20 +106,27 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
   if (options.mean_recall > 0) settings.set_usual_end_level(kLevels);  // until it is fitted
   // Shards are alike, so a few of them stand for all.
   const size_t items = options.mean_recall > 0 ? kJudgedItems : kTimedItems;
-  ASSIGN_OR_RETURN(LocalSearch search,
-                   LocalSearch::Open(directory, settings,
-                                     (items * index.shards_size() + index.items() - 1) / index.items()));
-  double held = 0;
-  for (const std::unique_ptr<LoadedShard>& shard : search.shards) held += static_cast<double>(shard->size());
-  held /= static_cast<double>(index.items());
-  progress(kStep, 0.5);
-  if (options.mean_recall > 0 && !FitScannedShare(search, held, users, settings)) {
-    search = {};
-    return FitSearch(directory, user_vectors, {.vectors = options.vectors}, progress);
+  // A dealt shard is laid out for small shares or for large ones, so each range is tried on its own layout.
+  std::vector<float> ends{1};
+  if (options.mean_recall > 0 && index.groups() > 0) ends = {kMostProbedShare, 1};
+  for (float too_little = kLeastShare; const float end : ends) {
+    if (options.mean_recall > 0) settings.set_scanned_share(end);
+    ASSIGN_OR_RETURN(LocalSearch search,
+                     LocalSearch::Open(directory, settings,
+                                       (items * index.shards_size() + index.items() - 1) / index.items()));
+    double held = 0;
+    for (const std::unique_ptr<LoadedShard>& shard : search.shards)
+      held += static_cast<double>(shard->size());
+    held /= static_cast<double>(index.items());
+    progress(kStep, 0.5);
+    if (options.mean_recall > 0 &&
+        !FitScannedShare(search, held, users, std::exchange(too_little, end), settings))
+      continue;
+    Time(search, held, ViewOf(user_vectors, options.vectors * index.dim()), calibration);
+    progress(kStep, 1);
+    return calibration;
   }
-  Time(search, held, ViewOf(user_vectors, options.vectors * index.dim()), calibration);
-  progress(kStep, 1);
-  return calibration;
+  return FitSearch(directory, user_vectors, {.vectors = options.vectors}, progress);
 }
 
 }  // namespace genpin

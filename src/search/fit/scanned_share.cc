@@ -12,7 +12,6 @@ constexpr size_t kMostUsers = 2048;
 constexpr size_t kBatch = 128;
 // Live traffic differs from the sample, and the shards at hand from the rest.
 constexpr double kAllowedShareOfMisses = 0.8;
-constexpr float kLeastShare = 1.F / 256;
 constexpr int kHalvings = 7;
 
 // Each query's best `count` hits in the first round.
@@ -64,7 +63,8 @@ float UsualEndLevel(const Searcher& searcher, std::span<const Query> queries, fl
 
 }  // namespace
 
-bool FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::SearchSettings& settings) {
+bool FitScannedShare(LocalSearch& search, double held, MatrixView users, float too_little,
+                     pb::SearchSettings& settings) {
   std::vector<Query> queries(std::min<size_t>(users.rows(), kMostUsers));
   for (size_t i = 0; i < queries.size(); ++i)
     queries[i].vector = RowOf(users, i * users.rows() / queries.size());
@@ -98,9 +98,8 @@ bool FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::Sea
         std::sqrt((missed - missed.mean()).square().mean() / static_cast<double>(missed.size()));
     return missed.mean() + (kErrors * error) <= kAllowedShareOfMisses * (1 - settings.mean_recall());
   };
-  if (!suffices(1)) return false;
-  float too_little = kLeastShare;
-  float enough = 1;
+  float enough = settings.scanned_share();
+  if (!suffices(enough)) return false;
   for (int i = 0; i < kHalvings; ++i) {
     const float between = std::sqrt(too_little * enough);
     (suffices(between) ? enough : too_little) = between;

@@ -5,7 +5,9 @@
 namespace genpin {
 
 // Sets `settings` and `search`, which holds the share `held` of the items, to the least share of tiles at
-// which `users` get the settings' mean recall with some to spare. False if no share does. Uses all cores.
-bool FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::SearchSettings& settings);
+// which `users` get the settings' mean recall with some to spare. It is over
+// `too_little`, and at most the one that the settings have. False if that does not suffice. Uses all cores.
+bool FitScannedShare(LocalSearch& search, double held, MatrixView users, float too_little,
+                     pb::SearchSettings& settings);
 
 }  // namespace genpin

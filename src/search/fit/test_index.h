@@ -25,6 +25,7 @@ class TestIndex final : public ItemSource {
     double miss_chance = kGuaranteedMissChance;
     Matrix users;  // to fit the search to, if there are any
     float mean_recall = 0;
+    float scanned_share = 0;  // in place of the fitted one
     Attributes attributes;
     Dealing dealing = Dealing::kByRuns;
   };
@@ -56,6 +57,7 @@ class TestIndex final : public ItemSource {
       settings = FitSearch(directory, Flat(options.users), {.mean_recall = options.mean_recall}, quiet)
                      .value()
                      .settings();
+    if (options.scanned_share > 0) settings.set_scanned_share(options.scanned_share);
     search = LocalSearch::Open(directory, settings, SIZE_MAX, options.miss_chance).value();
     std::filesystem::remove_all(directory);
   }

@@ -124,21 +124,6 @@ void Dots(const float* const* vectors, size_t count, const float* other, size_t 
   hn::StoreN(SomeDots<kLanes>(rest.data(), other, size), kFloats, out + i, count - i);
 }
 
-void AddRows(const uint16_t* const* rows, size_t count, uint16_t* out) {
-  constexpr hn::ScalableTag<uint16_t> kShorts;
-  constexpr size_t kStep = hn::MaxLanes(kShorts);
-  for (size_t at = 0; at < kRowShorts; at += 2 * kStep) {
-    auto first = hn::Zero(kShorts);
-    auto second = first;
-    for (size_t row = 0; row < count; ++row) {
-      first = hn::Add(first, hn::Load(kShorts, rows[row] + at));
-      second = hn::Add(second, hn::Load(kShorts, rows[row] + at + kStep));
-    }
-    hn::Store(first, kShorts, out + at);
-    hn::Store(second, kShorts, out + at + kStep);
-  }
-}
-
 double Normalise(const float* vector, size_t size, float* unit) {
   constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
   auto squares = hn::Zero(kDoubles);
@@ -202,7 +187,6 @@ namespace genpin {
 HWY_EXPORT(Dot);
 HWY_EXPORT(Score);
 HWY_EXPORT(Dots);
-HWY_EXPORT(AddRows);
 HWY_EXPORT(Normalise);
 HWY_EXPORT(BestWithBias);
 HWY_EXPORT(ByteScale);
@@ -221,10 +205,6 @@ float Score(const float* a, const float* b, size_t size) { return HWY_DYNAMIC_DI
 
 void Dots(std::span<const float* const> vectors, const float* other, size_t size, float* out) {
   HWY_DYNAMIC_DISPATCH(Dots)(vectors.data(), vectors.size(), other, size, out);
-}
-
-void AddRows(std::span<const uint16_t* const> rows, uint16_t* sums) {
-  HWY_DYNAMIC_DISPATCH(AddRows)(rows.data(), rows.size(), sums);
 }
 
 double Normalise(std::span<const float> vector, float* unit) {

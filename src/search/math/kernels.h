@@ -50,10 +50,6 @@ float Score(const float* a, const float* b, size_t size);
 // Sets out[i] to Dot(vectors[i], other, size), up to the order of the sum, which is the same for each.
 void Dots(std::span<const float* const> vectors, const float* other, size_t size, float* out);
 
-// Sets `sums` to those of `rows`. Each has kRowShorts numbers, and is aligned to 64.
-inline constexpr size_t kRowShorts = 64;
-void AddRows(std::span<const uint16_t* const> rows, uint16_t* sums);
-
 // Writes `vector` at length 1 to `unit`, which may be the same, and returns its length. Zero stays zero.
 double Normalise(std::span<const float> vector, float* unit);
 

@@ -142,9 +142,9 @@ void ScanJob::Trim(size_t query) {
     if (selection->counts_capped) PassOver(query, capped);
   }
   if (all.size() <= limit) return;
-  KeepBest(all, limit);
-  thresholds_[query].store(all.back().score, std::memory_order_relaxed);
-  last_kept_[query] = all.back().id;
+  const Hit last = DropWorst(all, limit);
+  thresholds_[query].store(last.score, std::memory_order_relaxed);
+  last_kept_[query] = last.id;
 }
 
 std::string ScanJob::Reply() {
