@@ -89,13 +89,12 @@ def _check_service(history: History, trouble: Trouble, row: Row, response: Messa
         return
     if response.partial and not trouble.replicas_failed(sent - 30, received):
         yield "needless-gaps", f"no replica had failed, but {response.missing_shards} are missing"
-    for shard in response.missing_shards[:3]:
-        if copy := trouble.usable_copy(row, response.model, response.generation, shard):
-            yield (
-                LEAD,
-                f"partial, although shard {shard} of generation {response.generation} was ready on {copy}",
-            )
-            break
+    copies = trouble.copies(gateway, response.model, response.generation, sent, received)
+    if ready := [name for name, shards in copies.items() if shards & set(response.missing_shards)]:
+        yield (
+            LEAD,
+            f"partial, although {ready} had some of {response.missing_shards} of {response.generation}",
+        )
     if behind and not trouble.any_fault(sent - _FRESH - 3, received):
         yield "freshness", f"position {response.position} was passed {_FRESH} s ago"
     if received - sent > 0.5 and not trouble.any_fault(sent - 3, received):

@@ -29,7 +29,7 @@ def _check_min_generation(history: History, row: Row, request: Message, models: 
         yield "not-stranded", f"the canary had opened: {row.text}"
 
 
-def _has_cause(history: History, trouble: Trouble, row: Row, request: Message) -> bool:
+def _has_cause(history: History, trouble: Trouble, row: Row, request: Message, models: set[str]) -> bool:
     gateway, sent, received = row.gateway, row.sent, row.received
     if trouble.out(gateway, sent - 4, received + 1) or trouble.strained(sent - 1, received):
         return True
@@ -37,8 +37,10 @@ def _has_cause(history: History, trouble: Trouble, row: Row, request: Message) -
         return row.via == "json" and trouble.out(gateway, sent - 21, sent)
     if request.min_position > history.position_by(sent) or 0 < request.timeout_ms < 700:
         return True
-    if trouble.replicas_failed(sent - 8, received):
-        return True
+    for model in models if trouble.any_fault(sent - 30, received) else []:
+        healthy = trouble.healthy_shards(gateway, model, int(sent))
+        if not healthy or any(count < history.export_of[n]["shards"] for n, count in healthy.items()):
+            return True
     control = trouble.lacks_etcd(gateway, sent - 10, received) or trouble.apart(
         gateway, STORE, sent - 10, received
     )
@@ -62,5 +64,5 @@ def check_refusal(history: History, trouble: Trouble, row: Row, request: Message
         yield "refusals", f"its reason {row.reason} is no demand of the request: {row.text}"
     elif row.reason == wire.Refusal.MIN_GENERATION:
         yield from _check_min_generation(history, row, request, models)
-    elif not _has_cause(history, trouble, row, request):
+    elif not _has_cause(history, trouble, row, request, models):
         yield LEAD, f"code {row.code}: {row.text}"

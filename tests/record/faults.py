@@ -102,7 +102,8 @@ class Faults:
         self._outage(self._some(ETCD), span, _KEEPING_DISKS)
 
     def store(self, span: float) -> None:
-        self._outage([STORE], min(span, 10), ("pause", "pause", "stutter", "term"))
+        self._outage([STORE], min(span, 10), ("pause", "pause", "pause", "stutter", "stutter", "term"))
+        self._lab.await_store()
 
     def zone(self, span: float) -> None:
         zone = self._rng.randrange(3)

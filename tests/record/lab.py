@@ -40,10 +40,15 @@ class Lab:
 
     def bring_up(self) -> None:
         self.start(STORE, *ETCD)
-        assert until(lambda: self._put("/genpin") in (200, 409) and self._put("/genpin/x", b"x") == 200, 90)
+        assert until(lambda: self._put("/genpin") in (200, 409), 90)
+        self.await_store()
         nodes = GATEWAYS + [f"r{number}" for number in range(min(6, 4 * self.copies))]
         self.start(*CONTROLLERS, *nodes)
         assert until(lambda: sum(node["live"] for node in self.status().get("nodes", [])) == len(nodes), 90)
+
+    def await_store(self) -> None:
+        """After a start, it takes create-only writes some time later than reads."""
+        assert until(lambda: self._put(f"/genpin/{time.time_ns()}", b"x") == 200, 120)
 
     def running(self, initials: str) -> list[str]:
         return [name for name in list(self.processes) if name[0] in initials]
@@ -173,7 +178,9 @@ class Lab:
         headers["Authorization"] = (
             f"AWS4-HMAC-SHA256 Credential=dummy/{scope}, SignedHeaders={signed}, Signature={key.hex()}"
         )
-        return self._http(headers["host"], "PUT", path, body, headers)
+        return self._http(
+            headers["host"], "PUT", path, body, headers | ({"If-None-Match": "*"} if body else {})
+        )
 
     def admin(self, *args: object, limit: float = 200, then: signal.Signals = signal.SIGKILL) -> Done:
         """Runs a command, and sends it `then` after `limit` seconds. A pause lasts 10 s."""

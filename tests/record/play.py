@@ -51,6 +51,11 @@ def await_healing(lab: Lab) -> None:
             )
 
 
+def save_disks(lab: Lab) -> None:
+    with lab.journal.span("scene", name="saving disks"):
+        lab.save_disks()
+
+
 def play_faults(lab: Lab, rng: random.Random, names: list[str], seconds: float) -> None:
     player, end, saved = faults.Faults(lab, rng), now() + seconds, now()
 
@@ -70,7 +75,7 @@ def play_faults(lab: Lab, rng: random.Random, names: list[str], seconds: float) 
         await_healing(lab)
         time.sleep(rng.choice([1, 4, 8, 14]))
         if now() - saved > 90:
-            lab.save_disks()
+            save_disks(lab)
             saved = now()
 
 
@@ -104,7 +109,7 @@ def main(folder: Path, options: argparse.Namespace) -> None:
     jobs += [spawn(takedowns.churn, group) for group in range(len(world.takedown_groups))]
     jobs += [spawn(experiments.work), *(spawn(operator.work) for operator in operators)]
     time.sleep(4)
-    lab.save_disks()
+    save_disks(lab)
     play_faults(lab, random.Random(seed), options.faults or faults.NAMES, options.seconds)
 
     lab.ending.set()

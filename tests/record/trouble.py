@@ -1,12 +1,12 @@
 """Which faults there were at some time, for telling refusals and gaps that have a cause from the others."""
 
 import bisect
+import functools
 import math
 from collections import defaultdict
 
 from events import Event
-from lab import ETCD
-from wire import Row
+from lab import ETCD, STORE
 
 _DIALLING = 3  # seconds in which a gateway may not yet have found a replica that is back
 Spans = list[list[float]]
@@ -42,7 +42,8 @@ class Trouble:
             for cut in of["cut"]
             if any("r" in (a[0], b[0]) for a, b in cut["pairs"])
         ]
-        self._statuses = defaultdict(list)
+        self.healthy_shards = functools.cache(self._healthy_shards)
+        self._statuses: dict[str, list[Event]] = defaultdict(list)
         for status in of["status"]:
             self._statuses[status["model"]].append(status)
 
@@ -86,15 +87,34 @@ class Trouble:
             _meets(scenes, since, until) or self.strained(since, until) or self.replicas_failed(since, until)
         )
 
-    def usable_copy(self, row: Row, model: str, generation: int, shard: int) -> str | None:
-        """A replica that was ready with the shard and in the gateway's reach, all around the request."""
-        statuses, since = self._statuses[model], row.sent - _DIALLING
-        first, last = (
-            bisect.bisect(statuses, at, key=lambda s: s["began"]) for at in (since, row.received + 2)
-        )
-        around = statuses[max(0, first - 1) : last + 1]
-        for name in around[0]["ready"] if around[-1]["began"] > row.received else []:
-            ready = all(shard in status["ready"].get(name, {}).get(str(generation), []) for status in around)
-            if ready and not self.apart(row.gateway, name, since, row.received):
-                return str(name)
-        return None
+    def _around(self, model: str, since: float, until: float) -> list[Event]:
+        """The statuses from before that time until after it, or none."""
+        statuses = self._statuses[model]
+        first, last = (bisect.bisect(statuses, at, key=lambda s: s["began"]) for at in (since, until + 2))
+        return statuses[first - 1 : last + 1] if first and last < len(statuses) else []
+
+    def copies(
+        self, gateway: str, model: str, number: int, sent: float, received: float
+    ) -> dict[str, set[int]]:
+        """The replicas that were in the gateway's reach all around a request, with their ready shards."""
+        around = self._around(model, sent - _DIALLING, received)
+        return {
+            name: set.intersection(*(set(s["ready"].get(name, {}).get(str(number), [])) for s in around))
+            for name in (around[0]["ready"] if around else [])
+            if not self.apart(gateway, name, sent - _DIALLING, received)
+        }
+
+    def _healthy_shards(self, gateway: str, model: str, second: int) -> dict[int, int]:
+        """How many shards of each generation that served had a copy which could also follow the item log."""
+        around, span = self._around(model, second - _DIALLING, second + 2), (second - 8, second + 2)
+        numbers = {s["serving"] for s in around} | {s["canary"]["generation"] for s in around if s["canary"]}
+        healthy = {}
+        for number in numbers - {None}:
+            copies = self.copies(gateway, model, number, second, second + 2)
+            level = [
+                name
+                for name in copies
+                if not (self.lacks_etcd(name, *span) or self.apart(name, STORE, *span))
+            ]
+            healthy[number] = len({shard for name in level for shard in copies[name]})
+        return healthy

@@ -120,7 +120,9 @@ class Writers:
     def _set(self, ids: Array, columns: attributes.Columns) -> Outcome:
         if self._rng.random() < 0.6:
             request = wire.SetAttributes(item_ids=ids.tolist(), attributes=attributes.as_messages(columns))
-            return self._call("SetAttributes", request.SerializeToString(), self._rng.choice([60, 60, 60, 2]))
+            return self._call(
+                "SetAttributes", request.SerializeToString(), self._rng.choice([60, 9, 9, 9, 2])
+            )
         file = self._lab.disk(f"change-{next(self._files)}.parquet")
         attributes.write_parquet(file, ids, columns)
         limit = self._rng.uniform(0.05, 1) if self._rng.random() < 0.15 else 200
@@ -130,7 +132,7 @@ class Writers:
     def change(self, group: int) -> None:
         """Repeats each change until it is acknowledged, as the docs say, and only then begins the next."""
         journal, ids = self._lab.journal, self._world.ids[self._world.change_groups[group]]
-        while not self._lab.ending.wait(self._rng.choice([0, 5, 15, 30, 45]) * self._rng.uniform(0.5, 1)):
+        while not self._lab.ending.wait(self._rng.choice([0, 0, 5, 15, 30, 45]) * self._rng.uniform(0.5, 1)):
             with journal.span("set", group=group) as event:
                 with self._lock:
                     self._versions[group] += 1
