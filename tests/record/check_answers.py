@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 import wire
-from check_items import LEAD, Findings, Listing, fenced
+from check_items import DELAY, LEAD, Findings, Listing, fenced
 from hashes import Array
 from history import History
 from trouble import Trouble
@@ -98,7 +98,7 @@ def _check_service(history: History, trouble: Trouble, row: Row, response: Messa
     if behind and not trouble.any_fault(sent - _FRESH - 3, received):
         yield "freshness", f"position {response.position} was passed {_FRESH} s ago"
     if received - sent > 0.5 and not trouble.any_fault(sent - 3, received):
-        yield LEAD, f"an answer took {received - sent:.2f} s"
+        yield DELAY, f"an answer took {received - sent:.2f} s"
 
 
 def check_answer(

@@ -4,7 +4,7 @@ import itertools
 import math
 
 from check_arms import Draw, Timed
-from check_items import LEAD
+from check_items import DELAY, LEAD
 from events import Event
 from history import History, flag
 from trouble import Trouble
@@ -79,7 +79,11 @@ def _check_writes(history: History, trouble: Trouble) -> Timed:
             write["kind"] == "set failed" and error.startswith(("DEADLINE", "exit -9"))
         )
         if (slow or (error and not own_fault)) and not trouble.any_fault(at - 10, write["ended"]):
-            yield LEAD, at, f"{write['kind']} after {write['ended'] - at:.1f} s: {error}"
+            yield (
+                DELAY if slow or "DEADLINE" in error else LEAD,
+                at,
+                f"{write['kind']} after {write['ended'] - at:.1f} s: {error}",
+            )
     for change in of["takedown"] + of["set"]:
         if change["ended"] - change["began"] < _FENCE:
             yield "fence", change["began"], f"a {change['kind']} was acknowledged too soon"

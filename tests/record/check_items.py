@@ -11,8 +11,9 @@ from history import History
 from reference import capped_list, reserved_list
 from wire import Message, Row
 
-Findings = Iterator[tuple[str, str]]  # the promise, or LEAD, and what is wrong
+Findings = Iterator[tuple[str, str]]  # the promise or the kind of lead, and what is wrong
 LEAD = "lead"  # breaks no promise, but wants an explanation
+DELAY = "delay"  # the same, unless the cores were full
 
 
 def fenced(row: Row) -> float:

@@ -1,7 +1,7 @@
 """Checks that a refusal is the request's own fault, or else that some fault of the time explains it."""
 
 import wire
-from check_items import LEAD, Findings
+from check_items import DELAY, LEAD, Findings
 from history import History
 from lab import STORE
 from trouble import Trouble
@@ -65,4 +65,4 @@ def check_refusal(history: History, trouble: Trouble, row: Row, request: Message
     elif row.reason == wire.Refusal.MIN_GENERATION:
         yield from _check_min_generation(history, row, request, models)
     elif not _has_cause(history, trouble, row, request, models):
-        yield LEAD, f"code {row.code}: {row.text}"
+        yield DELAY if row.code in (wire.DEADLINE, wire.EXHAUSTED) else LEAD, f"code {row.code}: {row.text}"

@@ -17,7 +17,7 @@ import wire
 from check_answers import check_answer, parse, queries_of
 from check_arms import Draw, check_arms
 from check_commands import check_commands
-from check_items import LEAD
+from check_items import DELAY, LEAD
 from check_refusals import check_refusal
 from history import History, flag
 from threadpoolctl import threadpool_limits
@@ -27,6 +27,8 @@ from wire import Message, Row
 from world import World
 
 _SCORED_AT_ONCE = 48
+_UNBROKEN = LEAD, DELAY
+_FULL = 90  # percent of the cores
 _FIELDS = {
     "filter",
     "cap",
@@ -117,11 +119,11 @@ def _count_events(history: History, tables: dict[str, Counter[str]]) -> None:
 
 def _print_findings(found: list[tuple[str, float, str]], trouble: Trouble, zero: float) -> None:
     alike = defaultdict(list)
-    for promise, at, text in sorted(found, key=lambda one: (one[0] != LEAD, one[1])):
+    for promise, at, text in sorted(found, key=lambda one: (one[0] not in _UNBROKEN, one[1])):
         alike[promise, trouble.scene(at), _without_numbers(text.split(" (g")[0])[:36]].append((at, text))
     for (promise, scene, _), cases in alike.items():
         (first, text), (last, _) = cases[0], cases[-1]
-        title = "LEAD" if promise == LEAD else f"BROKEN {promise}"
+        title = "LEAD" if promise in _UNBROKEN else f"BROKEN {promise}"
         when = f"from {first - zero:.1f} to {last - zero:.1f} s, cores {trouble.busy(first, last):.0f}% busy"
         print(f"  {title} {scene}, {len(cases)} {when}: {text[:300]}")
 
@@ -144,6 +146,9 @@ def judge(folder: Path) -> Verdict:
     verdict.found += check_commands(history, trouble, verdict.draws)
     verdict.add_plants(plant_records.plant_in_record(history, trouble, verdict.draws))
     _count_events(history, verdict.tables)
+    found = [one for one in verdict.found if one[0] != DELAY or not trouble.busy(one[1], one[1]) >= _FULL]
+    verdict.tables["Faults"]["delays on full cores"] = len(verdict.found) - len(found)
+    verdict.found = found
     verdict.tables["Findings"].update(promise for promise, _, _ in verdict.found)
     print(f"Seed {begin['seed']}: {len(verdict.draws):,} answers")
     _print_findings(verdict.found, trouble, begin["began"])
@@ -167,7 +172,7 @@ def main() -> int:
     print(
         f"  missed: {dict(tables['MISSED']) or 'none'}; with no place in these records: {unplanted or 'none'}"
     )
-    leads = tables["Findings"].pop(LEAD, 0)
+    leads = sum(tables["Findings"].pop(kind, 0) for kind in _UNBROKEN)
     print(f"{tables['Answers']['all']:,} answers, {tables['Refusals'].total():,} refusals, {leads:,} leads")
     print(f"Broken promises: {dict(tables['Findings']) or 'none'}")
     return 1 if tables["Findings"] else 2 if tables["MISSED"] or not tables["Caught"] else 0

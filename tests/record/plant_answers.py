@@ -66,8 +66,8 @@ class Victim:
         self.tell(item_ids=ids[places[best]].tolist(), scores=scores[best].tolist())
         return len(np.setdiff1d(self.places, places[best])) > 10
 
-    def calm(self) -> bool:
-        return not self.trouble.any_fault(self.row.sent - 11, self.row.received + 1)
+    def calm(self, seconds: float) -> bool:
+        return not self.trouble.any_fault(self.row.sent - seconds, self.row.received + 1)
 
 
 def _neighbouring_generation(v: Victim) -> bool:
@@ -204,7 +204,7 @@ PLANTS: list[tuple[str, str, Callable[[Victim], object]]] = [
     (
         "freshness",
         "a log that is not followed",
-        lambda v: v.calm() and v.history.position_by(v.row.sent - 6) and v.tell(position=0),
+        lambda v: v.calm(9) and v.history.position_by(v.row.sent - 6) and v.tell(position=0),
     ),
     ("old-values", "a filter by old ratings", _old_value),
     ("filters", "an ignored list", lambda v: v.ask(filter=[{"attribute": "regions", "any_of": ["BR"]}])),
@@ -300,7 +300,7 @@ PLANTS: list[tuple[str, str, Callable[[Victim], object]]] = [
         LEAD,
         "a refusal without a fault",
         lambda v: (
-            v.calm() and not (v.request.timeout_ms or v.request.min_position) and v.refuse(wire.UNAVAILABLE)
+            v.calm(31) and not (v.request.timeout_ms or v.request.min_position) and v.refuse(wire.UNAVAILABLE)
         ),
     ),
 ]
