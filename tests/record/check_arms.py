@@ -46,6 +46,10 @@ def _check_route(history: History, name: str, draws: list[Draw], tally: Counter[
         counts = Counter(of_key.values())
         if any(_is_off(counts[model], len(of_key), share) for model, share in change["shares"].items()):
             yield "shares", change["ended"], f"{name} gave {dict(counts)} for {change['shares']}"
+    for first, middle, last, before, after in zip(*(steps.changes[n:] for n in range(3)), arms, arms[2:]):
+        undone = first["shares"] == last["shares"] and len(first["shares"]) == len(middle["shares"]) == 2
+        if undone and any(before[key] != after[key] for key in before.keys() & after.keys()):
+            yield "moved-keys", last["ended"], f"the keys did not return with the shares {last['shares']}"
     if len(arms) == 1:
         tally.update(f"keys of {name} on {model}" for model in arms[0].values())
     for (old, before), (new, after) in itertools.pairwise(zip(steps.changes, arms)):

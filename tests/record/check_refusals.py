@@ -21,10 +21,14 @@ def _deserved(history: History, row: Row, request: Message, possible: list[int])
     return bool(request.model == "unknown")
 
 
-def _check_min_generation(history: History, row: Row, request: Message, models: set[str]) -> Findings:
+def _check_min_generation(
+    history: History, trouble: Trouble, row: Row, request: Message, models: set[str]
+) -> Findings:
     least = request.min_generation
     if all(least <= history.floor(model, row.sent) for model in models):
         yield "not-stranded", f"it was acknowledged: {row.text}"
+    elif trouble.started_without_etcd(row.gateway, row.sent):
+        return
     elif history.canary_seen(least, "open")[0] < row.sent and models == {history.export_of[least]["model"]}:
         yield "not-stranded", f"the canary had opened: {row.text}"
 
@@ -63,6 +67,6 @@ def check_refusal(history: History, trouble: Trouble, row: Row, request: Message
     elif not demands.get(row.reason, True):
         yield "refusals", f"its reason {row.reason} is no demand of the request: {row.text}"
     elif row.reason == wire.Refusal.MIN_GENERATION:
-        yield from _check_min_generation(history, row, request, models)
+        yield from _check_min_generation(history, trouble, row, request, models)
     elif not _has_cause(history, trouble, row, request, models):
         yield DELAY if row.code in (wire.DEADLINE, wire.EXHAUSTED) else LEAD, f"code {row.code}: {row.text}"

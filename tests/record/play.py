@@ -8,6 +8,7 @@ import random
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import faults
@@ -90,9 +91,9 @@ def main(folder: Path, options: argparse.Namespace) -> None:
     world = World(seed, options.catalog)
     writers, takedowns = Writers(lab, world), Takedowns(lab, world)
     experiments = Experiments(lab, world, writers)
-    operators = [experiments.launch(model) for model in ("default", "wide")]
-    for route in "split", "feed":
-        experiments.route(route, {"default": 70, "wide": 30})
+    with ThreadPoolExecutor() as pool:
+        operators = list(pool.map(experiments.launch, ["default", "wide"]))
+        list(pool.map(experiments.route, ["split", "feed"], [{"default": 70, "wide": 30}] * 2))
 
     count = math.ceil(options.rate / _RATE_OF_A_RECORDER)
     command = [

@@ -9,6 +9,7 @@ from events import Event
 from lab import ETCD, STORE
 
 _DIALLING = 3  # seconds in which a gateway may not yet have found a replica that is back
+_FETCHING_ALONE = 20  # A node waits 12 s for its turn before it reads the store by itself.
 Spans = list[list[float]]
 
 
@@ -74,9 +75,9 @@ class Trouble:
         )
 
     def started_without_etcd(self, gateway: str, at: float) -> bool:
-        """And may not have reached it since. Such a gateway knows of no canary."""
+        """So lately that it may still be waiting for a canary's files."""
         start = max(began for name, began in self._starts if name == gateway and began < at + 1)
-        return all(self.lacks_etcd(gateway, t - 4, t + 1) for t in range(int(start) + 1, int(at) + 2, 2))
+        return at < start + _FETCHING_ALONE and self.lacks_etcd(gateway, max(start, at - 4), at)
 
     def replicas_failed(self, since: float, until: float) -> bool:
         return _meets(self._replica_faults, since, until)
