@@ -85,7 +85,7 @@ def _check_canary(
             )
         if not draw.key or not draw.ordinary or draw.sent < opened:
             continue
-        if not trouble.started_without_etcd(draw.gateway, draw.sent):
+        if not trouble.may_lack_canary(draw.gateway, draw.sent):
             tally["keys met again in a canary"] += draw.key in sides
             if sides.setdefault(draw.key, chosen) != chosen:
                 yield (

@@ -27,7 +27,7 @@ def _check_min_generation(
     least = request.min_generation
     if all(least <= history.floor(model, row.sent) for model in models):
         yield "not-stranded", f"it was acknowledged: {row.text}"
-    elif trouble.started_without_etcd(row.gateway, row.sent):
+    elif trouble.may_lack_canary(row.gateway, row.sent):
         return
     elif history.canary_seen(least, "open")[0] < row.sent and models == {history.export_of[least]["model"]}:
         yield "not-stranded", f"the canary had opened: {row.text}"
@@ -69,4 +69,5 @@ def check_refusal(history: History, trouble: Trouble, row: Row, request: Message
     elif row.reason == wire.Refusal.MIN_GENERATION:
         yield from _check_min_generation(history, trouble, row, request, models)
     elif not _has_cause(history, trouble, row, request, models):
-        yield DELAY if row.code in (wire.DEADLINE, wire.EXHAUSTED) else LEAD, f"code {row.code}: {row.text}"
+        late = row.code in (wire.DEADLINE, wire.EXHAUSTED) or row.reason == wire.Refusal.MIN_POSITION
+        yield DELAY if late else LEAD, f"code {row.code}: {row.text}"

@@ -8,7 +8,7 @@ import attributes
 import numpy as np
 import wire
 from check_answers import check_answer, parse, queries_of
-from check_items import LEAD
+from check_items import LEAD, fenced
 from check_refusals import check_refusal
 from hashes import Array
 from history import History
@@ -22,14 +22,14 @@ class Victim:
         self.history, self.trouble, self.row = history, trouble, row
         self.request, self.response = parse(history, row)
         self.generation = history.generation(self.response.generation)
-        self.values = history.values(row.received, row.received, self.response.position)
+        self.values = history.values(fenced(row), row.received, self.response.position)
         searched = queries_of(history, row, self.request, self.response)
         assert searched
         self.queries = searched[0]
         self.places = self.generation.place[history.world.rows(self.response.item_ids)]
         self.groups = history.takedown_group[self.generation.rows]
         self.down, self.up = (
-            one[self.groups] for one in history.taken_down(row.sent, row.received, row.received)
+            one[self.groups] for one in history.taken_down(row.sent, row.received, fenced(row))
         )
 
     def findings(self) -> set[str]:
@@ -132,9 +132,14 @@ def _seen_item(v: Victim) -> bool:
 
 
 def _starved_vector(v: Victim) -> bool:
-    counts = np.bincount(v.response.vector_index[:] or [0], minlength=len(v.queries))
-    starved = (counts[: len(v.queries)][v.queries.any(axis=1)] == 0).any() and _by_tower(v)
-    return bool(starved and v.generation.run.shape == "plain") and v.ask(min_per_vector=50)
+    if len(v.queries) == 1 or v.request.like_item_ids or v.generation.run.shape == "copies":
+        return False
+    places, each = (
+        np.flatnonzero(v.up & (v.generation.owed_from <= v.response.position)),
+        200 // len(v.queries),
+    )
+    own_best = places[np.argsort(-v.generation.vectors[places] @ v.queries[1])[: each // 2]]
+    return len(np.setdiff1d(own_best, v.places)) > 20 and v.ask(min_per_vector=each)
 
 
 def _lose_a_shard(v: Victim, admit: bool) -> bool:

@@ -33,6 +33,7 @@ class Trouble:
         self._strains = [[strain["began"], strain["ended"] + 2] for strain in of["strain"]]
         self._etcd_losses = [[loss["began"], loss["ended"]] for loss in of["etcd lost"]]
         self._stalls = [[stall["ended"] - stall["seconds"], stall["ended"]] for stall in of["stall"]]
+        self._towers = [strain for strain in of["strain"] if len(strain["names"]) == 1]
         self._starts = [(up["node"], up["began"]) for up in of["up"] if not up.get("resumed")]
         self._scenes, self._cpu = of["scene"], of["cpu"]
         # A replica that has yet to join, or that was drained, has not failed.
@@ -74,8 +75,12 @@ class Trouble:
             self.apart(*pair, since, until) for pair in pairs
         )
 
-    def started_without_etcd(self, gateway: str, at: float) -> bool:
-        """So lately that it may still be waiting for a canary's files."""
+    def may_lack_canary(self, gateway: str, at: float) -> bool:
+        """It has just lost towers, or has started without etcd and may still be waiting for the files."""
+        if any(
+            loss["names"] == [gateway] and loss["began"] - 1 < at < loss["ended"] + 5 for loss in self._towers
+        ):
+            return True
         start = max(began for name, began in self._starts if name == gateway and began < at + 1)
         return at < start + _FETCHING_ALONE and self.lacks_etcd(gateway, max(start, at - 4), at)
 
