@@ -95,6 +95,35 @@ def test_forgotten_attributes_need_a_change_as_the_note_says(start_cluster, attr
     assert marked(cluster) == set(ids)
 
 
+def test_an_addition_warns_of_attributes_that_take_no_effect(start_cluster, attributed, tmp_path):
+    table = pq.read_table(attributed[0].attributes)
+    ids = table["item_id"].to_numpy()[:6]
+    cluster = start_cluster(2, 1)
+    cluster.publish(without(attributed[0], ids[:3], tmp_path / "catalog"))
+    items = items_of(attributed[0], ids, tmp_path / "items")
+    files = "--vectors", items.vectors, "--ids", items.ids, "--attributes", items.attributes
+
+    def last_note(*marked_rows):
+        creators = [-7 if row in marked_rows else table["creator"][row].as_py() for row in range(6)]
+        given = table[:6].drop_columns("creator").append_column("creator", pa.array(creators, pa.int64()))
+        pq.write_table(given, items.attributes)
+        return cluster.run("items add", *files, "--training-run", items.training_run).stderr.splitlines()[-1]
+
+    def warning(count, row):
+        return f"{count} of these items keep other attributes than you gave, such as id {ids[row]}."
+
+    for _ in range(2):
+        assert "has these 6 items" in last_note()
+    for _ in range(2):
+        assert warning(2, 1) in last_note(1, 4), "one is in the log, and one in the catalog"
+    assert marked(cluster, min_position=4) == set()
+    set_creators(cluster, ids[[1, 4]], [-7] * 2)
+    assert "has these 6 items" in last_note(1, 4)
+    assert warning(1, 4) in last_note(1)
+    with faults.away(next((cluster.directory / "store/default/items/segments").glob("*/*"))):
+        assert "could not check" in last_note(1)
+
+
 def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_cluster, attributed, tmp_path):
     cluster = start_cluster(1, 1)
     cluster.publish(attributed[0])

@@ -11,12 +11,17 @@
 #include "commands/publish/scratch_directory.h"
 #include "commands/seal/checked_items.h"
 #include "commands/seal/export_files.h"
+#include "io/store/deadline.h"
 #include "rollout/items/batch_columns.h"
+#include "rollout/items/ignored_values.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/kept_runs.h"
 
 namespace genpin {
 namespace {
+
+// The items are durable by then, so a long log or a slow store is not to hold up the command.
+constexpr std::chrono::seconds kLongestComparison{3};
 
 absl::Status CheckSeal(const CheckedItems& items, const pb::IndexDescription& index, bool unsealed) {
   const std::string& run = index.training_run();
@@ -132,6 +137,27 @@ std::vector<std::string> NotesOnOtherRuns(Operator& cluster, std::string_view ru
   return notes;
 }
 
+// Empty if all the attributes have taken effect.
+std::string NoteOnIgnoredValues(Operator& cluster, const pb::IndexDescription& index,
+                                std::span<const int64_t> ids, const Attributes& attributes) {
+  if (attributes.schema.empty()) return "";
+  constexpr std::string_view kRemedy =
+      "An addition changes no id that the run has, and undoes no change; use `genpin items set`.";
+  const StoreDeadline deadline(kLongestComparison);
+  const ItemLog log(cluster.catalog());
+  const absl::StatusOr<pb::ItemLogHead> head = log.ReadHead(cluster.etcd());
+  const absl::StatusOr<std::vector<int64_t>> ignored =
+      head.ok() ? FindIgnoredValues(log, *head, index, ids, attributes) : head.status();
+  if (!ignored.ok()) {
+    return absl::StrFormat(
+        "Note: could not check whether the run has any of these ids with other attributes (%s). %s",
+        ignored.status().message(), kRemedy);
+  }
+  if (ignored->empty()) return "";
+  return absl::StrFormat("Warning: %d of these items keep other attributes than you gave, such as id %d. %s",
+                         ignored->size(), ignored->front(), kRemedy);
+}
+
 absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& options, const Path& scratch,
                                    const S3Copies& copies, const Progress& progress) {
   RETURN_IF_ERROR(cluster.ReadConfig().status());
@@ -151,9 +177,9 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
                         items->dim(), index.training_run(), index.dim()));
   }
   AddedItems added;
-  ASSIGN_OR_RETURN(Attributes attributes,
+  ASSIGN_OR_RETURN(const Attributes attributes,
                    ReadAttributes(options, files, items->ids(), index.attributes(), copies, added.notes));
-  Pieces pieces(*items, index, std::move(attributes));
+  Pieces pieces(*items, index, attributes);
   RETURN_IF_ERROR(pieces.CheckAll());
   const size_t rows = items->ids().size();
   ASSIGN_OR_RETURN(added.position, AppendAll(cluster, pieces.size(), rows,
@@ -161,6 +187,8 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
   std::ranges::move(NotesOnOtherRuns(cluster, index.training_run()), std::back_inserter(added.notes));
   added.notes.push_back(absl::StrFormat("Training run \"%s\" has these %d items from position %d on.",
                                         index.training_run(), rows, added.position));
+  if (std::string note = NoteOnIgnoredValues(cluster, index, items->ids(), attributes); !note.empty())
+    added.notes.push_back(std::move(note));
   return added;
 }
 

@@ -23,18 +23,24 @@ absl::StatusOr<std::string> ReadLocalPart(const File& file, uint64_t offset, uin
 
 }  // namespace
 
-absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
-                                                    absl::FunctionRef<bool(int64_t)> wanted) {
-  std::vector<std::vector<int64_t>> found(index.shards_size());
+absl::Status VisitCatalog(Store& store, const pb::IndexDescription& index, ShardVisitor visit) {
   const auto read_shard = [&, terms = StoreDeadline::Current()](size_t shard) -> absl::Status {
     const StoreDeadline deadline(terms);
     const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(shard)).sha256());
     const auto read = [&](uint64_t offset, uint64_t bytes) { return store.GetPart(key, offset, bytes); };
     ASSIGN_OR_RETURN(const std::vector<int64_t> held, ReadShardIds(read));
+    return visit(shard, held, read);
+  };
+  return ParallelTry(index.shards_size(), read_shard, kShardsAtOnce);
+}
+
+absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
+                                                    absl::FunctionRef<bool(int64_t)> wanted) {
+  std::vector<std::vector<int64_t>> found(index.shards_size());
+  RETURN_IF_ERROR(VisitCatalog(store, index, [&](size_t shard, std::span<const int64_t> held, ReadRange) {
     std::ranges::copy_if(held, std::back_inserter(found[shard]), wanted);
     return absl::OkStatus();
-  };
-  RETURN_IF_ERROR(ParallelTry(found.size(), read_shard, kShardsAtOnce));
+  }));
   std::vector<int64_t> ids;
   for (const std::vector<int64_t>& of_shard : found) ids.insert(ids.end(), of_shard.begin(), of_shard.end());
   std::ranges::sort(ids);

@@ -2,17 +2,23 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "genpin/internal/index.pb.h"
 #include "io/store/store.h"
+#include "search/format/section_table.h"
 
 namespace genpin {
 
 // Opens a file of the index by its SHA-256, if this machine has it.
 using LocalFiles = absl::FunctionRef<absl::StatusOr<File>(std::string_view)>;
+
+// Gets each shard's number, ids and file, on several threads.
+using ShardVisitor = absl::FunctionRef<absl::Status(size_t, std::span<const int64_t>, ReadRange)>;
+absl::Status VisitCatalog(Store& store, const pb::IndexDescription& index, ShardVisitor visit);
 
 // Those for which `wanted` holds, ascending. It is called on several threads.
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,

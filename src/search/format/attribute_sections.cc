@@ -10,6 +10,33 @@ constexpr std::string_view kSchema = "attributes";
 std::string ValuesOf(size_t attribute) { return absl::StrCat("values.", attribute); }
 std::string StartsOf(size_t attribute) { return absl::StrCat("starts.", attribute); }
 
+using Bytes = std::span<const char>;
+
+template <class T>
+std::span<const T> As(Bytes bytes) {
+  return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
+}
+
+// `storage` keeps what `section` returns.
+absl::StatusOr<Attributes> Assemble(absl::FunctionRef<absl::StatusOr<Bytes>(std::string_view)> section,
+                                    const std::shared_ptr<const void>& storage, size_t items,
+                                    const absl::Status& damaged) {
+  ASSIGN_OR_RETURN(const Bytes bytes, section(kSchema));
+  pb::AttributeSchema schema;
+  if (!schema.ParseFromString({bytes.data(), bytes.size()}) || !CheckSchema(schema.attributes()).ok())
+    return damaged;
+  Attributes attributes{.schema = schema.attributes()};
+  for (int number = 0; number < attributes.schema.size(); ++number) {
+    ASSIGN_OR_RETURN(const Bytes starts, section(StartsOf(number)));
+    ASSIGN_OR_RETURN(const Bytes values, section(ValuesOf(number)));
+    std::optional<Column> column = Column::Of(As<uint32_t>(starts), As<Value>(values), storage);
+    if (!column) return damaged;
+    attributes.columns.push_back(*std::move(column));
+  }
+  if (!attributes.Check(items).ok()) return damaged;
+  return attributes;
+}
+
 }  // namespace
 
 AttributeSections::AttributeSections(const Attributes& attributes) {
@@ -36,20 +63,20 @@ absl::Status AttributeSections::Write(const SectionTable& table, const File& fil
 }
 
 absl::StatusOr<Attributes> ReadAttributes(const SectionFile& file, size_t items) {
-  const std::span bytes = file.Section<char>(kSchema);
-  pb::AttributeSchema schema;
-  if (!schema.ParseFromString({bytes.data(), bytes.size()}) || !CheckSchema(schema.attributes()).ok())
-    return file.Damaged();
-  Attributes attributes{.schema = schema.attributes()};
-  const auto storage = std::make_shared<const SectionFile>(file);
-  for (int number = 0; number < attributes.schema.size(); ++number) {
-    std::optional<Column> column =
-        Column::Of(file.Section<uint32_t>(StartsOf(number)), file.Section<Value>(ValuesOf(number)), storage);
-    if (!column) return file.Damaged();
-    attributes.columns.push_back(*std::move(column));
-  }
-  if (!attributes.Check(items).ok()) return file.Damaged();
-  return attributes;
+  const auto section = [&](std::string_view name) { return file.Section<char>(name); };
+  return Assemble(section, std::make_shared<const SectionFile>(file), items, file.Damaged());
+}
+
+absl::StatusOr<Attributes> ReadAttributes(ReadRange read, size_t items) {
+  ASSIGN_OR_RETURN(const SectionTable table, SectionTable::Read("a shard", read));
+  const auto storage = std::make_shared<std::vector<std::vector<char>>>();
+  const auto section = [&](std::string_view name) -> absl::StatusOr<Bytes> {
+    const SectionTable::Entry* const entry = table.Find(name);
+    if (entry == nullptr || entry->bytes == 0) return Bytes();
+    ASSIGN_OR_RETURN(const std::string bytes, read(entry->offset, entry->bytes));
+    return Bytes(storage->emplace_back(bytes.begin(), bytes.end()));
+  };
+  return Assemble(section, storage, items, DamagedIndexFile("a shard"));
 }
 
 }  // namespace genpin

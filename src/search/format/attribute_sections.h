@@ -33,5 +33,7 @@ class AttributeSections {
 
 // The columns keep the file's memory.
 absl::StatusOr<Attributes> ReadAttributes(const SectionFile& file, size_t items);
+// Without the rest of the file, and so unverified: for reports, not for answers.
+absl::StatusOr<Attributes> ReadAttributes(ReadRange read, size_t items);
 
 }  // namespace genpin

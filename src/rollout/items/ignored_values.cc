@@ -1,0 +1,104 @@
+#include "rollout/items/ignored_values.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/synchronization/mutex.h"
+#include "base/status.h"
+#include "rollout/items/batch_columns.h"
+#include "rollout/items/catalog_ids.h"
+#include "search/format/attribute_sections.h"
+
+namespace genpin {
+namespace {
+
+// Where values come from. An old change is one that the catalog's export reflects.
+enum class Source : uint8_t { kNone, kCatalog, kAddition, kOldChange, kChange };
+
+// Takes the sources in the order of the enum.
+class Comparison {
+ public:
+  Comparison(const Schema& schema, std::span<const int64_t> ids, const Attributes& given) {
+    Schema served;
+    for (const pb::Attribute& attribute : schema) {
+      if (FindAttribute(given.schema, attribute.name())) *served.Add() = attribute;
+    }
+    given_ = given.Under(served, ids.size());
+    for (size_t row = 0; row < ids.size(); ++row) items_[ids[row]].row = row;
+  }
+
+  bool Has(int64_t id) const { return items_.contains(id); }
+  bool Differs(int64_t id) const { return items_.at(id).differs.any(); }
+
+  void Meet(Source source, std::span<const int64_t> ids, const Attributes& attributes) {
+    const Attributes met = attributes.Under(given_.schema, ids.size());
+    const bool is_change = source >= Source::kOldChange;
+    for (size_t row = 0; row < ids.size(); ++row) {
+      const auto found = items_.find(ids[row]);
+      if (found == items_.end()) continue;
+      Item& item = found->second;
+      if (!is_change && item.origin != Source::kNone) continue;
+      if (source == Source::kOldChange && item.origin == Source::kCatalog) continue;
+      if (!is_change) item.origin = source;
+      for (int number = 0; number < given_.schema.size(); ++number) {
+        if (is_change && !FindAttribute(attributes.schema, given_.schema[number].name())) continue;
+        item.differs[number] =
+            !std::ranges::is_permutation(met.columns[number][row], given_.columns[number][item.row]);
+      }
+    }
+  }
+
+ private:
+  struct Item {
+    size_t row = 0;
+    Source origin = Source::kNone;
+    std::bitset<kMostAttributes> differs;
+  };
+
+  Attributes given_;
+  absl::flat_hash_map<int64_t, Item> items_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::vector<int64_t>> FindIgnoredValues(const ItemLog& log, const pb::ItemLogHead& head,
+                                                       const pb::IndexDescription& index,
+                                                       std::span<const int64_t> ids,
+                                                       const Attributes& given) {
+  Comparison comparison(index.attributes(), ids, given);
+  const auto is_given = [&](int64_t id) { return comparison.Has(id); };
+
+  absl::Mutex mutex;
+  const auto meet_shard = [&](size_t, std::span<const int64_t> held, ReadRange read) -> absl::Status {
+    if (std::ranges::none_of(held, is_given)) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const Attributes attributes, ReadAttributes(read, held.size()));
+    const absl::MutexLock lock(mutex);
+    comparison.Meet(Source::kCatalog, held, attributes);
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(VisitCatalog(log.catalog().store(), index, meet_shard));
+
+  for (const bool additions : {true, false}) {
+    const auto meet_segment = [&](const pb::ItemSegment& segment) -> absl::Status {
+      for (const pb::ItemBatch& batch : segment.batches()) {
+        const bool old = PositionOf(segment, batch) <= index.position();
+        if ((additions && old) || std::ranges::none_of(batch.ids(), is_given)) continue;
+        ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
+        const Source change = old ? Source::kOldChange : Source::kChange;
+        comparison.Meet(additions ? Source::kAddition : change, batch.ids(), attributes);
+      }
+      return absl::OkStatus();
+    };
+    const pb::ItemStream& stream = StreamOf(head, additions ? index.training_run() : "");
+    ASSIGN_OR_RETURN(const std::vector<SegmentName> names,
+                     log.ListSegments(stream, additions ? index.position() : 0));
+    RETURN_IF_ERROR(log.ReadSegments(stream, names, meet_segment));
+  }
+
+  std::vector<int64_t> ignored;
+  std::ranges::copy_if(ids, std::back_inserter(ignored), [&](int64_t id) { return comparison.Differs(id); });
+  return ignored;
+}
+
+}  // namespace genpin
