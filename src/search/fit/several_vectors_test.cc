@@ -146,6 +146,36 @@ TEST_P(SeveralVectors, AWeakVectorGetsItsOwnBest) {
   }
 }
 
+// Alike vectors lose an item together, and each may then reserve another wrong one.
+TEST_P(SeveralVectors, ReservedPlacesTakeStrictBars) {
+  const Matrix interests = Interests(4, 0);
+  SearchBatch batch(*index().search.searcher,
+                    std::array{Query{.vector = Flat(interests), .min_per_vector = 5}}, nullptr);
+  const auto job = ScanJob::Parse(batch.Plan(), kDim);
+  ASSERT_EQ(job->size(), 4);
+  for (size_t i = 0; i < job->size(); ++i) EXPECT_EQ(job->header(i).caution, Caution::kAnyLook);
+}
+
+// Exclusions could otherwise choose which of the rankings is the deep one.
+TEST_P(SeveralVectors, EachOwnRankingHasOnlyItsPartOfTheDepth) {
+  const Matrix interests = Interests(4, 0);
+  for (const uint64_t passed_over : {(kMostHead / 8) - 16, (kMostHead / 8) - 15}) {
+    SearchBatch batch(*index().search.searcher,
+                      std::array{Query{.vector = Flat(interests), .min_per_vector = 5}}, nullptr);
+    const std::string request = batch.Plan();
+    ScanStats ignored;
+    const std::string scanned = index().search.Scan(request, ignored, batch.sections());
+    std::string_view rest = scanned;
+    std::vector<Hit> hits;
+    const Extent extent = ConsumeHits(rest, hits);
+    std::string reply;
+    AppendHits(reply, hits, {extent.threshold, passed_over});
+    reply += rest;
+    batch.Merge(std::array{ScanReply{std::array{0U, 1U, 2U, 3U}, reply}}, [](size_t, const Answer&) {});
+    EXPECT_EQ(batch.finished(), passed_over + 5 + 11 <= kMostHead / 8) << passed_over;
+  }
+}
+
 TEST_P(SeveralVectors, PagesAndTakedownsAreLeftOut) {
   const Matrix interests = Interests(4, 5);
   for (const uint32_t each : {0, 30}) {

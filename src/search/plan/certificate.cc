@@ -30,7 +30,6 @@ void Certificate::Take(const Hit& hit) {
   Tally(hit);
   if (taken_++ == tallied_) --counts_[hit.chance];
   if (taken_ < kLeastAnswer && mean_loss_ > taken_ * mean_loss_each_) heads_hold_ = false;
-  if (taken_ == count_) mean_loss_of_count_ = mean_loss_;
 }
 
 void Certificate::PassOver(const Hit& hit) {
@@ -46,16 +45,6 @@ void Certificate::PassOver(const Hit& hit) {
   Tally(hit);
 }
 
-void Certificate::Reserve(std::span<const ChanceCode> chances, uint64_t more, bool spares_suffice) {
-  head_ += chances.size() + more;
-  spares_suffice_ &= spares_suffice;
-  for (const ChanceCode chance : chances) {
-    ++counts_[chance];
-    mean_loss_of_count_ += kChances[chance];
-  }
-  if (count_ < kLeastAnswer && mean_loss_of_count_ > count_ * mean_loss_each_) heads_hold_ = false;
-}
-
 void Certificate::Tally(const Hit& hit) {
   if (taken_ <= tallied_) ++counts_[hit.chance];
   mean_loss_ += kChances[hit.chance];
@@ -63,7 +52,9 @@ void Certificate::Tally(const Hit& hit) {
 
 bool Certificate::Shallow() const {
   if (terms_.caution == Caution::kExact) return true;
-  return head_ <= (terms_.caution == Caution::kAnyLook ? terms_.most_head : kMostFirstHead);
+  // Each ranking has a fixed part, or exclusions could choose which one is deep.
+  const uint64_t heads = own_heads_ == 0 ? head_ : 2 * std::max(head_, own_heads_);
+  return heads <= (terms_.caution == Caution::kAnyLook ? terms_.most_head : kMostFirstHead);
 }
 
 bool Certificate::Tallies() const {
@@ -71,7 +62,7 @@ bool Certificate::Tallies() const {
   // All these counts accept the same rounds, so that each answer is the head of the longer ones.
   if (count_ <= kLeastAnswer && !heads_hold_) return false;
   // The chances of what replicas passed over are not known.
-  return terms_.passed_over == 0 && spares_suffice_ &&
+  return terms_.passed_over == 0 && own_heads_ == 0 && spares_suffice_ &&
          LossBoundWithin(counts_, fatal_, terms_.groups, kLooseChance);
 }
 

@@ -60,8 +60,8 @@ class Certificate {
   void Take(const Hit& hit);  // into the answer
   // One that is excluded, or that the cap skips in a query with exclusions. A query without any gives none.
   void PassOver(const Hit& hit);
-  // The hits that lead each vector's own ranking, and how many more had to be read there.
-  void Reserve(std::span<const ChanceCode> chances, uint64_t more, bool spares_suffice);
+  // The answer also draws on so many vectors' own rankings, none of them deeper than that.
+  void Reserve(uint32_t rankings, uint64_t deepest) { own_heads_ = rankings * (deepest + fatal_); }
 
   // Whether the answer lies no deeper in the ranking than the round's bars allow for.
   bool Shallow() const;
@@ -85,10 +85,10 @@ class Certificate {
   uint32_t tallied_;  // hits are, until the answer has more than this
   uint32_t taken_ = 0;
   uint64_t head_ = 0;
+  uint64_t own_heads_ = 0;
   double mean_loss_each_;  // that a short answer allows for each of its items
   double mean_loss_ = 0;   // of all hits so far
   bool heads_hold_ = true;
-  double mean_loss_of_count_ = 0;  // of those down to the answer's `count`th, and the reserved ones
   ChanceCounts counts_{};
   absl::flat_hash_map<int64_t, OfAValue> values_;
   bool spares_suffice_ = true;

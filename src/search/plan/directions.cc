@@ -72,9 +72,7 @@ Directions::Directions(std::span<const float> vectors, const Sample& sample, std
 Sample::Cut Directions::JointCut(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
                                  const Eligibility* eligible) {
   thread_local std::vector<Sample::Find> finds;
-  thread_local std::vector<std::pair<Sample::Find, float>> own_best;  // each with its threshold
   finds.clear();
-  own_best.clear();
   float threshold = kNoThreshold;
   for (Direction& direction : all_) {
     direction.highest = INFINITY;
@@ -91,9 +89,6 @@ Sample::Cut Directions::JointCut(const Sample& sample, Sample::Goal goal, float 
     const double items = goal.items * own_share_;
     const std::optional<size_t> enough = FindsFor({items, goal.deviations}, cut.best);
     direction.highest = std::min(direction.highest, enough ? cut.best[*enough - 1].score : cut.threshold);
-    if (direction.highest == kNoThreshold) continue;
-    for (const Sample::Find& find : cut.best.first(FindsFor({items, 0}, cut.best).value_or(cut.best.size())))
-      own_best.emplace_back(InCommonUnit(find, direction.scale), direction.highest * direction.scale);
   }
   std::erase_if(finds, [&](const Sample::Find& find) { return !(find.score >= threshold); });
   std::ranges::sort(finds, std::greater(), &Sample::Find::score);
@@ -102,13 +97,6 @@ Sample::Cut Directions::JointCut(const Sample& sample, Sample::Goal goal, float 
   if (const std::optional<size_t> enough = FindsFor(goal, finds)) {
     finds.resize(*enough);
     threshold = finds.back().score;
-  }
-  own_finds_.clear();
-  for (auto [find, own_threshold] : own_best) {
-    if (find.score >= threshold) continue;
-    find.score += threshold - own_threshold;
-    find.given += threshold - own_threshold;
-    own_finds_.push_back(find);
   }
   return {.threshold = threshold, .best = finds};
 }

@@ -50,9 +50,6 @@ class Directions {
     return all_.size() == 1 ? sample.CutAt(goal, share, all_[0].unit, *all_[0].prepared, check, eligible)
                             : JointCut(sample, goal, share, check, eligible);
   }
-  // The finds of that cut that are likely to be among a direction's own best, but lie under its threshold.
-  // Each is raised by as much as its direction's threshold is lower.
-  std::span<const Sample::Find> own_finds() const { return own_finds_; }
 
   // Appends a query for each that can matter, and returns the first one's entry in SectionId::kSiblings, if
   // it needs one.
@@ -69,7 +66,6 @@ class Directions {
   bool several_vectors_;
   double length_ = 0;
   double own_share_ = 0;
-  std::vector<Sample::Find> own_finds_;
 };
 
 }  // namespace genpin

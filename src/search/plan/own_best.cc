@@ -26,7 +26,7 @@ Extent OwnBest::Gather(std::span<const Direction> directions, const Terms& terms
     }
     const bool cut_short = extent.threshold > direction.sent;
     // Any items are the best of a vector of zeros.
-    if (direction.scale > 0 && !Reserve(own, terms, cut_short) && extent.threshold != kNoThreshold)
+    if (direction.scale > 0 && !Reserve(own, terms, extent.passed_over) && extent.threshold != kNoThreshold)
       setback_ = cut_short ? Setback::kLimit : Setback::kFewHits;
     std::ranges::copy_if(own, std::back_inserter(hits),
                          [&](const Hit& hit) { return hit.vector == direction.vector; });
@@ -34,25 +34,10 @@ Extent OwnBest::Gather(std::span<const Direction> directions, const Terms& terms
              joint.passed_over + extent.passed_over};
     ++vector;
   }
-  ForgetUnneeded(hits, terms);
   return joint;
 }
 
-void OwnBest::ForgetUnneeded(std::vector<Hit>& hits, const Terms& terms) const {
-  absl::flat_hash_set<int64_t> answer(terms.count);
-  for (const Hit& hit : reserved_) answer.insert(hit.id);
-  KeepBest(hits, hits.size());
-  for (Hit& hit : hits) {
-    if (answer.size() >= terms.count) {
-      hit.chance = kNoChance;
-    } else if (!terms.excluded(hit.id)) {
-      answer.insert(hit.id);
-    }
-  }
-}
-
-bool OwnBest::Reserve(std::span<Hit> hits, const Terms& terms, bool cut_short) {
-  const size_t tallied = terms.each + terms.spare;
+bool OwnBest::Reserve(std::span<const Hit> hits, const Terms& terms, uint64_t passed_over) {
   size_t taken = 0;
   size_t next = 0;
   for (; next < hits.size() && taken < terms.each; ++next) {
@@ -60,11 +45,9 @@ bool OwnBest::Reserve(std::span<Hit> hits, const Terms& terms, bool cut_short) {
     reserved_.emplace_back(hits[next]).reserved = true;
     ++taken;
   }
-  if (next > tallied) passed_ += next - tallied;
-  if (next - taken > terms.spare) spares_suffice_ = false;
-  for (Hit& hit : hits.first(std::min(tallied, hits.size())))
-    chances_.push_back(std::exchange(hit.chance, kNoChance));
-  return taken == terms.each && (!cut_short || hits.size() >= tallied);
+  ++rankings_;
+  deepest_ = std::max(deepest_, next + passed_over);
+  return taken == terms.each;
 }
 
 void OwnBest::Compose(std::vector<Hit>& best, size_t count) && {

@@ -14,41 +14,32 @@
 
 namespace genpin {
 
-// A query with exclusions tallies so many hits of each vector besides those that it reserves. A loose round
-// bears as many exclusions for each vector.
-inline constexpr uint32_t kSpareOfAVector = 16;
-
+// Not for loose rounds: one item may lead several rankings, so its loss can cost many places.
 class OwnBest {
  public:
   struct Terms {
-    uint32_t count;  // of the answer
     uint32_t each;
-    uint32_t spare;
     absl::FunctionRef<bool(int64_t)> taken_down;
     absl::FunctionRef<bool(int64_t)> excluded;
   };
 
-  // As Directions::Gather. A hit that is tallied here, or that the answer has no room for, arrives in `hits`
-  // without its chance.
+  // As Directions::Gather.
   Extent Gather(std::span<const Direction> directions, const Terms& terms,
                 std::span<std::string_view> replies, std::vector<Hit>& hits);
 
   // If a vector has too few.
   std::optional<Setback> setback() const { return setback_; }
-  void AddTo(Certificate& certificate) const { certificate.Reserve(chances_, passed_, spares_suffice_); }
+  void AddTo(Certificate& certificate) const { certificate.Reserve(rankings_, deepest_); }
   // Turns the best eligible items into the answer: the reserved ones, and the best of the rest.
   void Compose(std::vector<Hit>& best, size_t count) &&;
 
  private:
   // Whether it needed no more than these hits, which are best first.
-  bool Reserve(std::span<Hit> hits, const Terms& terms, bool cut_short);
-
-  void ForgetUnneeded(std::vector<Hit>& hits, const Terms& terms) const;
+  bool Reserve(std::span<const Hit> hits, const Terms& terms, uint64_t passed_over);
 
   std::vector<Hit> reserved_;
-  std::vector<ChanceCode> chances_;
-  uint64_t passed_ = 0;  // hits besides those
-  bool spares_suffice_ = true;
+  uint32_t rankings_ = 0;
+  uint64_t deepest_ = 0;  // the most items that one has down to its last reserved one
   std::optional<Setback> setback_;
 };
 

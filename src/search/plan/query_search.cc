@@ -31,11 +31,10 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
   if (query.selection != nullptr && !query.selection->empty())
     selection_.emplace(*query.selection, wanted(), excluded_.size(), catalog.takedowns() > 0);
-  if (min_per_vector_ > 0)
-    directions_.SeekOwnBest(static_cast<double>(min_per_vector_ + spare_per_vector()) / wanted());
+  if (min_per_vector_ == 0) return;
+  directions_.SeekOwnBest(static_cast<double>(min_per_vector_) / wanted());
+  if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
 }
-
-uint32_t QuerySearch::spare_per_vector() const { return excludes_any() ? kSpareOfAVector : 0; }
 
 Sample::Cut QuerySearch::CutAt(Sample::Goal goal, bool after_exclusions) {
   const bool listed = after_exclusions && !excluded_.empty();
@@ -89,14 +88,8 @@ bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
   return left.estimate() == all.estimate() || left.AtLeast(kDeviationsAfterExclusions) >= needed;
 }
 
-std::optional<uint8_t> QuerySearch::ExtraDepth(Sample::Cut cut, uint32_t shards) const {
-  double crowding = selection_ && selection_->capped() && excludes_any() ? kCrowdingOfSpares : 1;
-  std::vector<Sample::Find> finds(directions_.own_finds().begin(), directions_.own_finds().end());
-  if (!finds.empty()) {
-    for (const Sample::Find& find : finds) crowding += double{find.weight} / wanted();
-    finds.insert(finds.end(), cut.best.begin(), cut.best.end());
-    cut.best = finds;
-  }
+std::optional<uint8_t> QuerySearch::ExtraDepth(const Sample::Cut& cut, uint32_t shards) const {
+  const double crowding = selection_ && selection_->capped() && excludes_any() ? kCrowdingOfSpares : 1;
   const Searcher& searcher = catalog_.searcher;
   return ExtraDepthFor(searcher.loss_table(), cut, wanted(), searcher.GroupsIn(shards), crowding);
 }
@@ -161,8 +154,8 @@ std::optional<Setback> QuerySearch::Settle(std::span<std::string_view> replies, 
   const auto taken_down = [this](int64_t id) { return catalog_.TakenDown(id); };
   const auto excluded = [this](int64_t id) { return Excludes(id); };
   OwnBest own_best;
-  const Extent extent = own_best.Gather(
-      directions_.sent(), {count_, min_per_vector_, spare_per_vector(), taken_down, excluded}, replies, hits);
+  const Extent extent =
+      own_best.Gather(directions_.sent(), {min_per_vector_, taken_down, excluded}, replies, hits);
   const std::optional<Setback> setback = Certify(hits, extent, shards, &own_best);
   if (!setback) std::move(own_best).Compose(hits, count_);
   return setback;

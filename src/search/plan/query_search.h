@@ -79,10 +79,8 @@ class QuerySearch {
   bool Excludes(int64_t id) const { return excluded_.contains(id) || (selection_ && selection_->Seen(id)); }
   bool excludes_any() const { return !excluded_.empty() || (selection_ && selection_->any_seen()); }
 
-  uint32_t spare_per_vector() const;
-
   Sample::Cut CutAt(Sample::Goal goal, bool after_exclusions);
-  std::optional<uint8_t> ExtraDepth(Sample::Cut cut, uint32_t shards) const;
+  std::optional<uint8_t> ExtraDepth(const Sample::Cut& cut, uint32_t shards) const;
   // Whether the cut, which took no notice of the exclusions, will do in spite of them.
   bool Bears(const Sample::Cut& cut, Sample::Goal goal) const;
   // Leaves the answer, and gives the certificate all that ranks above its last. False if that cannot be
