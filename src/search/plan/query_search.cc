@@ -22,7 +22,7 @@ constexpr double kCrowdingOfSpares = 1.25;
 QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Directions directions,
                          bool exact)
     : catalog_(catalog),
-      directions_(std::move(directions)),
+      directions_(directions),
       count_(query.count),
       min_per_vector_(directions_.all().size() > 1 ? query.min_per_vector : 0),
       excluded_(query.excluded.begin(), query.excluded.end()),
