@@ -257,6 +257,9 @@ constexpr Fleet kFleets[] = {{"2x16 60%", 28, 2, 16, 3.3, 1.5, 0.6, Trouble::kNo
                              {"loaders", 28, 2, 16, 3.3, 1.5, 0.6, Trouble::kLoaders},
                              {"16x3 35%", 10, 16, 3, 2.8, 2.4, 0.35, Trouble::kNone},
                              {"16x12 35%", 56, 16, 12, 3.9, 2.4, 0.35, Trouble::kNone},
+                             {"16x12 network", 56, 16, 12, 3.9, 2.4, 0.35, Trouble::kNetwork},
+                             {"16x12 some stop", 56, 16, 12, 3.9, 2.4, 0.35, Trouble::kSome},
+                             {"16x12 loaders", 56, 16, 12, 3.9, 2.4, 0.35, Trouble::kLoaders},
                              {"1x6 72%", 3, 1, 6, 1.5, 3, 0.72, Trouble::kNone}};
 
 }  // namespace
