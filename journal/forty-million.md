@@ -118,7 +118,7 @@ A hedge is due after about 10 ms, so we took the new budget for too tight. Trial
 | | Four with no forfeit, and a tenth sooner | 0.63 |
 
 So [the storms](hedge-storms.md) are real, and the budget is what prevents them. Sooner second hedges only spent it faster. It merely needed a little more in reserve: we suppose that one stall of a gateway makes all of its frames late and empties every set's.
-We took the best of six variants on the trial that chose it, so 0.20% is likely a little kind. The storms' simulation was not run again with four.
+We took the best of six variants on the trial that chose it, so 0.20% is likely a little kind. [The storms' simulation](hedge-storms.md#saving-four) later agreed.
 
 ### The whole cluster, at 62285e4
 

@@ -39,6 +39,19 @@ Declining at the replica did about as well, but needs a limit in ms for each cat
 At 16 sets, the slowest 1% waited 17 to 23 ms for the hedge that answered. We suspected the patience. Under a budget by set, hedging a fifth sooner raised p99 from 28 to 33 ms, or to 29 with half as much budget again, and leaving out the allowance for queues changed nothing there.
 With six copies at 72%, leaving it out tripled the late share. So both stay.
 
+## Saving four
+
+The built rule was played again with both savings, and with the fleet of 40M items: 56 gateways, and 16 sets of 12 at 35%. The switch is `BUILT=1`.
+
+| Fleet | Saves | No trouble | All packets wait | A quarter stop | All lose speed |
+|---|---|---|---|---|---|
+| 2 sets of 16 | 2 | 0.33 | 3.4 | 1.5 | 3.1 |
+| | **4** | 0.37 | 4.1 | 2.1 | 5.0 |
+| 16 sets of 12 | 2 | 0.23 | 2.2 | 1.3 | 0.61 |
+| | **4** | 0.06 | 2.3 | 0.67 | 0.56 |
+
+So the simulation agrees with the machines that four suit wide rows. They cost the narrow, busier fleet up to 60% more late answers under trouble, which is still far from the storms' 18 to 30%.
+
 ## What is left
 
 - That the cluster's bursts were such storms is shown only in this simulation. [Later trials on machines](forty-million.md) made storms by taking the budget away, and raised the savings from two to four.

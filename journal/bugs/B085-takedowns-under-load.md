@@ -35,6 +35,21 @@ In three runs in turn with 0.5.0, p99 was 44, 30 and 27 ms against 78, 35 and 59
 **Later runs were worse.** In three, on different commits, 2, 1 and 0% of requests timed out and 15, 18 and 9% took over 100 ms. In the last, the two cores were 95% busy: 43% scanning, 20% in the gateway's workers, lanes and towers,
 and 14% in etcd. So the stream still fills what the requests leave, and no one function takes over 8%.
 
+**A fourth fix.** The popular items are only a ninth of the catalog, so the sample had no mask, and each plan looked thousands of them up. Now a list of any length gets a mask once searches have met as many of its items as the sample has.
+The gateway's workers then took 7% of the two cores in place of 14% (one profile each). `SearchTest.AShortTakedownListGetsAMaskOnlyOnceSearchesKeepMeetingIt` fails without it.
+The gain in latency is within the noise: in turn with d9bc4c2 on a busy machine, 7, 2 and 15% took over 40 ms against 7, 6 and 19%. None was refused, and at most 3% took over 100 ms.
+
+**The rest of the stream's cost is etcd's.** One cluster took turns at these, three times for 10 s:
+
+| | Over 40 ms |
+|---|---|
+| No stream | 0.5, 0, 0.6% |
+| The stream, with etcd's three members on the two serving cores | 7.5, 10.1, 14.6% |
+| The stream, with etcd on other cores | 0, 0.9, 0.5% |
+
+So it is open only where etcd shares cores that requests fill. They fill them because a user's next best items lie in the bulk of the catalog, and take a replica 3.7 ms in place of 1.
+Skipping tiles that are wholly taken down saved no visit. We also suspected that scanning threads yield too much to etcd. Taking turns each second, 3.3% were late as built, 2.0% if every yield was made up for, and 2.9% with no yields, which is noise.
+
 **What remains.** With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). On c38bc63 it was 148 against 84, and 0.5%. A profile shows the cost in looking each hit up in the long list,
 which exactness needs. In a run at 7,000 requests/s, all 34 misses were in the first 50 ms of traffic, and the next 5 s had none. A count of work would show neither fault, so neither has an expected failure.
 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
