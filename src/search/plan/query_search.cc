@@ -25,7 +25,7 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
       directions_(directions),
       count_(query.count),
       min_per_vector_(directions_.all().size() > 1 ? query.min_per_vector : 0),
-      excluded_(query.excluded.begin(), query.excluded.end()),
+      excluded_(query.excluded),
       // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
       limit_(wanted() + excluded_.size() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "base/chained_ids.h"
 #include "base/id_set.h"
 #include "search/plan/certificate.h"
 #include "search/plan/directions.h"
@@ -93,7 +93,7 @@ class QuerySearch {
   Directions directions_;
   uint32_t count_;
   uint32_t min_per_vector_;  // 0 with one vector
-  absl::flat_hash_set<int64_t> excluded_;
+  ChainedIds excluded_;
   std::optional<SelectionPlan> selection_;
   double surplus_ = 1;  // ask for this many times the wanted items
   uint32_t limit_;
