@@ -163,6 +163,8 @@ struct NodeOptions {
   Security security;
   // Frees what the role keeps only for speed. Called when a load does not fit, or the limit is lowered.
   std::function<void()> free_idle_memory = [] {};
+  // How long serving needs a load in the background to sleep, after that has computed for so long.
+  std::function<Duration(Duration)> loader_rest = [](Duration) { return Duration(); };
   PeerMethods peer_methods;  // the role's own
   // What the role keeps beside the generations, and cannot free.
   std::function<uint64_t()> other_memory = [] { return 0; };

@@ -23,6 +23,10 @@ class RunningReplica final : public Replica {
       const absl::MutexLock lock(mutex_);
       if (service_) service_->FreeIdleMemory();
     };
+    options.loader_rest = [this](Duration cpu) {
+      const absl::MutexLock lock(mutex_);
+      return service_ ? LoaderRest(cpu, service_->queueing()) : Duration();
+    };
     options.memory_for_shard = std::bind_front(&ScanBackEnd::MemoryToLoad, &back_end_);
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
     ASSIGN_OR_RETURN(store_, OpenStore(options.store));

@@ -153,7 +153,8 @@ void ScanQueue::Work() {
     mutex_.lock();
     scan.Finish(slice, began, now, ended);
     if (&scan == &scans_.front() && !ended.empty()) {
-      turns_.NoteQueueing(ended.back().scan.queued);
+      queueing_ = ended.back().scan.queued;
+      turns_.NoteQueueing(queueing_);
       turns_.NotePass(now - ended.back().scan.arrived);
     }
     scan.Expire(now, ended);
@@ -169,7 +170,7 @@ void ScanQueue::Work() {
     // The network and a loader get their turn now, and not while this thread holds a slice that frames wait
     // for. But each yield gives a loader a whole turn, whatever its priority, and so most of the core.
     before_yield -= now - began;
-    if (before_yield > Duration()) continue;
+    if (!YieldsAfter(now - began, before_yield) || !NextPriority()) continue;
     mutex_.unlock();
     const Instant left = BootClock::now();
     sched_yield();

@@ -36,6 +36,9 @@ class ScanQueue {
   // The share of its cores that have lately scanned for requests. It is of wall time, so a core that is
   // shared or throttled counts as busier.
   double busy() const { return busy_; }
+  // What a lighter load would have saved the ordinary frame that ended last. It takes no lock, so a thread of
+  // low priority may ask.
+  Duration queueing() const { return queueing_; }
 
  private:
   void Work();
@@ -56,6 +59,7 @@ class ScanQueue {
   const std::function<size_t()> memory_;
   ReplicaMetrics& metrics_;
   std::atomic<double> busy_ = 0;
+  std::atomic<Duration> queueing_{};
 
   absl::Mutex mutex_;
   absl::CondVar idle_;

@@ -40,6 +40,7 @@ class ScanService {
   void Drain();
   // Frees what it keeps only for speed.
   void FreeIdleMemory() { queue_.FreeScanners(); }
+  Duration queueing() const { return queue_.queueing(); }
 
  private:
   void OnFrame(const std::shared_ptr<Channel>& channel, const Frame& request);

@@ -15,6 +15,8 @@ constexpr Duration kHarmless = std::chrono::milliseconds(3);
 constexpr Duration kLongPass = std::chrono::milliseconds(9);
 // A slice that seems to have taken longer has stood still, which is the fault of no priority.
 constexpr Duration kLongestSlice = std::chrono::milliseconds(50);
+// For each second that a loader computes. A rollout must end under overload too.
+constexpr double kMostRest = 3;
 
 }  // namespace
 
@@ -32,6 +34,21 @@ Duration ScanTurns::ScanAfterYield(Duration away) const {
   return std::min(away, kLongestSlice) * (queued_ == Duration() ? 1
                                           : queued_ < kHarmless ? 3
                                                                 : kOnePartIn[1]);
+}
+
+// A few long slices would outlast the kernel's turn, and lose the core while frames wait for it.
+bool YieldsAfter(Duration slice, Duration left_to_scan) {
+  constexpr Duration kLongSlice = std::chrono::milliseconds(1);
+  return slice >= kLongSlice || left_to_scan <= Duration();
+}
+
+// Its low priority is not enough. The kernel is slow to move a waiting thread to a core that is not idle, so
+// a loader keeps a whole core while two scanning threads share another. See
+// journal/loading-beside-the-scan.md.
+Duration LoaderRest(Duration cpu, Duration queued) {
+  const double rest =
+      std::clamp(std::chrono::duration<double>(queued - kHarmless) / kHarmless * 2, 0., kMostRest);
+  return std::chrono::duration_cast<Duration>(std::min(cpu, kLongestSlice) * rest);
 }
 
 Duration ScanTurns::Earned(size_t priority, Duration by_higher) const {

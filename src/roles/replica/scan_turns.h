@@ -31,4 +31,10 @@ class ScanTurns {
   Duration pass_{};
 };
 
+// Whether a thread yields after a `slice`, with so much left of its ScanAfterYield.
+bool YieldsAfter(Duration slice, Duration left_to_scan);
+
+// How long a loader sleeps after it has taken so much `cpu`, while ordinary frames are `queued` for so long.
+Duration LoaderRest(Duration cpu, Duration queued);
+
 }  // namespace genpin

@@ -5,6 +5,7 @@
 namespace genpin {
 namespace {
 
+using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 // Of 1,000 slices, while all have work.
@@ -37,6 +38,21 @@ TEST(ScanTurns, YieldsGiveALoaderHalfOfTheTimeAtMostAndLessOnceFramesQueue) {
   turns.NoteQueueing(milliseconds(10));
   EXPECT_EQ(turns.ScanAfterYield(milliseconds(3)), milliseconds(24));
   EXPECT_LT(turns.ScanAfterYield(std::chrono::seconds(8)), std::chrono::seconds(1));
+}
+
+TEST(ScanTurns, OnlyShortSlicesGoOnWithoutAYield) {
+  EXPECT_FALSE(YieldsAfter(microseconds(300), milliseconds(9)));
+  EXPECT_TRUE(YieldsAfter(microseconds(300), {}));
+  EXPECT_TRUE(YieldsAfter(milliseconds(2), milliseconds(9)));
+}
+
+TEST(LoaderRest, BeginsOnlyWhenFramesQueueAndNeverStopsALoad) {
+  constexpr milliseconds kPiece(2);
+  EXPECT_EQ(LoaderRest(kPiece, milliseconds(0)), Duration());
+  EXPECT_EQ(LoaderRest(kPiece, milliseconds(3)), Duration());
+  EXPECT_EQ(LoaderRest(kPiece, milliseconds(6)), 2 * kPiece);
+  EXPECT_EQ(LoaderRest(kPiece, milliseconds(900)), 3 * kPiece);
+  EXPECT_LT(LoaderRest(std::chrono::seconds(8), milliseconds(900)), milliseconds(200));
 }
 
 TEST(ScanTurns, CostlyFramesGetLessAsPassesGrowLongThoughNothingQueues) {

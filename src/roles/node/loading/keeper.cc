@@ -426,7 +426,8 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
   }
   const auto cancelled = [&] { return withdrawn() || urgent() || lost(); };
   const auto rest = [this](Duration cpu) {
-    return node_.answers_a_second > 0 ? brake_.RestAfter(cpu, BootClock::now()) : Duration();
+    if (node_.answers_a_second == 0) return Duration();
+    return std::max(brake_.RestAfter(cpu, BootClock::now()), node_.options.loader_rest(cpu));
   };
   InTheBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled, .rest = rest}, [&] {
     stall_watch_.WatchThisThread();
