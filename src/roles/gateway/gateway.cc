@@ -104,14 +104,15 @@ class Pipeline final : public CandidateSource {
     ThreadShedder().NoteLife(live_.intake.Add(call, node_.request_life()));
   }
 
-  // Sizes the groups for the serving tower. Thread-safe.
+  // Sizes the groups for the serving tower and catalog. Thread-safe.
   void FollowTower() {
-    constexpr absl::Duration kForThreshold = absl::Microseconds(30);
     const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
     if (serving == nullptr) return;
-    const Tower& tower = *static_cast<const GatewayGeneration&>(*serving).tower;
+    const auto& generation = static_cast<const GatewayGeneration&>(*serving);
+    const Tower& tower = *generation.tower;
     live_.intake.ExpectPlanning(
-        absl::ToChronoNanoseconds(absl::Seconds(tower.usual_seconds()) + (tower.vectors() * kForThreshold)),
+        absl::ToChronoNanoseconds(absl::Seconds(tower.usual_seconds())) +
+            (static_cast<int>(tower.vectors()) * generation.searcher->sample().CutTime()),
         scatter_.pooled());
   }
 

@@ -11,9 +11,15 @@ void Ranking::SortRoughly() {
   places_.resize(size);
   close_.clear();
   if (size == 0) return;
-  const uint32_t least = std::ranges::min(keys_);
+  // The library's functions are not vectorised.
+  uint32_t least = UINT32_MAX;
+  uint32_t most = 0;
+  for (const uint32_t key : keys_) {
+    least = std::min(least, key);
+    most = std::max(most, key);
+  }
   const int place_bits = std::bit_width(size);
-  const int dropped = std::max(0, place_bits - std::countl_zero(std::ranges::max(keys_) - least));
+  const int dropped = std::max(0, place_bits - std::countl_zero(most - least));
   for (uint32_t i = 0; i < size; ++i) places_[i] = ((keys_[i] - least) >> dropped << place_bits) | i;
   hwy::VQSort(places_.data(), size, hwy::SortAscending());
   for (uint32_t first = 0, end = 1; first < size; first = end++) {

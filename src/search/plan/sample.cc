@@ -98,16 +98,19 @@ class Sample::Search {
   size_t VisitTiles(size_t guesses, IdCheck check) {
     passed_.count = 0;
     size_t next = 0;
-    size_t fetched = 0;
+    for (size_t first = 0; first < kFetchedAhead; ++first) FetchCodes(first);
     const auto patience = static_cast<float>(patience_);
     for (float left = patience; next < order_.size() && left > 0; ++next) {
-      while (fetched < std::min(order_.size(), next + 1 + kFetchedAhead)) FetchCodes(TileAt(fetched++));
       LookAt(TileAt(next), Threshold() == kNoThreshold && next >= guesses);
-      const float earned = patience * ScoreRows(check) / sample_->mean_weight_;
+      ScoreRows();
+      FetchRows();
+      FetchCodes(next + kFetchedAhead);
+      const float earned = patience * AddFinds(check) / sample_->mean_weight_;
       left = Threshold() == kNoThreshold ? patience : std::min(patience, left - 1 + earned);
       std::swap(passed_, passing_);
     }
-    ScoreRows(check);
+    ScoreRows();
+    AddFinds(check);
     return next;
   }
 
@@ -150,7 +153,9 @@ class Sample::Search {
     return NeededLevel(order_[last].value) + 1;
   }
 
-  void FetchCodes(size_t number) const {
+  void FetchCodes(size_t place) {
+    if (place >= order_.size()) return;
+    const size_t number = TileAt(place);
     const CodedTile tile = tiles().Coded(number, eligible_->HiddenIn(number));
     __builtin_prefetch(tile.classes);
     __builtin_prefetch(tile.hidden);
@@ -169,15 +174,19 @@ class Sample::Search {
     passing_.tile = number;
     passing_.count =
         LookAtTile(tile, sample_->plan_, {&visitor, 1}, &query_->coded, ahead_, passing_.all.data()).pairs;
+  }
+
+  void FetchRows() const {
     const size_t width = ByteWidth(tiles().dim());
     for (const Pair& pair : std::span(passing_.all).first(passing_.count)) {
-      FetchSoon(tiles().Rows(number) + (pair.item * width), static_cast<ptrdiff_t>(width));
+      FetchSoon(tiles().Rows(passing_.tile) + (pair.item * width), static_cast<ptrdiff_t>(width));
     }
   }
 
-  // Returns the weight of those that are now among the best.
-  float ScoreRows(IdCheck check) {
-    if (passed_.count == 0) return 0;
+  // Leaves the finds, and asks for their weights.
+  void ScoreRows() {
+    finds_ = 0;
+    if (passed_.count == 0) return;
     const Tiles::Tile& tile = tiles().all()[passed_.tile];
     const float slack =
         LikelySlack(tiles().dim()) * (tile.rounding.error + (query_->rounding.error * tile.rounding.longest));
@@ -187,19 +196,25 @@ class Sample::Search {
     std::array<int32_t, kPadding> start;
     FindStarts({&need, 1}, {&query_->inverse_scale, &no_error, &query_->rounding.sum, 0},
                {tile.rounding.scale}, start.data());
-    const size_t kept =
-        TestPairs({tiles().Rows(passed_.tile), ByteWidth(tiles().dim()), &query_->bytes, start.data()},
-                  std::span(passed_.all).first(passed_.count), ahead_, margins_.data());
-    for (const Pair& pair : std::span(passed_.all).first(kept))
-      __builtin_prefetch(&sample_->places_[(passed_.tile * kTileItems) + pair.item]);
-    float found = 0;
-    for (size_t i = 0; i < kept; ++i) {
+    finds_ = TestPairs({tiles().Rows(passed_.tile), ByteWidth(tiles().dim()), &query_->bytes, start.data()},
+                       std::span(passed_.all).first(passed_.count), ahead_, margins_.data());
+    for (size_t i = 0; i < finds_; ++i) {
       const int64_t product = int64_t{margins_[i]} - start[0] - (kRowBias * query_->rounding.sum);
       const float score = base + (static_cast<float>(product) / query_->inverse_scale * tile.rounding.scale);
-      const size_t place = (passed_.tile * kTileItems) + passed_.all[i].item;
-      if (!(score > Threshold()) || (check && !(*check)(sample_->places_[place].id))) continue;
-      leaders_.Add({static_cast<uint32_t>(place), score, slack, sample_->places_[place].weight});
-      found += sample_->places_[place].weight;
+      found_[i] = {static_cast<uint32_t>((passed_.tile * kTileItems) + passed_.all[i].item), score, slack};
+      __builtin_prefetch(&sample_->places_[found_[i].place].weight);
+    }
+  }
+
+  // Returns the weight of those that are now among the best.
+  float AddFinds(IdCheck check) {
+    float found = 0;
+    for (Leaders::Entry find : std::span(found_).first(finds_)) {
+      const Place& place = sample_->places_[find.place];
+      if (!(find.score > Threshold()) || (check && !(*check)(place.id))) continue;
+      find.weight = place.weight;
+      leaders_.Add(find);
+      found += find.weight;
     }
     leaders_.Tighten();
     return found;
@@ -221,6 +236,8 @@ class Sample::Search {
   Pairs passing_;
   Pairs passed_;
   std::array<int32_t, kTileItems + kPadding> margins_;
+  std::array<Leaders::Entry, kTileItems> found_;
+  size_t finds_ = 0;  // of those
 };
 
 absl::StatusOr<Sample> Sample::Build(const Items& items, const pb::SearchSettings& settings,
@@ -238,7 +255,9 @@ absl::Status Sample::FillPlaces(const Items& items) {
   const bool known = !items.sampling.lists.empty();
   const std::span lists = known ? items.sampling.lists : items.runs;
   lists_ = ViewOf(known ? items.sampling.centroids : items.centroids, items.dim);
-  places_.resize(tiles_.items().size());
+  ASSIGN_OR_RETURN(memory_, Pages::Allocate(tiles_.items().size() * sizeof(Place)));
+  std::span memory = memory_.bytes();
+  places_ = Carve<Place>(memory, tiles_.items().size());
   return ParallelTry(tiles_.all().size(), [&](size_t tile) {
     const std::span members = tiles_.items().subspan(tile * kTileItems, kTileItems);
     RowMajor<double> residuals =
@@ -269,6 +288,12 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
   for (size_t run = 0; run < tiles_.runs().size(); ++run)
     centroids_.push_back(RowOf(tiles_.centroids(), run).data());
   plan_.ShareBars(rotation_.dim());
+}
+
+// It visits about twice as many tiles as its patience.
+Duration Sample::CutTime() const {
+  constexpr Duration kVisit = std::chrono::nanoseconds(1500);
+  return 2 * static_cast<int>(std::max(kLeastPatience, patience_)) * kVisit;
 }
 
 Sample::Cut Sample::CutAt(Goal goal, float share, std::span<const float> unit,

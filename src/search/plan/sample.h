@@ -10,6 +10,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "base/clock.h"
 #include "search/codes/messages.h"
 #include "search/codes/prepared_queries.h"
 #include "search/codes/tiles.h"
@@ -41,6 +42,9 @@ class Sample {
   const Tiles& tiles() const { return tiles_; }
   // As the index was built. They only guide thresholds, so later changes need not show.
   const AttributeIndex& attributes() const { return attributes_; }
+
+  // About what a CutAt takes. A larger catalog is worth a longer search.
+  Duration CutTime() const;
 
   struct Goal : HeadCount::Goal {
     // Whether most of the best items may be ineligible. Those sought then stand out less, and in more tiles.
@@ -92,7 +96,8 @@ class Sample {
   float mean_weight_;
   std::vector<float> weights_;  // by item
   Matrix lists_;                // the shards' centroids
-  std::vector<Place> places_;
+  Pages memory_;
+  std::span<Place> places_;
   std::vector<const float*> centroids_;  // in tiles_, by run
   std::vector<float> tie_breaker_;
   float cosine_spread_;

@@ -9,8 +9,8 @@ namespace genpin {
 namespace {
 
 // A smaller group costs more in waking its worker than it saves, and a larger one holds that for too long.
-constexpr std::chrono::microseconds kGroupTime{1500};
-constexpr size_t kSmallestGroup = 6;
+constexpr std::chrono::microseconds kGroupTime{750};
+constexpr size_t kSmallestGroup = 4;
 constexpr size_t kLargestGroup = 16;
 
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
@@ -76,7 +76,7 @@ void Batcher::CutIntoGroups(Alike whole, std::vector<Tickets>& groups) const {
 }
 
 void Batcher::ExpectPlanning(Duration each, bool pooled) {
-  usual_group_ = std::clamp<size_t>(kGroupTime / each, kSmallestGroup, kLargestGroup * (pooled ? 2 : 1));
+  usual_group_ = std::clamp<size_t>(kGroupTime / each, kSmallestGroup, kLargestGroup) * (pooled ? 2 : 1);
 }
 
 }  // namespace genpin

@@ -108,6 +108,17 @@ TEST_F(Intakes, GroupsGoByTheTimeThatPlanningTakes) {
   EXPECT_EQ(groups_for(2, kQuick, false), 1);
 }
 
+TEST_F(Intakes, IdleWorkersShareASmallBatchThatIsSlowToPlan) {
+  const auto groups_for = [&](Duration each) {
+    Batcher batcher(4);
+    batcher.ExpectPlanning(each, false);
+    for (int i = 0; i < 12; ++i) batcher.Add({std::make_shared<SilentCall>(), &request, {}}, false);
+    return batcher.Take({}, {}).size();
+  };
+  EXPECT_EQ(groups_for(std::chrono::microseconds(50)), 1);
+  EXPECT_EQ(groups_for(std::chrono::microseconds(190)), 3);
+}
+
 TEST_F(Intakes, OnlyWhatTakesFarLongerThanUsualRaisesASendersPrice) {
   const auto run = [&](const net::Peer& sender, double seconds, double usual_seconds) {
     for (int i = 0; i < 100; ++i) {
