@@ -21,8 +21,10 @@ RowMajor<double> ResidualsOf(const Items& items, std::span<const uint32_t> some,
   RowMajor<double> residuals = RowMajor<double>::Zero(std::ssize(some), static_cast<Eigen::Index>(items.dim));
   for (Eigen::Index i = 0; i < residuals.rows(); ++i) {
     if (some[i] == Places::kPadded) continue;
-    residuals.row(i) = ViewOf(items.rows, items.dim).row(some[i]).template cast<double>() -
-                       ViewOf(items.centroids, items.dim).row(list_of(some[i])).template cast<double>();
+    // Eigen's cast goes through the stack, which takes longer than the rotation.
+    const float* const row = &items.rows[size_t{some[i]} * items.dim];
+    std::transform(row, row + items.dim, &items.centroids[size_t{list_of(some[i])} * items.dim],
+                   residuals.row(i).data(), std::minus<double>());
   }
   return residuals;
 }

@@ -49,8 +49,13 @@ void WidenHalves(const hwy::float16_t* halves, size_t count, float* out) {
   for (; i < count; ++i) out[i] = hwy::F32FromF16(halves[i]);
 }
 
-void WidenBytes(const int8_t* __restrict bytes, size_t count, float* __restrict out) {
-  for (size_t i = 0; i < count; ++i) out[i] = bytes[i];
+void WidenBytes(const int8_t* bytes, size_t count, float* out) {
+  constexpr hn::RebindToSigned<decltype(kFloats)> kInts;
+  constexpr hn::Rebind<int8_t, decltype(kFloats)> kBytes;
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes)
+    hn::StoreU(hn::ConvertTo(kFloats, hn::PromoteTo(kInts, hn::LoadU(kBytes, bytes + i))), kFloats, out + i);
+  for (; i < count; ++i) out[i] = bytes[i];
 }
 
 }  // namespace
