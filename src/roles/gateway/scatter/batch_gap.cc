@@ -9,8 +9,8 @@ using std::chrono::microseconds;
 
 constexpr Duration kShortest = microseconds(250);
 constexpr Duration kLongest = microseconds(6000);
-// Once passes are long, a small part of one is worth the larger batches. Twice that is, where the CPU that
-// they save goes to the scan.
+// Once passes are long, a small part of one is worth the larger batches. More is, where the CPU that they
+// save goes to the scan.
 constexpr Duration kLongestForPasses = microseconds(1500);
 // Frames must take over neither the gateway's lanes, nor the cores that replicas share.
 constexpr Duration kFrameOnALane = microseconds(60);
@@ -28,8 +28,8 @@ Duration GapBetweenBatches(const BatchCosts& costs) {
     const double share = over > 0 ? static_cast<double>(costs.frames) / static_cast<double>(over) : 0;
     return std::chrono::duration_cast<Duration>(each * share);
   };
-  const Duration for_passes =
-      std::min(costs.patience / 8, kLongestForPasses) * (costs.pooled_cores > 0 ? 2 : 1);
+  const Duration for_passes = costs.pooled_cores > 0 ? 2 * std::min(costs.patience / 5, kLongestForPasses)
+                                                     : std::min(costs.patience / 8, kLongestForPasses);
   return std::min(kLongest,
                   std::max({kShortest, for_passes, spread(kFrameOnALane, costs.lanes),
                             spread(kFrameOnAPooledCore, costs.pooled_cores),

@@ -18,6 +18,14 @@ TEST(BatchGap, QuickRoundsLargeGatewaysAndNarrowRowsWaitLittle) {
   EXPECT_LE(GapBetweenBatches({.frames = 2, .cores = 4, .patience = 8ms}), 1ms);
 }
 
+TEST(BatchGap, IsLongerWhereTheScanGetsTheCpuThatItSaves) {
+  BatchCosts costs{.frames = 4, .lanes = 4, .cores = 32, .patience = 6ms};
+  EXPECT_LT(GapBetweenBatches(costs), 1ms);
+  costs.pooled_cores = 32;
+  EXPECT_GT(GapBetweenBatches(costs), 2ms);
+  EXPECT_LT(GapBetweenBatches(costs), costs.patience / 2);
+}
+
 TEST(BatchGap, LeavesMostOfADeadline) {
   EXPECT_LE(GapBetweenBatches({.frames = 1000, .pooled_cores = 2, .patience = 1s}), 10ms);
 }
