@@ -133,7 +133,8 @@ class Benchmark:
         flags, directory = self._flags, self._out / "cluster"
         shutil.rmtree(directory, ignore_errors=True)
         gateways, copies, hosts = (1, 1, 1) if smallest else (flags.gateways, flags.replicas, flags.hosts)
-        extra = ["--gateways", gateways, *["--tls"] * flags.tls]
+        # In narrower rows, many processes would hold more copies than were asked for.
+        extra = ["--row-width", flags.shards, "--gateways", gateways, *["--tls"] * flags.tls]
         with local_cluster(
             directory, flags.shards, copies, *extra, hosts=hosts, indexes=self._indexes
         ) as cluster:
