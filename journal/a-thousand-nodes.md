@@ -23,6 +23,27 @@ A publish spent 4 s in the command, 14 s until the nodes were ready, 8 s in the 
 
 The store was read 2.2 times over before, because each shard's reader also read the 255 kB manifest. An order now names a peer that has it. Sending all of a set's shards to one reader would have saved less, and made that reader the rollout's pace.
 
+### Again, with canaries, models and the item log in the controller
+
+One run of 01e9214a, in the same way. The cluster had one model and added no items.
+
+| Step | Seconds | Generations read from the store | Cores of the busiest etcd |
+|---|---|---|---|
+| Idle | | | 0.97 |
+| Publish | 38.6 | 1.14 | 1.37 |
+| with no controller for 30 s | 68.3 | 1.15 | 1.30 |
+| with the leading controller killed | 43.2 | 1.02 | 1.43 |
+| with etcd's leader killed | 41.0 | 1.12 | 1.28 |
+| with a zone killed | 38.8 | 1.47 | 1.13 |
+| Rollback | 20.5 | | 1.60 |
+| Takedown | 7.1 | | 1.22 |
+| A shard is served again after all its 54 copies are killed | 6.9 | | 1.52 |
+
+Of 6,553 requests, 2 were refused, in the rollback, and 139 were partial, all while that shard was lost. The checker found no wrong answer. p50 was 7 ms and p99 138 ms, and 777 ms in the rollback.
+An idle gateway took 0.019 cores and 179 sockets, against 0.014 and 156 among 250 nodes. The first publish took 31 s, and 2.6 cores of the busiest etcd.
+
+Publishes were 2 to 6 s slower than before, which one run cannot tell from noise. With a zone killed, the store's readings came close to the aim of 1.5. We guess that the killed nodes had read files that others then read again.
+
 ## The question for separate machines
 
 On one machine a lost zone is killed, so its sockets answer with a reset at once, etcd writes to memory, and nothing uses TLS. Nodes that share a host also take turns at a rollout.

@@ -39,6 +39,9 @@ A later build dealt the same 1.6M items at random, so the choice is on an edge t
 | 1 | 1.55, 1.09, 1.16, 1.24 | 1.27 |
 | 2, on another export | 1.21, 1.05, 0.98, 0.90 | 1.01 |
 | 3 | 1.15, 1.20, 1.05, 1.06 | 1.10 |
+| 4, later, at 3,500 a second on three cores | 1.16, 1.08, 1.07, 1.08 | 1.10 |
+
+Replicas fill their spare time with shorter passes, so at a fixed rate these ratios may be too low. The search alone is the stricter figure.
 
 ## Options that lost
 

@@ -79,6 +79,9 @@ Three later runs had 13 cores, shared with other work, at 3,000 requests a secon
 
 Each began with an empty log, and the worst acknowledgement took 0.71 s, so the 2.97 s did not come back. The machine's load average was 28, 44 and 98 at their ends, and only the first says much about requests.
 
+One more run on three crowded cores, with a directory, came after [B1626](bugs/B1626-cut-off-relays-delayed-the-log.md). At 1,000 and 10,000 a second, additions were acknowledged in 0.44 s, and served in 0.48 and 0.46 s.
+The requests' p99 was 12 ms without additions, and 28 and 47 ms with them.
+
 ## What was checked
 
 - `tools/chaos_items.py` checks a record through cutovers, rollbacks, kills, pauses, wiped disks, cut links and outages of the store. Seeds 1 to 3 had 1,196 uploads, 43 changes and 15,639 answers held against brute force, with no fault found.

@@ -49,12 +49,13 @@ For 70 s both models publish and roll back, items are taken down and the shares 
 
 | Planted mistake | Seeds that find it |
 |---|---|
-| Reading the markers of `default` renews every model's permit | 21 of 150 |
-| Routes are only read from etcd | 15 of 150 |
+| Reading the markers of `default` renews every model's permit | 17 of 150 |
+| The store renews a permit without the routes being read | 39 of 150 |
 | Another model's pin does not need the permit of `default`, so takedowns miss it | 26 of 300 |
 | An arm that shrinks keeps its lowest places, as before B1580 | 225 of 300 |
 
-The first two are tests, and the others were edits of the source. Two of the first 100 seeds failed by the story's own fault: it allowed 90 s for healing, and a publish rightly waits up to 120 s for a clean-up that was cut off.
+Those seeds ran before it checked that no request goes by a route that has been replaced. We had taken that for no promise, and so it missed [B1621](bugs/B1621-route-set-returned-early.md). With that check, 300 seeds pass.
+The first two mistakes are tests, and the others were edits of the source. Two of the first 100 seeds failed by the story's own fault: it allowed 90 s for healing, and a publish rightly waits up to 120 s for a clean-up that was cut off.
 
 ## What a 5% arm costs
 
@@ -70,6 +71,20 @@ The first two are tests, and the others were edits of the source. Two of the fir
 The arm's means are 9% and 4% higher, and the canary's 4% and 2%. All of that is within the spread, so this only rules out a large cost at this size. We had expected far more, since each generation needs passes of its own.
 The cost should be highest where many requests share a pass, at the peak rate over 40M items, and that is not measured. The shares were 4.81% to 5.25%, and the checker passed every run.
 
+### At 2M items
+
+That table hides the cost: a replica spends its spare time on shorter passes, so its CPU is the same with an arm as without. The cost shows in the latency, and in the peak.
+Two runs of `bench/arms.py --seconds 6 --turns 4`, with the whole cluster and the generator on three cores of a machine with a load average of 30 to 70:
+
+| | p50 at 1,000/s, ms | At 3,000/s | At 5,000/s | Answered of 8,000/s |
+|---|---|---|---|---|
+| A second model that gets no requests | 4.0 to 6.4 | 6.3 to 7.8 | 8.0 to 10.0 | 8,000, 6,670, 6,620, 6,160 |
+| A 5% arm, in turns with the row above | 5.2 to 5.8 | 9.0 to 11.1 | 16.4 to 33.5 | 6,920, 5,790, 6,670, 5,070 |
+| A 5% canary, afterwards | 3.4 to 5.9 | 8.4 to 11.1 | 16.2 to 20.9 | 5,270, 5,850, 5,510, 6,300 |
+
+So a 5% arm took about 11% off the peak, and a canary 16%. At under half of the peak p50 rose by half, and at three quarters it doubled. There the arm also refused 3% and 10% in two of its four turns.
+The arm's few requests take passes of their own, and the others probably wait behind them. The checker passed every turn.
+
 ## What one model costs
 
 The commits before and after each change took six turns at 4,000 requests/s on 20,000 items, where the request path is most of the cost. They ran on the same two cores of a busy machine. CPU microseconds a request:
@@ -80,6 +95,9 @@ The commits before and after each change took six turns at 4,000 requests/s on 2
 | Models and routes | 242 (209 to 258) | 249 (235 to 257) |
 
 Each is 3% higher, which is within the spread. The replica's part rose as much with canaries, which changed nothing on its path, so we take this for noise. A quiet machine has not confirmed that.
+
+Later, 0.5.0 and a build from just before 6bd42ed9 took 24 turns each of that load, in alternating order, with all answers' flags and a sample of their items checked. The medians were 323 µs (268 to 415) and 275 (151 to 333).
+The mean ratio of a pair was 0.83 ± 0.04, at two standard errors: 0.73 for the gateway and 0.93 for the replica. So one model costs less than in the last release. That includes all other changes, and does not isolate the 3%.
 
 ## What remains
 

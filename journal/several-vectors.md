@@ -89,6 +89,9 @@ and 10 ms as JSON.
 
 Left to do: every vector is rotated for every group, however high its threshold, which is 12% of a request with four. A vector that can reach no tile could skip that, as could a look-up's query.
 
+A second run (seed 378249546, three crowded cores) agreed. As multiples of one vector, with the range of five turns: four interests 2.44 (2.39 to 2.62), with `min_per_vector` 3.35 (3.07 to 3.41),
+four callers' vectors 2.77 (2.35 to 2.84), and four liked items 3.14 (2.54 to 3.70).
+
 ## What was checked
 
 `examples/two_tower --interests 4` was trained twice on MovieTweetings in PyTorch, sealed, and published with no flag. 14,883 requests ran through the second rollout and a killed replica,
