@@ -161,7 +161,7 @@ const Command kIndex(20, [](CLI::App& app) {
       "--position", arguments->positions,
       "How far the export reflects the item log, as `items position` printed it in each cluster; "
       "without it, the whole log applies");
-  // `runs` makes paging and --mean-recall cheaper. It is not the default, since first pages then cost up to
+  // `runs` makes paging and min_per_vector cheaper. It is not the default, since first pages then cost up to
   // twice as much in a large catalog; give it where those two are most of the traffic. `random` gains only
   // where the build's estimate errs, and is for tests and measurements. See journal/dealt-scan.md.
   static const std::map<std::string, Dealing> kDealings = {

@@ -10,7 +10,7 @@ namespace genpin {
 
 // For one query, in reads of a line.
 struct DealingCosts {
-  // Second rounds, paging and --mean-recall cost more on shards that are dealt at random.
+  // Second rounds, paging and min_per_vector cost more on shards that are dealt at random.
   bool FavourRandom() const { return by_runs > 1.1 * at_random; }
 
   double by_runs = 0;

@@ -136,7 +136,8 @@ HWY_INLINE size_t RunWith(const Strips& strips, size_t bytes, const ProbeTerms* 
     FetchSoon(planes[kPlanes - 1] + (strip * bytes), static_cast<ptrdiff_t>(bytes));
     __builtin_prefetch(ratios + strip);
   };
-  // Most pages are touched first, for the reason that scoring_burst.h gives. At first, neighbours share theirs.
+  // Most pages are touched first, for the reason that scoring_burst.h gives. At first, neighbours share
+  // theirs.
   constexpr size_t kApart = kPlanes == 1 ? 6 : 1;
   for (size_t i = 0; i < probes.size(); i += kApart) {
     __builtin_prefetch(planes[kPlanes - 1] + (probes[i].strip * bytes));
