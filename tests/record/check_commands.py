@@ -13,6 +13,11 @@ _FENCE = 6.6
 _OUTCOMES = ("staged", "held", "canary", "acknowledged", "retreated", "refused", "unknown")
 
 
+def _is_retry(history: History, roll: Event) -> bool:
+    first = history.rolls.get(roll["generation"], roll)
+    return first is not roll and first["run"] == roll["run"] and bool(flag(roll, "--if-serving"))
+
+
 def _check_report(history: History, roll: Event) -> Timed:
     outcome, at = roll["outcome"], roll["began"]
     unbaked = flag(roll, "--canary") and not flag(roll, "--bake")
@@ -92,14 +97,15 @@ def _check_writes(history: History, trouble: Trouble) -> Timed:
 def check_commands(history: History, trouble: Trouble, draws: list[Draw]) -> Timed:
     of = history.events
     first_answers = {draw.generation: draw.received for draw in reversed(draws)}
-    for roll in of["roll"]:
+    rolls = [roll for roll in of["roll"] if not _is_retry(history, roll)]
+    for roll in rolls:
         yield from _check_report(history, roll)
         if roll["generation"] in history.canaries:
             yield from _check_canary(history, roll)
         if roll["verb"] == "publish" and roll["generation"] in first_answers:
             yield from _check_gap(history, roll, first_answers[roll["generation"]])
-    for one, later in itertools.combinations([roll for roll in of["roll"] if roll["generation"]], 2):
-        reused = later["generation"] == one["generation"] and later["run"] != one["run"]
+    for one, later in itertools.combinations([roll for roll in rolls if roll["generation"]], 2):
+        reused = later["generation"] == one["generation"]
         if reused or (one["ended"] < later["began"] and later["generation"] < one["generation"]):
             yield "ids-grow", later["began"], f"generation {later['generation']} after {one['generation']}"
     yield from _check_writes(history, trouble)

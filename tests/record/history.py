@@ -38,7 +38,8 @@ class History:
     def __init__(self, folder: Path, of: dict[str, list[Event]], world: World) -> None:
         self.folder, self.events, self.world = folder, of, world
         self._exports = {export["name"]: export for export in of["export"]}
-        self.rolls = {roll["generation"]: roll for roll in of["roll"] if roll["generation"]}
+        # Each generation's first command. With --if-serving, a later one for the same files names it too.
+        self.rolls = {roll["generation"]: roll for roll in reversed(of["roll"]) if roll["generation"]}
         self.canaries = {number: roll for number, roll in self.rolls.items() if flag(roll, "--canary")}
         self.export_of = self._find_exports()
         self.dead = {number for number, roll in self.rolls.items() if roll["outcome"] == "refused"}

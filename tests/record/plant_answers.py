@@ -163,7 +163,8 @@ def _stranded(v: Victim, canary: bool) -> bool:
         if canary
         else number == floor
     )
-    return bool(suits) and v.refuse(wire.UNAVAILABLE, wire.Refusal.MIN_GENERATION)
+    excused = canary and v.trouble.may_lack_canary(v.row.gateway, v.row.sent)
+    return bool(suits) and not excused and v.refuse(wire.UNAVAILABLE, wire.Refusal.MIN_GENERATION)
 
 
 def _nudged(values: Iterable[float], factor: float) -> list[float]:
