@@ -85,7 +85,10 @@ def _check_canary(
             )
         if not draw.key or not draw.ordinary or draw.sent < opened:
             continue
-        if not trouble.may_lack_canary(draw.gateway, draw.sent):
+        unaware = trouble.without_etcd_since(draw.gateway, opened, draw.sent)
+        if unaware or trouble.may_lack_canary(draw.gateway, draw.sent):
+            tally["keys that the manual excepts from a canary"] += 1
+        else:
             tally["keys met again in a canary"] += draw.key in sides
             if sides.setdefault(draw.key, chosen) != chosen:
                 yield (

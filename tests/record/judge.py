@@ -5,6 +5,7 @@ import argparse
 import multiprocessing
 import os
 import re
+import traceback
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -179,4 +180,8 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    raise SystemExit(main())
+    try:
+        raise SystemExit(main())
+    except Exception:  # Python would exit 1, as for a broken promise.
+        traceback.print_exc()
+        raise SystemExit(2) from None

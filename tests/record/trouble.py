@@ -84,6 +84,10 @@ class Trouble:
         start = max(began for name, began in self._starts if name == gateway and began < at + 1)
         return at < start + _FETCHING_ALONE and self.lacks_etcd(gateway, max(start, at - 4), at)
 
+    def without_etcd_since(self, gateway: str, since: float, at: float) -> bool:
+        """Allows it some seconds to find etcd again."""
+        return all(self.lacks_etcd(gateway, t - 5, t) for t in range(math.ceil(since), math.ceil(at) + 1))
+
     def replicas_failed(self, since: float, until: float) -> bool:
         return _meets(self._replica_faults, since, until)
 
@@ -107,6 +111,7 @@ class Trouble:
         return {
             name: set.intersection(*(set(s["ready"].get(name, {}).get(str(number), [])) for s in around))
             for name in (around[0]["ready"] if around else [])
+            if name in self._outages  # One that waits for its name is listed under another.
             if not self.apart(gateway, name, sent - _DIALLING, received)
         }
 
