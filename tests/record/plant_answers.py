@@ -58,13 +58,14 @@ class Victim:
         return True
 
     def search(self, among: Array) -> bool:
-        """Answers with the best of these items, with true scores. Tells whether over ten others have gone."""
+        """Answers with the best of these items, truly scored. Tells whether over ten owed ones have gone."""
         generation, ids = self.generation, self.history.world.ids[self.generation.rows]
-        places = np.flatnonzero(among & (generation.owed_from <= self.response.position))
+        covered = generation.owed_from <= self.response.position
+        places = np.flatnonzero(among & covered)
         scores = (self.queries @ generation.vectors[places].T).max(axis=0)
         best = np.argsort(-scores)[:200]
         self.tell(item_ids=ids[places[best]].tolist(), scores=scores[best].tolist())
-        return len(np.setdiff1d(self.places, places[best])) > 10
+        return len(np.setdiff1d(self.places[(covered & self.up)[self.places]], places[best])) > 10
 
     def calm(self, seconds: float) -> bool:
         return not self.trouble.any_fault(self.row.sent - seconds, self.row.received + 1)
