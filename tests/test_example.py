@@ -44,9 +44,10 @@ def test_hit_rates_match_and_a_retraining_rolls_out(cluster, tmp_path, interests
     offline, served = map(float, re.findall(r"hit rate: (\S+)", printed))
     assert offline > 0.5 and served == pytest.approx(offline, abs=0.005)
 
-    run("train.py", tmp_path / "views.txt", tmp_path / "again", f"--interests={interests}", "--seed=1")
+    again = tmp_path / f"again-{interests}"  # Indexes are cached by their runs' names.
+    run("train.py", tmp_path / "views.txt", again, f"--interests={interests}", "--seed=1")
     with checked_load(cluster, Export(out), "--sample", 1000, rate=100) as load:
-        cluster.publish(Export(tmp_path / "again"))
+        cluster.publish(Export(again))
     assert set(load.events()["generation"]) >= {1, 2}
 
 
