@@ -94,9 +94,13 @@ absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, const Roll
 void RolloutCommand::Define(CLI::App& command,
                             std::function<absl::Status(Operator&, RolloutCommand&)> action) {
   const auto flags = std::make_shared<RolloutFlags>();
+  // This spares an `accept`. It is off because a costlier model can overload the cluster. Turn it on once the
+  // cluster is sized for that model. See journal/safe-cutover.md.
   command.add_flag("--accept-cost", flags->stage.accept_cost,
                    "Skip the holds for cost, memory, latency and size");
   if (command.get_name() == "publish") {
+    // This lets an earlier model replace a later one. It is off because a late or retried job would do just
+    // that. Turn it on to go back to a model that is no rollback target. See journal/bugs/B038.
     command.add_flag("--allow-older", flags->stage.allow_older,
                      "Go on even if the serving or the staged model came after this one");
     AddCanaryFlags(command, flags->stage.canary);

@@ -90,6 +90,8 @@ void DefineAdd(CLI::App& add) {
   add.add_option("--training-run", options->training_run,
                  "The run that made the vectors: staged, serving or a rollback target")
       ->required();
+  // This spares a writer the sealing of its vectors. It is off because another run's can then be served. Turn
+  // it on only for a run that was published unsealed. See journal/seals.md.
   add.add_flag("--unsealed", options->unsealed, "Admit vectors without proof that they are from that run")
       ->envname("GENPIN_UNSEALED");
   OnCluster(add, [options](Operator& cluster) -> absl::Status {

@@ -238,13 +238,19 @@ const Command kPublish(21, [](CLI::App& app) {
       ->delimiter(',');
   command.add_option("--tower-run", options.tower_run, "The training run of a tower that has no metadata");
   AddPortFlags(command, options.ports);
+  // An exact scan loses no item, whatever the count. It is off because it costs many times as much. Turn it
+  // on for a small catalog, or if short answers need the recall floor. See journal/recall-guarantee.md.
   CLI::Option* exact =
       command.add_flag("--exact", options.search.exact, "Scan the whole catalog for every request");
+  // This saves search time. It is off because single answers then fall below the floor. Turn it on if only
+  // the average matters. See journal/mean-recall.md.
   command
       .add_option("--mean-recall", options.search.mean_recall,
                   "Pay less, and get this recall on average in place of the floor for every answer")
       ->check(CLI::Range(0.5, 0.999))
       ->excludes(exact);
+  // This admits a model that ignores the history. It is off because unrelated halves look the same. Turn it
+  // on for a model that is meant to be so, such as one of popularity alone. See journal/pairing-check.md.
   command.add_flag("--allow-weak-pair", options.allow_weak_pair,
                    "Go on even if users' own items score no better than random ones");
   // These two let one half of an earlier run go out with a new other half. They are off because that is also

@@ -24,12 +24,12 @@ absl::Status CheckUserVectors(const Path& file, const pb::TowerSeal& seal, const
 
 }  // namespace
 
-absl::StatusOr<std::optional<SealedPair>> CheckSeal(
-    const Path& tower, const google::protobuf::RepeatedPtrField<pb::FileRef>& tower_files,
-    const pb::IndexDescription& index) {
+absl::StatusOr<bool> CheckSeal(const Path& tower,
+                               const google::protobuf::RepeatedPtrField<pb::FileRef>& tower_files,
+                               const pb::IndexDescription& index) {
   const Path path = Path(tower).replace_extension(".seal.json");
   ASSIGN_OR_RETURN(std::optional<pb::TowerSeal> seal, ReadSealFile<pb::TowerSeal>(path));
-  if (!seal && !index.has_seal()) return std::nullopt;
+  if (!seal && !index.has_seal()) return false;
   if (!seal) {
     return BrokenSeal(
         "the index was built from sealed items, but %s is missing; publish the tower of checkpoint %.12s, "
@@ -42,12 +42,10 @@ absl::StatusOr<std::optional<SealedPair>> CheckSeal(
         "%.12s with their seal beside them",
         tower.string(), seal->checkpoint());
   }
-  Sha256 digest;
   for (int i = 0; i < tower_files.size(); ++i) {
     const pb::FileRef& file = tower_files[i];
     if (file.sha256() != (i == 0 ? seal->graph_sha256() : (*seal->mutable_data_sha256())[file.name()]))
       return NotAsSealed(tower.parent_path() / file.name(), path);
-    digest.Update(file.sha256());
   }
   RETURN_IF_ERROR(CheckUserVectors(Path(tower).replace_extension(".vectors.json"), *seal, path));
   if (seal->checkpoint() != index.seal().checkpoint()) {
@@ -57,7 +55,7 @@ absl::StatusOr<std::optional<SealedPair>> CheckSeal(
         "and the item job load the same weights, and export the stale half again",
         tower.string(), seal->checkpoint(), index.seal().checkpoint());
   }
-  return SealedPair{seal->checkpoint(), digest.Finish()};
+  return true;
 }
 
 }  // namespace genpin

@@ -1,8 +1,6 @@
 // Proves that a tower and an index come from one checkpoint, by the seals that training left beside them.
 #pragma once
 
-#include <optional>
-#include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
@@ -11,25 +9,16 @@
 
 namespace genpin {
 
-// What a seal that holds has proved.
-struct SealedPair {
-  // The digest of the weights that the trainer and the item job both loaded. Those may be the item tower's
-  // alone, so runs that leave it frozen may share one checkpoint id and still have different user towers.
-  std::string checkpoint;
-  // The digest of the tower's files. It covers their metadata too, and so changes with the run's name.
-  std::string tower_digest;
-};
-
-// Returns the proof if the pair is sealed, and nothing if neither half has any part of a seal. Every error is
-// a seal that is partly there, is damaged or does not hold, and the caller must let no option override it.
+// Returns true if the pair is sealed, and false if neither half has any part of a seal. Every error is a seal
+// that is partly there, is damaged or does not hold, and the caller must let no option override it.
 //
 // `tower` is the path of the graph. `tower_files` must have the digests of the bytes that will be served, the
 // graph first, since those files are not read again. `index build` has checked the rows of `index`, so the
 // caller must verify its files' checksums. A sealed tower has the trainer's own user vectors beside it, and
 // the caller must still check that it gives them.
-absl::StatusOr<std::optional<SealedPair>> CheckSeal(
-    const Path& tower, const google::protobuf::RepeatedPtrField<pb::FileRef>& tower_files,
-    const pb::IndexDescription& index);
+absl::StatusOr<bool> CheckSeal(const Path& tower,
+                               const google::protobuf::RepeatedPtrField<pb::FileRef>& tower_files,
+                               const pb::IndexDescription& index);
 
 // Advice for whoever brings an unsealed export. It can follow a semicolon in an error.
 inline constexpr std::string_view kHowToSeal =

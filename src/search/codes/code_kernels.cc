@@ -142,7 +142,7 @@ class Counter {
   // The items whose count overflows.
   HWY_INLINE Words Overflows(const uint64_t* codes, const Pick* picks) {
     AddRanks(codes, picks, std::make_integer_sequence<int, kLook.ranks[0]>());
-    Flush<1, Carried(kLook.ranks[0])>();
+    Flush<1, kLook.Carried(kLook.ranks[0])>();
     return over_;
   }
 
@@ -160,21 +160,13 @@ class Counter {
     constexpr int kDigit = std::countr_zero(static_cast<unsigned>(kLook.HighWeight(kRank)));
     const size_t low = picks[2 * kRank];
     const size_t high = picks[(2 * kRank) + 1];
-    Carry<kDigit + 1, Carried(kRank)>(
+    Carry<kDigit + 1, kLook.Carried(kRank)>(
         Add<true>(digits_[kDigit], hn::Load(kWords, codes + low), hn::Load(kWords, codes + high)));
     if constexpr (kDigit > 0) {
-      Carry<kDigit, Carried(kRank) + (2 << kDigit)>(Add<true>(digits_[kDigit - 1],
-                                                              hn::Load(kWords, codes + kTileWords + low),
-                                                              hn::Load(kWords, codes + kTileWords + high)));
+      Carry<kDigit, kLook.Carried(kRank) + (2 << kDigit)>(
+          Add<true>(digits_[kDigit - 1], hn::Load(kWords, codes + kTileWords + low),
+                    hn::Load(kWords, codes + kTileWords + high)));
     }
-  }
-
-  // The worth of all carries of the first ranks. Its binary digits tell where one waits for a second.
-  static constexpr int Carried(int ranks) {
-    int sum = 0;
-    for (int rank = 0; rank < ranks; ++rank)
-      sum += kLook.HighWeight(rank) == 1 ? 2 : 3 * kLook.HighWeight(rank);
-    return sum;
   }
 
   template <int kDigit, int kCarried>

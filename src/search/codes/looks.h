@@ -30,6 +30,12 @@ struct Look {
   constexpr int MeanShortfall() const { return Bits(0) + (2 * Bits(1)) + (4 * Bits(2)) + (8 * Bits(3)); }
   // Of its counter, which holds any bar that rules out half of such items.
   constexpr int Digits() const { return std::bit_width(static_cast<unsigned>(MeanShortfall() - 1)); }
+  // The worth of all carries of the first `count` ranks. Its binary digits tell where one waits for a second.
+  constexpr int Carried(int count) const {
+    int sum = 0;
+    for (int rank = 0; rank < count; ++rank) sum += HighWeight(rank) == 1 ? 2 : 3 * HighWeight(rank);
+    return sum;
+  }
   constexpr bool Fits(size_t axes) const { return 8 * static_cast<size_t>(ranks[0]) <= 3 * axes; }
 
   std::array<int, 4> ranks;

@@ -158,7 +158,7 @@ class Counter {
   HWY_INLINE Line Overflows(const uint64_t* codes, const Pick* picks, std::integer_sequence<int, kRanks...>) {
     uint64_t four = 0;
     (AddRank<kRanks>(codes, picks, four), ...);
-    Flush<1, Carried(kLook.ranks[0])>();
+    Flush<1, kLook.Carried(kLook.ranks[0])>();
     return over_;
   }
 
@@ -194,18 +194,10 @@ class Counter {
     const size_t low = four & UINT16_MAX;
     const size_t high = static_cast<uint32_t>(four) >> 16U;
     constexpr int kDigit = std::countr_zero(static_cast<unsigned>(kLook.HighWeight(kRank)));
-    Carry<kDigit + 1, Carried(kRank)>(AddLines<0>(digits_[kDigit], codes, low, high));
+    Carry<kDigit + 1, kLook.Carried(kRank)>(AddLines<0>(digits_[kDigit], codes, low, high));
     if constexpr (kDigit > 0)
-      Carry<kDigit, Carried(kRank) + (2 << kDigit)>(
+      Carry<kDigit, kLook.Carried(kRank) + (2 << kDigit)>(
           AddLines<sizeof(Bits)>(digits_[kDigit - 1], codes, low, high));
-  }
-
-  // The worth of all carries of the first ranks. Its binary digits tell where one waits for a second.
-  static constexpr int Carried(int ranks) {
-    int sum = 0;
-    for (int rank = 0; rank < ranks; ++rank)
-      sum += kLook.HighWeight(rank) == 1 ? 2 : 3 * kLook.HighWeight(rank);
-    return sum;
   }
 
   template <int kDigit, int kCarried>

@@ -196,9 +196,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   manifest.set_tower_load_bytes(session->load_bytes());
   *manifest.mutable_tower_files() = session->files();
   *manifest.mutable_tower_weights() = session->weights();
-  ASSIGN_OR_RETURN(const std::optional<SealedPair> seal,
-                   CheckSeal(options.tower, session->files(), manifest.index()));
-  trial.sealed = seal.has_value();
+  ASSIGN_OR_RETURN(trial.sealed, CheckSeal(options.tower, session->files(), manifest.index()));
   if (!trial.sealed && !options.unsealed) {
     return absl::FailedPreconditionError(absl::StrCat(
         "the export is unsealed, so nothing proves that this tower and the index come from one checkpoint; ",

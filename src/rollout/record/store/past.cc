@@ -188,10 +188,6 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
 
 bool HadPair(const PastGeneration& one, std::string_view pair_digest) { return one.pair == Tag(pair_digest); }
 
-bool HadModel(const PastGeneration& one, std::string_view model_digest) {
-  return one.model == Tag(model_digest);
-}
-
 std::optional<uint64_t> FirstOfRun(const std::vector<PastGeneration>& past, std::string_view training_run) {
   const auto first = std::ranges::find(past.rbegin(), past.rend(), Tag(training_run), &PastGeneration::run);
   return first == past.rend() ? std::nullopt : std::optional(first->id);

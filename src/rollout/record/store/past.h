@@ -44,7 +44,6 @@ absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
 absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneration>& past);
 
 bool HadPair(const PastGeneration& one, std::string_view pair_digest);
-bool HadModel(const PastGeneration& one, std::string_view model_digest);
 // The lowest id that was claimed for this training run, if any was.
 std::optional<uint64_t> FirstOfRun(const std::vector<PastGeneration>& past, std::string_view training_run);
 // The name of its training run. Empty if that is lost.
