@@ -11,8 +11,8 @@
 
 namespace genpin {
 
-// Up to this scanned share, probes cost less than looks.
-inline constexpr float kMostProbedShare = 1.F / 8;
+// Up to this scanned share, probes cost less than looks in passes of any size up to 128.
+inline constexpr float kMostProbedShare = 0.07F;
 
 // All shards of a generation share one. Immutable and thread-safe.
 class Rulebook {

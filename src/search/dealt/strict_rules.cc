@@ -11,12 +11,12 @@ namespace {
 constexpr double kChance = kGuaranteedMissChance * kAnyLookShare;
 // A look takes as long as fetching the rows of so many times four items.
 constexpr uint8_t kBlindFours = 2;
-// Fetching a tile's rows takes as long as sweeping it for so many queries.
-constexpr int kSweepStart = 8;
+// Fetching a tile's rows takes as long as sweeping it for so many queries, less the sieving that it spares.
+constexpr int kSweepStart = 2;
 
 // In the unit of LookCosts.
 double CostOfLines(double lines, size_t dim) {
-  const double pair_price = 2 + (2. * static_cast<double>(ByteWidth(dim)) / 64);
+  const double pair_price = 3 + (2. * static_cast<double>(ByteWidth(dim)) / 64);
   return lines * LookCosts::kEachPair / pair_price;
 }
 

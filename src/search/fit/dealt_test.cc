@@ -150,7 +150,7 @@ TEST_F(DealtTest, ASmallShareIsProbedAlikeInAnySlicesAndBatches) {
   TestIndex lossy(Index().items(), {.shards = 2,
                                     .users = Topics(600, 40, 4),
                                     .mean_recall = 0.95F,
-                                    .scanned_share = 0.1F,
+                                    .scanned_share = 0.05F,
                                     .dealing = Dealing::kAtRandom});
   std::string request = Request(Caution::kFirstRound, 30);
   const size_t each = request.size() / kUsers;
