@@ -138,3 +138,6 @@ Our store also passed every byte through one machine's link, at 180 to 280 MB/s.
 
 **Is the whole cluster sustained when each load machine has half the share, and how long does its rollout take now?** A slice cannot tell. The half cluster has already predicted success, and both the miss and the slow rollout showed only in the whole.
 We run 192 replicas again, with 20 load machines as they come.
+
+Those machines took 217 s to start, where we had allowed 90. What was left of our allowance could not pay for a rollout, so we returned them unused. We had planned with too little slack.
+**How long does the rollout take on the quarter, and is 30,000 requests/s sustained there?** No rate has yet been sustained at 40M items.
