@@ -141,3 +141,22 @@ We run 192 replicas again, with 20 load machines as they come.
 
 Those machines took 217 s to start, where we had allowed 90. What was left of our allowance could not pay for a rollout, so we returned them unused. We had planned with too little slack.
 **How long does the rollout take on the quarter, and is 30,000 requests/s sustained there?** No rate has yet been sustained at 40M items.
+
+### The quarter, seed 8350217, at 4e385cd3
+
+48 replicas, nine gateways and six load machines, all Zen 5 and taken as they came. In 150 s all 4,498,746 answers were complete, with a p99 of 31.0 ms, and the worst 10 s had 0.64% late.
+Neither the loading nor the replica that was killed at 70 s shows in the late answers. **But the cutover did not come within the run, and we could check only 2,700 answers,** so it is not the main job sustained.
+
+| Step of `publish`, which began 17 s before the load | Seconds |
+|---|---|
+| Trying the tower, and checksums | 11 |
+| Checking the pair, most of it getting the serving tower | 18 |
+| Reading the serving index, and the fit | 20 |
+| Uploading the tower of 537 MB, in one stream | 18 |
+| From staging until every shard was ready | 83 |
+| Then waiting for the replicas that took over the killed one's shards, until we stopped | Over 28 |
+
+The sets now advance together, but **the rollout was no quicker than this slice's earlier 79 s.** We had blamed the store's one link, and the limit is the single stream. A replica read 37 MB/s from the store, where it may read 125, and took as long with no load.
+Eight readers so make 300 MB/s. `curl` got 63 to 108 MB/s on each of eight streams from the same fronts, and a replica's disk wrote 360 MB/s.
+
+Next come `--store-readers 24`, ranges in parallel for the tower, and a look at why a reader gets half of what `curl` does. A run should also last until `publish` has returned, and not for a time that was guessed beforehand.

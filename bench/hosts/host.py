@@ -91,6 +91,7 @@ def main() -> None:
     command.add_argument("--shards", type=int, default=64)
     command.add_argument("--replicas", type=int, default=3)
     command.add_argument("--row-width", type=int)
+    command.add_argument("--store-readers", type=int)
     command.add_argument("--apart", action="store_true", help="each node poses as a machine of one core")
     command.set_defaults(act=start)
     command = commands.add_parser("churn", help="replace this host's replicas one by one, with empty disks")

@@ -99,6 +99,7 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
     if server.role == "controller":
         command += [f"--shards={flags.shards}", f"--replicas={flags.replicas}"]
         command += [f"--row-width={flags.row_width}"] if flags.row_width else []
+        command += [f"--store-readers={flags.store_readers}"] if flags.store_readers else []
     return command
 
 
