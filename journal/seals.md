@@ -53,6 +53,14 @@ A row is ten blocks of SHA-256, which this machine hashes at 1.2 GB/s: 0.55 µs 
 first pass, so the file is read no more often. XXH3 would cost far less, but neither Python's nor Java's standard library has it, and the format has to be
 writable there. The helpers take 1.7 µs to tag a row, and 0.9 s for each GB of weights.
 
+A later build had three Zen 5 cores of a busy machine, and seven alternating runs for each row:
+
+| Input | Unsealed, s | Sealed, s | More time | More CPU |
+|---|---|---|---|---|
+| float32 `.npy` | 4.46 (3.54 to 4.86) | 4.72 (4.05 to 5.66) | 6% | 13% |
+| The same again | 4.32 (3.67 to 4.47) | 4.67 (4.48 to 5.16) | 8% | 8% |
+| float32 Parquet in 64 parts | 5.17 (4.87 to 5.56) | 5.58 (5.26 to 6.41) | 8% | 11% |
+
 ## What went
 
 With a seal, nothing is guessed from the names of Parquet parts. For unsealed ones, the rules for workers' series, dates and labels went, as did the reading
