@@ -103,9 +103,11 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, st
   }
   const absl::MutexLock lock(mutex_);
   // Another core may have written the last hit, and a judged one would wait for all earlier writes.
-  for (size_t query = 0; judges_ && query < asked_; ++query)
-    FetchSoon(std::to_address(hits_[query].end()),
-              static_cast<ptrdiff_t>((2 + (2 * found.size() / asked_)) * sizeof(Hit)));
+  for (size_t query = 0; judges_ && query < asked_; ++query) {
+    const std::vector<Hit>& all = hits_[query];
+    const size_t coming = std::min(2 + (2 * found.size() / asked_), all.capacity() - all.size());
+    FetchSoon(std::to_address(all.end()), static_cast<ptrdiff_t>(coming * sizeof(Hit)));
+  }
   for (auto [query, hit, item] : found) {
     query = WholeOf(query);
     if (hit.score < threshold(query)) continue;
