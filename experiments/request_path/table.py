@@ -16,6 +16,8 @@ from harness.checker import check_load
 from harness.cluster import Cluster
 from harness.record import complete
 
+PEAK_S = 4  # The last of a run. Before them, JSON's connections are still being made.
+
 
 def machine_ticks() -> np.ndarray:
     return np.array(Path("/proc/stat").read_text().split()[1:9], float)
@@ -30,9 +32,11 @@ def without_faults(benchmark: Benchmark, cluster: Cluster, flags: argparse.Names
         show(f"{rate}/s", benchmark.run(cluster, rate, 4, sample=1))
     for interface in flags.peaks:
         own = [] if interface == "stream" else [f"--{interface}"]
-        events = benchmark.run(cluster, flags.overload, 2, sample=1, flags=own).load.events()
-        last = events[events["sent_ns"] > events["sent_ns"].max() - 2e9]
-        print(f"peak, {interface}: {complete(last).sum() / 2:.0f}/s", flush=True)
+        run = benchmark.run(cluster, flags.overload, 2 + PEAK_S, sample=1, flags=own)
+        events = run.load.events()
+        last = events[events["sent_ns"] > events["sent_ns"].max() - PEAK_S * 10**9]
+        each = run.cpu_us["gateway"] / complete(events).mean()
+        print(f"peak, {interface}: {complete(last).sum() / PEAK_S:.0f}/s; gateway {each:.0f} us", flush=True)
         time.sleep(1)
 
 
