@@ -26,7 +26,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     add = parser.add_argument
     add("catalog", help="millions of reference items, as in 2m")
-    add("kinds", nargs="*", choices=KINDS, metavar="kind", help=f"of {', '.join(KINDS)}; by default all")
+    add("--kinds", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=f"of {', '.join(KINDS)}")
     add("--pass", dest="size", type=int, default=128, help="queries that are scanned together")
     add("--turns", type=int, default=5)
     add("--queries", type=int, default=1024, help="in a turn")
@@ -46,7 +46,7 @@ def main() -> None:
             print("use", catalog.of_kind(kind), file=lab.stdin)
             return ask(lab, verb, args.size, queries)
 
-        for kind in args.kinds or KINDS:
+        for kind in args.kinds:
             turns = [
                 [run(each, "time", args.queries) for each in ("plain", kind)] for _ in range(args.turns + 1)
             ][1:]
