@@ -77,6 +77,8 @@ A test that allows lost items could hide a faulty mask among them. So `fit/selec
 
 ## Next
 
+[filter-memory.md](filter-memory.md) goes on from here.
+
 1. Sweeps are still 40% of a seen list's cost. Groups with half of the looks could give each twice the chance within the same sum, which is worth about one depth.
 2. A few strict queries among loose ones can neither share a sweep nor the turning of a tile. A strict sieve from each item's own codes would help them, and paging.
 3. Look a long `any_of` up once for all of a replica's shards.
