@@ -42,7 +42,7 @@ These gained nothing that we could measure:
 Of the second rounds under three for each language, three in four failed the test of the answer's first few hits. The sample holds the very best items with weights near 1, so a tier's floor could lie at the third of them, and all three had the worst chances.
 A floor now lies at least 100 items down. Second rounds fell from 1.6% to 0.3% by language, and from 2.0% to 0.9% by topic, and the cost by 7 to 9%. With seed 5608271 there are still 1.3% and 1.5%, whose causes we did not count.
 
-The planner's constants are at a flat optimum. Nine other settings changed the items scored by −21% to +41%, and none gained over 4% by a price of the counts.
+The planner's constants are at a flat optimum. Nine other settings changed the items scored by −39% to +41%, and none gained over 4% by a price of the counts.
 By arithmetic, a floor for each value would gain little: a sample of one in 16 proves a value full only some 60 items down.
 
 ## In a cluster
