@@ -11,8 +11,10 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [thresholds](thresholds.md) | How does a gateway know which score is good enough? |
 | [paging](paging.md) | How does the recall bound hold when the exclusions are earlier answers? |
 | [mean-recall](mean-recall.md) | Which tiles does `--mean-recall` visit, and what bounds its cost? |
+| [probes](probes.md) | How does `--mean-recall` search a dealt index? |
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
 | [testing-the-guarantee](testing-the-guarantee.md) | How was the recall guarantee tested, and what broke? |
+| [reading-the-proof](reading-the-proof.md) | What did a second reader find in the proof, and what did planted catalogs show? |
 | [tally-scan](tally-scan.md) | How would loose looks be certified afterwards? |
 | [dealt-scan](dealt-scan.md) | How is an index dealt at random, and how does a replica scan it? |
 | [loss-table](loss-table.md) | Where do the loose bars come from, and why are strict ones not in a table? |
@@ -20,8 +22,11 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [scan-avx2](scan-avx2.md) | What does the tallied scan do without AVX-512? |
 | [scan-figures](scan-figures.md) | What does the tallied scan cost, against 0.5.0 and the roofline? |
 | [scan-limits](scan-limits.md) | What binds the tallied scan, and what made small passes cheaper? |
+| [strict-rounds](strict-rounds.md) | What made strict rounds and the scoring of hits cheaper? |
+| [small-passes](small-passes.md) | Why do small passes cost more, and what did not help? |
 | [filters](filters.md) | How do filters, caps and Bloom filters act inside the scan? |
 | [filter-costs](filter-costs.md) | Why do seen lists, long lists and caps cost so much, and what helped? |
+| [filter-memory](filter-memory.md) | Where did filters wait for memory, and why were their thresholds too low? |
 | [several-vectors](several-vectors.md) | How does one search serve several vectors, liked items and explanations? |
 | [added-parts](added-parts.md) | What do added items cost a scan, and how are they grouped? |
 | [matrix-unit](matrix-unit.md) | What do sweeps gain on Intel's matrix unit? |
@@ -49,6 +54,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [choosing-by-latency](choosing-by-latency.md) | How are replicas and gateways chosen? |
 | [hedge-storms](hedge-storms.md) | Why did hedges prolong a hiccup? |
 | [fair-queue](fair-queue.md) | Who waits, and who is refused, under overload? |
+| [costly-share](costly-share.md) | How much of a replica do costly frames get? |
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
 | [client-budget](client-budget.md) | How is memory charged to connections, whom does a gateway close, and when did a request arrive? |
 | [json](json.md) | Why did our JSON reader go, and the writer stay? |
@@ -89,6 +95,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [rows](rows.md) | Which machines hold the same shards, and when may one drop a copy? |
 | [node-cache](node-cache.md) | How does a node fetch, resume and clean up its files? |
 | [node-threads](node-threads.md) | How does loading stay out of the way of requests? |
+| [loading-beside-the-scan](loading-beside-the-scan.md) | Why did a low priority not keep loaders from the cores? |
 | [quiet-rollouts](quiet-rollouts.md) | Why did a rollout on one machine still break serving? |
 | [rollouts-without-idle-cores](rollouts-without-idle-cores.md) | What share do loads, rollbacks and `publish` get, and why was an upload slow? |
 | [keeping-memory](keeping-memory.md) | Why does a node never give a generation's memory back? |
@@ -105,12 +112,15 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [guaranteed-speed](guaranteed-speed.md) | Why does the guaranteed search miss its speed targets, and what is next? |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [separate-machines](separate-machines.md) | What did real networks, clocks and power losses show? |
+| [two-regions](two-regions.md) | How do ids, positions and takedowns cross regions? |
+| [fitting-in](fitting-in.md) | What should autoscalers and gRPC's own clients go by? |
 | [checker](checker.md) | How is every sampled answer checked by brute force, quickly? |
 | [fault-tests](fault-tests.md) | How are faults made, and can the tests fail? |
 | [faults](faults.md) | What did a second, independent check find? |
 | [sanitizers](sanitizers.md) | How do ASan and TSan work beside prebuilt libraries? |
 | [ci-time](ci-time.md) | Where does the time of the tests go? |
 | [layout](layout.md) | How are the sources and the manual divided? |
+| [manual](manual.md) | How was the manual made short again, and what stopped a newcomer? |
 
 | Designs that are gone, last in 5724c97 | The question |
 |---|---|

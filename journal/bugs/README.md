@@ -43,10 +43,13 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | Bug | What went wrong |
 |---|---|
 | [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster, fixed in part (open) |
-| [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival |
 | [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open without a canary) |
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
 | [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
+| [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller (open) (open) |
+| [B1624](B1624-an-old-disk-without-etcd-lacks-the-canary.md) | A gateway that returned with an old disk and without etcd refused a canary's callers (open) |
+| [B1627](B1627-a-cut-off-gateway-misses-the-opening.md) | A gateway that is cut off from etcd does not hear that a canary has opened (open) (open) |
+| [B1660](B1660-a-repeated-addition-dropped-attributes-in-silence.md) | A repeated addition dropped its attributes in silence (open for the gRPC service) |
 
 ## Fixed
 
@@ -219,6 +222,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B226](B226-input-with-default.md) | A tower's input that has a default was never fed |
 | [B227](B227-old-opset-function.md) | The mends broke local functions of opset 13 and 14 |
 | [B228](B228-rollback-leaves-out-loading-gateway.md) | A rollback committed without a gateway that was still loading |
+| [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival |
 | [B230](B230-old-gateway-mixes-users.md) | Half-way through an upgrade, a gateway of 0.3.0 mixed users |
 | [B231](B231-old-index-skips-zero-hold.md) | An index that 0.3.0 built skipped the hold for zeros |
 | [B232](B232-drain-leaves-no-room.md) | `drain` left no memory for a rollback |
@@ -442,6 +446,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B817](B817-drained-names-fill-the-record.md) | Drained names filled the record |
 | [B818](B818-stopping-gateway-gave-no-notice.md) | A gateway that stopped in good order lost requests behind a balancer |
 | [B819](B819-slow-and-long-json-bodies.md) | Slow or long JSON bodies made others late |
+| [B820](B820-sick-node-cost-more-than-a-dead-one.md) | A node that ran a tenth of the time cost more than a dead one |
 | [B821](B821-killed-tower-refuses-everything.md) | When the process that holds a tower is killed, its gateway refuses everything |
 | [B822](B822-python-client-under-gevent-and-windows.md) | `get_many` timed out under gevent, and `import genpin` needed Unix clocks |
 | [B823](B823-s3-ignored-config-and-proxies.md) | S3 ignored `~/.aws/config` and proxies |
@@ -465,7 +470,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1082](B1082-a-cut-off-zone-tries-every-peer.md) | A zone that was cut off tried every peer before the store |
 | [B1200](B1200-later-rounds-overspend-the-bound.md) | Later rounds could spend more than their share of the bound |
 | [B1201](B1201-growing-uploads-leave-holes.md) | Uploads that grew together kept the memory of their earlier steps |
-| [B820](B820-sick-node-cost-more-than-a-dead-one.md) | A node that ran a tenth of the time cost more than a dead one |
 | [B1300](B1300-an-answer-depended-on-its-crowd.md) | On a dealt index, an answer depended on the queries that shared its pass |
 | [B1340](B1340-hedges-fed-their-own-storm.md) | In a fleet, hedges turned a hiccup into hundreds of milliseconds of overload |
 | [B1360](B1360-loaders-take-most-of-a-busy-core.md) | Loaders took most of a busy core |
@@ -473,3 +477,18 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1421](B1421-a-value-was-lost-under-another-type.md) | A value in the item log counted as none where a generation had another type |
 | [B1422](B1422-a-lost-shard-waited-too-long.md) | A shard with no copy left waited as long as one that had some |
 | [B1480](B1480-a-canarys-key-changed-sides.md) | A canary's key changed sides when its liked item or its own vector failed |
+| [B1500](B1500-reserved-places-broke-the-bound.md) | `min_per_vector` was outside the bound of one in a million |
+| [B1520](B1520-capped-answers-depend-on-neighbours.md) | A capped answer depended on the requests beside it |
+| [B1540](B1540-benchmark-of-192-processes-held-768-copies.md) | The benchmark of 192 processes held 768 copies |
+| [B1560](B1560-costly-frames-double-a-long-pass.md) | Costly frames doubled a pass that was long already |
+| [B1580](B1580-an-arm-lost-its-first-keys.md) | An arm that was ramped up and back lost its first keys |
+| [B1581](B1581-holds-did-not-add-up-the-models.md) | The holds for cost, and the room for added items, did not add up the models |
+| [B1600](B1600-another-clusters-position.md) | A cluster took another's position for its own |
+| [B1601](B1601-attributes-in-folders-and-capitals.md) | Attributes in partition folders, or under names in capitals, were misread |
+| [B1602](B1602-cronjob-dropped-attributes.md) | The Kubernetes job published without attributes or a position |
+| [B1620](B1620-a-starting-gateway-denied-models.md) | A gateway that had just started said that models and routes did not exist |
+| [B1621](B1621-route-set-returned-early.md) | `route set` returned while a gateway still went by the old shares |
+| [B1622](B1622-an-idle-model-seemed-to-refuse.md) | The status of an idle model said that every request was refused |
+| [B1623](B1623-look-up-takes-a-lagging-shard-for-an-empty-one.md) | A look-up took a lagging shard for one that lacks the item |
+| [B1625](B1625-two-staged-models-waited-for-each-other.md) | A node fetched neither of two staged generations |
+| [B1626](B1626-cut-off-relays-delayed-the-log.md) | Replicas that were cut off from the store delayed the item log for the others |
