@@ -159,4 +159,5 @@ Neither the loading nor the replica that was killed at 70 s shows in the late an
 The sets now advance together, but **the rollout was no quicker than this slice's earlier 79 s.** We had blamed the store's one link, and the limit is the single stream. A replica read 37 MB/s from the store, where it may read 125, and took as long with no load.
 Eight readers so make 300 MB/s. `curl` got 63 to 108 MB/s on each of eight streams from the same fronts, and a replica's disk wrote 360 MB/s.
 
-Next come `--store-readers 24`, ranges in parallel for the tower, and a look at why a reader gets half of what `curl` does. A run should also last until `publish` has returned, and not for a time that was guessed beforehand.
+Our S3 client asks for 8 MiB, waits for all of it, hashes and writes it, and only then asks again. It uploads parts one by one too. By reading, that explains the 37 MB/s and both of the tower's 18 s.
+Next come a few ranges in flight, whose memory a node's limit must allow for, or else `--store-readers 24`. A run should also last until `publish` has returned, and not for a time that was guessed beforehand.
