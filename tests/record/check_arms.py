@@ -23,6 +23,7 @@ class Draw(NamedTuple):
     key: bytes
     min_generation: int
     ordinary: bool  # no generation would have refused it
+    typical: bool  # its gateway was shedding nothing, which would thin a dearer arm out more
     model: str
     generation: int
 
@@ -36,13 +37,16 @@ def _is_off(count: int, keys: int, percent: float) -> bool:
 def _check_route(history: History, name: str, draws: list[Draw], tally: Counter[str]) -> Timed:
     steps = history.routes[name]
     arms: list[dict[bytes, str]] = [{} for _ in steps.changes]
+    counted: list[dict[bytes, str]] = [{} for _ in steps.changes]
     for draw in draws:
         least, most = steps.bounds(draw.sent, draw.received)
         if draw.asked == name and draw.key and least == most:
+            if draw.typical:
+                counted[least - 1][draw.key] = draw.model
             tally["keys met again on a route"] += draw.key in arms[least - 1]
             if arms[least - 1].setdefault(draw.key, draw.model) != draw.model:
                 yield "sticky-arms", draw.sent, f"{draw.gateway}: a key of {name} went over to {draw.model}"
-    for change, of_key in zip(steps.changes, arms):
+    for change, of_key in zip(steps.changes, counted):
         counts = Counter(of_key.values())
         if any(_is_off(counts[model], len(of_key), share) for model, share in change["shares"].items()):
             yield "shares", change["ended"], f"{name} gave {dict(counts)} for {change['shares']}"
@@ -51,7 +55,7 @@ def _check_route(history: History, name: str, draws: list[Draw], tally: Counter[
         if undone and any(before[key] != after[key] for key in before.keys() & after.keys()):
             yield "moved-keys", last["ended"], f"the keys did not return with the shares {last['shares']}"
     if len(arms) == 1:
-        tally.update(f"keys of {name} on {model}" for model in arms[0].values())
+        tally.update(f"keys of {name} on {model}" for model in counted[0].values())
     for (old, before), (new, after) in itertools.pairwise(zip(steps.changes, arms)):
         growth = {
             m: new["shares"].get(m, 0) - old["shares"].get(m, 0) for m in {*before.values(), *after.values()}
@@ -71,6 +75,7 @@ def _check_canary(
     number = roll["generation"]
     opened, until = history.canary_seen(number, "open")
     sides: dict[bytes, bool] = {}
+    counted: dict[bytes, bool] = {}
     for draw in draws:
         if draw.model != roll["model"] or not roll["began"] < draw.sent < draw.received < until:
             continue
@@ -89,6 +94,8 @@ def _check_canary(
         if unaware or trouble.may_lack_canary(draw.gateway, draw.sent):
             tally["keys that the manual excepts from a canary"] += 1
         else:
+            if draw.typical:
+                counted[draw.key] = chosen
             tally["keys met again in a canary"] += draw.key in sides
             if sides.setdefault(draw.key, chosen) != chosen:
                 yield (
@@ -96,11 +103,11 @@ def _check_canary(
                     draw.sent,
                     f"{draw.gateway}: a key changed sides of canary {number}, to {draw.generation}",
                 )
-    if _is_off(sum(sides.values()), len(sides), float(flag(roll, "--canary"))):
+    if _is_off(sum(counted.values()), len(counted), float(flag(roll, "--canary"))):
         yield (
             "shares",
             opened,
-            f"canary {number} had {sum(sides.values())} of {len(sides)} keys for {roll['flags']}",
+            f"canary {number} had {sum(counted.values())} of {len(counted)} keys for {roll['flags']}",
         )
 
 

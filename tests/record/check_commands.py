@@ -3,9 +3,11 @@
 import itertools
 import math
 
+import numpy as np
 from check_arms import Draw, Timed
 from check_items import DELAY, LEAD
 from events import Event
+from hashes import Array
 from history import History, flag
 from trouble import Trouble
 
@@ -48,7 +50,7 @@ def _check_canary(history: History, roll: Event) -> Timed:
             yield "bakes", at, f"canary {number} was promoted without its judge's consent"
 
 
-def _check_gap(history: History, roll: Event, first_answer: float) -> Timed:
+def due_rows(history: History, roll: Event) -> Array:
     """Nobody accepts `fresh-gap` here, so a new generation has all that was added before its `publish`."""
     number, model = roll["generation"], roll["model"]
     before = max(
@@ -60,16 +62,21 @@ def _check_gap(history: History, roll: Event, first_answer: float) -> Timed:
         default=0,
     )
     if before not in history.export_of or before != history.floor(model, roll["began"]):
-        return
+        return np.zeros(0, int)
     old, new = history.generation(before), history.generation(number)
     due = (old.owed_from > new.export["position"]) & (old.owed_from <= history.position_by(roll["began"]))
-    rows = old.rows[due & (history.takedown_group[old.rows] == len(history.takedowns))]
+    return np.asarray(old.rows[due & (history.takedown_group[old.rows] == len(history.takedowns))])
+
+
+def _check_gap(history: History, roll: Event, first_answer: float) -> Timed:
+    number = roll["generation"]
+    rows, new = due_rows(history, roll), history.generation(number)
     dropped = (new.place[rows] < 0) | (new.allowed_since[new.place[rows]] > first_answer)
     if dropped.any():
         yield (
             "fresh-gap",
             first_answer,
-            f"generation {number} lacked {dropped.sum()} items that {before} was given",
+            f"generation {number} lacked {dropped.sum()} items that had been added",
         )
 
 

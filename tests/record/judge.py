@@ -71,6 +71,12 @@ def _traits(history: History, row: Row, request: Message, response: Message) -> 
     return traits + ["by a route"] * (request.model in history.routes) + ["by a canary"] * canary
 
 
+def _is_shed(row: Row) -> bool:
+    if row.code == wire.DEADLINE:
+        return not 0 < wire.Request.FromString(row.request).timeout_ms < 100
+    return row.code in (wire.EXHAUSTED, wire.UNAVAILABLE) and row.reason != wire.Refusal.MIN_GENERATION
+
+
 def _judge_file(path: Path) -> Verdict:
     (history, trouble), verdict, rows = _record, Verdict(), list(wire.read(path))
     answers, tally = defaultdict(list), verdict.tables["Answers"]
@@ -79,6 +85,7 @@ def _judge_file(path: Path) -> Verdict:
         where = f"({row.gateway}, {row.via}, tag {request.tag} in {path.name})"
         verdict.found += [(promise, row.sent, f"{text} {where}") for promise, text in findings.items()]
 
+    shedding = {(row.gateway, int(row.sent)) for row in rows if _is_shed(row)}
     for row in rows:
         request, response = parse(history, row)
         if row.code:
@@ -87,7 +94,8 @@ def _judge_file(path: Path) -> Verdict:
             continue
         tally.update(_traits(history, row, request, response))
         ordinary = request.features["slot"].ints[0] < SLOTS
-        asked = request.model, request.routing_key, request.min_generation, ordinary
+        typical = (row.gateway, int(row.sent)) not in shedding
+        asked = request.model, request.routing_key, request.min_generation, ordinary, typical
         verdict.draws.append(
             Draw(row.sent, row.received, row.gateway, *asked, response.model, response.generation)
         )

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from check_arms import Draw, check_arms
-from check_commands import check_commands
+from check_commands import check_commands, due_rows
 from events import Event
 from history import History, flag
 from trouble import Trouble
@@ -66,7 +66,6 @@ _IN_EVENTS: list[tuple[str, str, str, Callable[[Event], Event]]] = [
     ("ids-grow", "an id is used again", "roll", lambda e: {"generation": 1} if e["generation"] == 2 else {}),
     ("fence", "a takedown returns at once", "takedown", lambda e: {"ended": e["began"] + 1}),
     ("positions", "positions fall", "add", lambda e: {"position": 10**6 - e.get("position", 0)}),
-    ("fresh-gap", "a cutover with a gap", "add", lambda e: {"run": "run-0" if e["id"] % 2 else "run-1"}),
     (
         "bakes",
         "a judge is overruled",
@@ -84,7 +83,21 @@ _IN_EVENTS: list[tuple[str, str, str, Callable[[Event], Event]]] = [
     ("bakes", "a failing canary stays", "unattended", lambda e: {"decided": False}),
     ("takedowns", "the list lacks an id", "listed", lambda e: {"differences": 1}),
 ]
-NAMES = [f"{plant[0]}: {plant[1]}" for plant in [*_IN_DRAWS, *_IN_EVENTS]]
+_GAP = "fresh-gap", "a cutover with a gap", "add"
+NAMES = [f"{plant[0]}: {plant[1]}" for plant in (*_IN_DRAWS, *_IN_EVENTS, _GAP)]
+
+
+def _without_fillings(history: History, draws: list[Draw]) -> Callable[[Event], Event]:
+    """Empties the additions of the first run that needed some to close its gap."""
+    for number in sorted({draw.generation for draw in draws} & history.rolls.keys()):
+        roll, new = history.rolls[number], history.generation(number)
+        before = history.export_of.get(history.floor(roll["model"], roll["began"]), roll)
+        retrained = roll["verb"] == "publish" and before["run"] != roll["run"]
+        if retrained and new.added[new.place[due_rows(history, roll)]].any():
+            break
+    else:
+        return lambda _: {}
+    return lambda addition: {"rows": []} if addition["run"] == roll["run"] else {}
 
 
 def plant_in_record(history: History, trouble: Trouble, draws: list[Draw]) -> dict[str, bool]:
@@ -94,7 +107,7 @@ def plant_in_record(history: History, trouble: Trouble, draws: list[Draw]) -> di
         if (spoilt := [redraw(history, draw) for draw in some]) != some:
             found = check_arms(history, trouble, spoilt, Counter())
             caught[f"{promise}: {name}"] = any(finding[0] == promise for finding in found)
-    for promise, name, kind, change in _IN_EVENTS:
+    for promise, name, kind, change in [*_IN_EVENTS, (*_GAP, _without_fillings(history, some))]:
         events = copy.copy(history.events)
         events[kind] = [event | change(event) for event in events[kind]]
         if events[kind] != history.events[kind]:
