@@ -70,8 +70,27 @@ A bolder first guess at the threshold, of 1.75 deviations in place of 1.5, read 
 **A gateway had priced every threshold at 30 µs.** At 40M items one takes about 170, so one worker planned a batch of 11 while three stood idle. Groups are now of 0.75 ms, and at least four requests.
 We emulated that at 2M items, with the patience of 40M, 3.2 ms between batches and a gateway on three cores. p99 did not change, and the gateway's CPU rose from 147 to 173 µs. Groups of 6 and 3 gave the same p50 as 4.
 
+## All changes together
+
+[performance.md](../docs/performance.md#the-main-job) has three checked turns of 54c4ea6 and 0.5.0 on a fresh seed. That commit also has other changes to the scan and to overload.
+
+| | Measured | Wanted |
+|---|---|---|
+| The sustained rate: 16,134 against 9,207/s | 1.75 times | 2 |
+| As a share of the peak | 72% | 60% |
+| The gateway at 12,000/s, and at the peak | 0.68, 0.65 | 0.7 |
+| The gateway at 200/s | 1.3 | |
+| JSON's share of the streams' peak | 78 to 90% | 70% |
+| 192 processes, in two turns | Not sustained at 46% of four hosts' rate | 50% |
+
+17,500/s had held in the single job above, and now missed with a p99 of 41.0 ms in its worst window. The peak was 6% lower than in the first series, on another machine and seed. We did not isolate that.
+
+With 1% of replies 100 ms late, on six crowded Zen 5 cores with 600,000 items, two runs had a p99 of 5.6 and 7.8 ms at 200/s, and of 13.7 and 11.4 at 4,000/s. One of 0.5.0 between them had 5.4 and 14.2.
+The first had 64 answers over 40 ms at 4,000/s, and the others none.
+
 ## What is left
 
+- **192 processes** still miss, also now that they hold [only 192 copies](bugs/B1540-benchmark-of-192-processes-held-768-copies.md). We have no timeline of that layout. A host's four turns end when a node has fetched, not when it has loaded, so we suspect that too many load at once.
 - Four or five of 32 cores are idle at 17,500/s, while scanning threads wait for one. More threads made the tail longer.
 - Each node reads `smaps_rollup` to learn its memory, which walks its pages. With 192 processes that took a fifth of a core.
 - The Python client was not changed. [interfaces](interfaces.md) has its cost, most of which is gRPC's own.
