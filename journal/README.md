@@ -117,6 +117,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [checker](checker.md) | How is every sampled answer checked by brute force, quickly? |
 | [fault-tests](fault-tests.md) | How are faults made, and can the tests fail? |
 | [faults](faults.md) | What did a second, independent check find? |
+| [independent-record](independent-record.md) | Do all features keep their promises together, under faults? |
 | [sanitizers](sanitizers.md) | How do ASan and TSan work beside prebuilt libraries? |
 | [ci-time](ci-time.md) | Where does the time of the tests go? |
 | [layout](layout.md) | How are the sources and the manual divided? |
