@@ -3,7 +3,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from harness.program import ROOT, genpin
 
@@ -30,7 +30,7 @@ def row(name: str, description: str) -> str:
     notes = [" (required)"] * ("REQUIRED" in name)
     notes += [f" (default {value})" for value in re.findall(r"(?<! in) \[(\S+)\]", name)]
     notes += [f" ({choices.replace(',', ' or ')})" for choices in re.findall(r"\{(\S+)\}", name)]
-    return f"| `{name.split()[0]}` | {description}{''.join(notes)} |"
+    return f"- `{name.split()[0]}`: {description}{''.join(notes)}\n"
 
 
 def commands(*words: str) -> Iterator[tuple[str, list[str]]]:
@@ -42,22 +42,24 @@ def commands(*words: str) -> Iterator[tuple[str, list[str]]]:
         yield " ".join(words), [row(*entry) for entry in entries(text, "(?: {10,12}--|  [a-z])")]
 
 
-def table(rows: list[str]) -> str:
-    return "\n".join(["", "| Flag | Meaning |", "|---|---|", *rows, ""])
+def heading(takers: tuple[str, ...], everything: Iterable[str]) -> str:
+    """Names the commands, with `items` standing for all of `items add`, `items set` and so on."""
+    divided = {command.split()[0] for command in everything if command not in takers}
+    names = [command if command.split()[0] in divided else command.split()[0] for command in takers]
+    return ", ".join(f"`{name}`" for name in dict.fromkeys(names))
 
 
 def page() -> str:
+    flags = dict(commands())
     takers = defaultdict(list)
-    for command, rows in commands():
+    for command, rows in flags.items():
         for line in rows:
-            takers[line].append(f"`{command}`")
-    sections = defaultdict(list)
+            takers[line].append(command)
+    sections: dict[tuple[str, ...], str] = defaultdict(str)
     for line, names in takers.items():
-        sections[tuple(names)].append(line)
-    own = [f"\n## {names[0]}\n{table(rows)}" for names, rows in sections.items() if len(names) == 1]
-    shared = [
-        f"\nFor {', '.join(names)}:\n{table(rows)}" for names, rows in sections.items() if len(names) > 1
-    ]
+        sections[tuple(names)] += line
+    own = [f"\n## `{names[0]}`\n\n{text}" for names, text in sections.items() if len(names) == 1]
+    shared = [f"\nFor {heading(names, flags)}:\n\n{text}" for names, text in sections.items() if names[1:]]
     return "".join([HEAD, *own, "\n## Shared flags\n", *shared])
 
 
