@@ -9,6 +9,7 @@ That breaks the assumption under every promise so far, that only the floor answe
 2. A generation that is reported dead has never answered.
 3. Once the canary's rollback has returned, no answer names C.
 4. A caller that has seen C and sends it as `min_generation` is not refused for that, at any gateway, then or later.
+5. From the return of `publish --canary` until a retreat is ordered, every gateway gives C the same keys, unless it has failed to load C.
 
 ## Options
 
@@ -25,12 +26,12 @@ That breaks the assumption under every promise so far, that only the floor answe
 1. **Clear.** C passes all of the commit rule: holds, copies, trial, probe, and the verdict `cleared`. The write that would raise the floor names C as the record's `canary` instead. From here on, no command can report it dead.
 2. **Announce.** The canary is a third part of the `Fence`, beside the floor and the takedowns. So the existing code writes its marker, waits 6.6 s under one epoch, and restores it after a loss of etcd.
    The marker lies among the floors, so that a renewal through the store is still one listing. Release 0.5.0 passes over names there that begin with a letter.
-3. **Open.** The acknowledgement of that fence opens the share. `publish --canary` returns when the gateways have echoed it.
+3. **Open.** The acknowledgement of that fence opens the share. That raises the fence again, so it gets a marker and a wait of its own, and `publish --canary` returns after those.
 4. **Promote** is the usual commit of C, with copies and probe checked again.
-5. **Retreat** closes the share in etcd. Then the leader claims R > C for N's manifest, and commits it without holds or a trial. R shares N's memory, so nodes hold three ids and two manifests. Its acknowledgement is promise 3.
+5. **Retreat** closes the share, which also raises the fence. Then the leader claims R > C for N's manifest, and commits it without holds or a trial. R shares N's memory, so nodes hold three ids and two manifests. Its acknowledgement is promise 3.
 
 A gateway chooses after it has pinned both. It takes C if the key's hash is under the share, or if `min_generation` is above the floor. It never unlearns a canary; only a floor at or above C ends one.
-The share needs no fence, because either choice is a right answer. The hash is seeded with C's id, so that the same users do not try every new model.
+The hash is seeded with C's id, so that the same users do not try every new model.
 
 Step 2 is the easy one to miss. Without it, a caller gets C from one gateway and is refused by another that has not yet heard, for up to a permit's life.
 R has no such step: between its commit and its acknowledgement, gateways may differ as in any cutover.
@@ -42,7 +43,8 @@ R has no such step: between its commit and its acknowledgement, gateways may dif
 | C leaves `staged`, which is then free for R | C stays staged until R takes its place | Placement, fetching, loading and the item log all follow `staged`, and needed next to no change. The price: a node that starts during a retreat does not load C. |
 | `rollback` claims R | It only gives the order, and the leader claims R | One path for operators, bakes and restores. The share closes even while the store is away. |
 | Old nodes hold the canary for `old-nodes` | `--canary` is refused until the record has format 2 | An old *controller* would have ignored the terms, and committed it to everyone. |
-| A gateway without C is unready | It waits for C only at its start, and only until the load fails | A canary whose tower keeps dying would have taken every gateway out of service. |
+| A gateway without C is unready | It waits for C only until its first load succeeds or fails | A canary whose tower keeps dying would have taken every gateway out of service. |
+| The share needs no fence, because either choice is a right answer | It is part of the fence | Keys changed sides between gateways ([B1627](bugs/B1627-a-cut-off-gateway-misses-the-opening.md)). |
 | A tower's failures are counted | The floor gets the request too | Its caller is answered, and one request is proof where a count needs hundreds. |
 
 ## Failures
@@ -51,7 +53,7 @@ R has no such step: between its commit and its acknowledgement, gateways may dif
 |---|---|
 | etcd is wiped, or restored to before step 1 | The marker, or a gateway's status, brings C back without its terms, so the leader retreats. Dropping C would break 4. |
 | etcd is restored to a canary that has long ended, and something orders a retreat | R would get the highest id, and roll the cluster back to an old model. So the leader reads the store's fence before it claims R, and a catch-up withdraws a staged R. |
-| etcd is restored to before an order | `promote`, and `rollback` until R is staged, give it again. A `rollback` whose R is forgotten fails, as any does. |
+| etcd is restored to before an order | A closed share's marker, or a gateway's status, brings a retreat back. `promote`, and `rollback` until R is staged, also give their order again. A `rollback` whose R is forgotten fails, as any does. |
 | Promotion and retreat race | A retreat overrides a promotion that is not committed. After the commit, `rollback` is an ordinary one. |
 | The publisher dies, or its `--timeout` ends | The bake is in the record, and the leader ends it. A timeout after step 1 is a retreat. |
 | A rollback to another model than N | The retreat comes first, since three manifests may not fit. If that is stuck for 60 s, the rollback takes its place. |
@@ -80,6 +82,10 @@ The checker takes every gateway with a permit to be answering from the canary th
 | A gateway pins a canary that is below its floor | 3 | 84 of 100 |
 | The leader does not see the gateways' failures | A bake passes a canary that fails | 3 of 100 |
 | A silent judge counts as consent | A bake passes without consent | 5 of 100 |
+| No marker for the open share | 5 | 1 of 200 |
+| No wait after that marker | 5 | 160 of 200 |
+| A gateway answers while it loads an open canary | 5 | 2 of 200 |
+| No marker for the closed share | C keeps its keys during a retreat | 4 of 200 |
 
 The first row's count includes ordinary publishes in the same storms. The unchanged code broke no promise in 12,000 seeds, with 3,912 promotions, 8,437 retreats and 43,416 restores or wipes of etcd. Runs without canaries have the same totals as before, to the digit.
 

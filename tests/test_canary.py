@@ -12,6 +12,7 @@ from towers import histories, history_inputs, tower, write_export, write_lines, 
 
 from genpin import Client, Request
 from harness import faults
+from harness.cable import Cable
 from harness.checker import checked_load
 from harness.program import wait_until
 
@@ -84,11 +85,39 @@ def test_a_gateway_that_returns_empty_and_without_etcd_fetches_the_canary(start_
     cluster.publish(exports[0])
     canary = cluster.publish(exports[1], "--canary", 30)
     gateway = cluster.nodes("gateway")[0]
+    sides = arms(gateway)
     cluster.kill(gateway, *cluster.nodes("etcd"))
     faults.wipe_disk(gateway)
     cluster.restart(gateway)
-    wait_until(lambda: cluster.query({"min_generation": canary})[0] == 200, "the canary")
+    wait_until(lambda: cluster.query({})[0] == 200, "the first answer")
     assert set(arms(cluster.node(gateway.name), min_generation=canary)) == {canary}
+    assert arms(cluster.node(gateway.name)) == sides
+
+
+def test_a_gateway_that_is_cut_off_from_etcd_gives_a_new_canary_its_keys(start_cluster, exports):
+    cluster = start_cluster(1, 1, "--gateways", 2)
+    cluster.publish(exports[0])
+    with Cable() as cable:
+        sound, cut_off = cluster.nodes("gateway")
+        cut_off = faults.put_behind(cable, cluster, cut_off)
+        cluster.wait_until_ready()
+        cable.cut()
+        cluster.publish(exports[1], "--canary", 33.3)
+        wait_until(lambda: cut_off.query({})[0] == 200, "an answer")
+        assert arms(cut_off) == arms(sound) and set(arms(sound)) == {1, 2}
+
+
+def test_a_canary_can_be_published_just_after_a_recovery(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    members = cluster.nodes("etcd")
+    cluster.kill(*members)
+    for member in members:
+        faults.wipe_disk(member)
+    cluster.restart(*members)
+    cluster.run("recover")
+    assert cluster.publish(exports[1], "--canary", 30) == 2
+    assert set(arms(cluster.nodes("gateway")[0])) == {1, 2}
 
 
 def test_a_rollback_loads_nothing_and_strands_no_caller(start_cluster, exports, tmp_path):

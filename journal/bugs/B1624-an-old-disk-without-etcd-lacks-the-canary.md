@@ -4,8 +4,11 @@
 
 **How it showed.** For the 7 s until it reached etcd, the gateway served the floor, and refused the canary's id as `min_generation`.
 
-**Cause.** It knew of the canary from the store's marker, but its disk lacked the files. A node waits 12 s for a controller to give it a turn before it reads files from the store by itself.
+**Cause.** It knew of the canary from the store's marker, but its disk lacked the files. A node waited 12 s for a controller to give it a turn before it reads files from the store by itself.
 
-**Decision.** That stays, and the manual now says so. The wait keeps a fleet that restarts from overrunning the store, and is the same for the floor. Refusing every request until the canary is loaded would help nobody.
+**Fix.** A gateway that starts needs the canary as it needs the floor, and is not ready before. One that etcd has not answered for 2 s reads the store without a turn, at the same 32 MB/s as before.
+The 12 s allow for a change of leader, which cannot help a node without etcd. Replicas keep them, since they are many and their files are large.
 
-**Test.** `test_a_gateway_that_returns_empty_and_without_etcd_fetches_the_canary` shows that the refusals end while etcd is still away.
+**Wrong guess.** We first kept the wait, so that a fleet that restarts does not overrun the store. But without etcd all gateways read at once after it anyway.
+
+**Tests.** `test_a_gateway_that_returns_empty_and_without_etcd_fetches_the_canary` checks its first answers, and `OnlyAGatewayThatEtcdDoesNotAnswerFetchesWithoutWaitingForAController` the wait.

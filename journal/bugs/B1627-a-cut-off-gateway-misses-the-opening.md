@@ -1,11 +1,24 @@
-# B1627: a gateway that is cut off from etcd does not hear that a canary has opened (open)
+# B1627: a gateway that was cut off from etcd did not hear that a canary had opened
 
 **Found by** a record of clients under faults, made by a model that had not written the code.
 
-**How it shows.** Such a gateway renews its permit from the store, and answers the canary's keys from the floor until it reaches etcd again. So keys changed sides between gateways 132 times after `publish --canary` had returned.
-No answer was mixed or stale, and `min_generation` worked.
+**How it showed.** Such a gateway renewed its permit from the store, and answered the canary's keys from the floor until it reached etcd again. So keys changed sides between gateways 132 times after `publish --canary` had returned.
+No answer was mixed or stale.
 
-**Cause.** The store's marker names the canary, but not its share. Only etcd has that.
+**Cause.** The store's marker named the canary, but only etcd had its share. `publish` waited for an echo from the gateways that etcd listed.
 
-**Why it is open.** The fix is a further marker for the opening, with a wait of its own, and one for a retreat's order, which today closes the share through etcd alone. That changes the commit rule and the store's layout, and belongs in the simulation first.
-Until then such a gateway errs towards the stable generation, and the manual says so.
+**Fix.** The share is [part of the fence](../canary-commit-rule.md), and only rises: unopened, open, closed. Each phase gets a marker, and `publish` returns with the acknowledgement of the open one. The echo is gone.
+A gateway that was still loading the canary had moved keys too. It is now unready until the load ends, as it is for a floor.
+
+| Option, not built | Why not |
+|---|---|
+| The first marker has the share, and each gateway opens it 6.6 s after it first saw that | One that restarts cannot tell the marker's age without trusting the store's clock, and a retreat's order would still not reach it. |
+| Open the share with the first marker | A caller gets the canary from one gateway, and is refused by another that has not heard of it. |
+| Wait for echoes of all gateways that have a plan | One that is cut off never echoes, and would hold up every canary. |
+
+**Tests.** The simulation's new check failed in 95 of 1,500 seeds before the fix, and in none after. `test_a_gateway_that_is_cut_off_from_etcd_gives_a_new_canary_its_keys` runs it on a cluster.
+
+**Cost.** `publish --canary` takes 6.6 s longer, unless it bakes.
+
+**What is left.** A gateway whose load of the canary has *failed* gives its keys to the floor. Otherwise a broken canary would stop every gateway.
+Routes have no such gap since [B1621](B1621-route-set-returned-early.md), and an arm that a gateway lacks is refused.

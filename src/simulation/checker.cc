@@ -11,13 +11,13 @@ void Checker::Require(bool holds, std::string_view violation) {
 }
 
 void Checker::Offer(const Process& gateway, const Fence& fence, Instant pins_until, Duration request_life,
-                    bool open) {
+                    CanaryKeys keys) {
   const Instant now = scheduler_.now();
   for (Window& window : windows_) {
     if (window.gateway == &gateway) window.pins_until = std::min(window.pins_until, now);
   }
   if (pins_until <= now) return;
-  windows_.push_back({&gateway, fence, pins_until, request_life});
+  windows_.push_back({&gateway, fence, pins_until, request_life, keys});
   Named(fence.floor);
   Require(committed_.contains(fence.floor.id), "a generation served before its commit");
   Require(fence.canary.id == 0 || canaries_.contains(fence.canary.id),
@@ -29,7 +29,7 @@ void Checker::Offer(const Process& gateway, const Fence& fence, Instant pins_unt
     served_.insert(token);
     Require(!dead_.contains(token), "a generation served after it was reported dead");
   }
-  if (open && fence.canary.id > opened_) {
+  if (keys == CanaryKeys::kToCanary && fence.canary.id > opened_) {
     opened_ = fence.canary.id;
     ++outcome.canaries;
   }
@@ -38,6 +38,16 @@ void Checker::Offer(const Process& gateway, const Fence& fence, Instant pins_unt
 
 void Checker::Acknowledged(const Fence& fence) {
   acknowledged_.Raise(fence);
+  CheckWindows();
+}
+
+void Checker::OpenEverywhere(uint64_t canary) {
+  open_everywhere_ = std::max(open_everywhere_, canary);
+  CheckWindows();
+}
+
+void Checker::ClosedEverywhere(uint64_t canary) {
+  closed_everywhere_ = std::max(closed_everywhere_, canary);
   CheckWindows();
 }
 
@@ -54,6 +64,12 @@ void Checker::CheckWindows() {
             "a gateway refused the min_generation that another had given");
     Require(window.fence.takedowns >= acknowledged_.takedowns,
             "an older takedown list served after an acknowledgement");
+    const uint64_t canary = window.fence.canary.id;
+    if (canary == 0 || window.pins_until <= scheduler_.now()) continue;
+    Require(window.keys != CanaryKeys::kToFloor || canary != open_everywhere_ || retreating_.contains(canary),
+            "a gateway gave an open canary's keys to the floor");
+    Require(window.keys != CanaryKeys::kToCanary || canary > closed_everywhere_,
+            "a canary kept its keys after its share had closed");
   }
 }
 

@@ -12,6 +12,9 @@
 
 namespace genpin::simulation {
 
+// Which generation a gateway gives the keys of its fence's canary.
+enum class CanaryKeys : uint8_t { kToFloor, kToCanary, kToFloorAfterFailedLoad };
+
 // The promises. It sees everything, in true time, and keeps the first violation.
 class Checker {
  public:
@@ -19,15 +22,18 @@ class Checker {
 
   // `gateway` may now pin requests to `fence` until `pins_until`, and answer each up to `request_life`
   // later. This replaces its last offer. Judging what it may answer is stricter than sampling requests.
-  // If `open`, it gives the fence's canary to callers who have not asked for it.
   void Offer(const Process& gateway, const Fence& fence, Instant pins_until, Duration request_life,
-             bool open);
+             CanaryKeys keys);
   // From now on, an operator may be told that `fence` is acknowledged.
   void Acknowledged(const Fence& fence);
   // Returns whether the generation is new as a floor.
   bool Committed(const pb::Claim& claim);
   // Returns whether the generation is new as a canary.
   bool BecameCanary(const pb::Claim& claim);
+  // From now on, `publish --canary` may return.
+  void OpenEverywhere(uint64_t canary);
+  void RetreatOrdered(uint64_t canary) { retreating_.insert(canary); }
+  void ClosedEverywhere(uint64_t canary);
   void Named(const GenerationKey& generation);
 
   // What operators were told.
@@ -52,6 +58,7 @@ class Checker {
     Fence fence;
     Instant pins_until;
     Duration request_life;
+    CanaryKeys keys;
   };
 
   void CheckWindows();
@@ -63,6 +70,9 @@ class Checker {
   std::map<uint64_t, uint64_t> committed_;  // id to token
   std::map<uint64_t, uint64_t> canaries_;   // likewise
   uint64_t opened_ = 0;
+  uint64_t open_everywhere_ = 0;
+  uint64_t closed_everywhere_ = 0;
+  std::set<uint64_t> retreating_;
   std::set<uint64_t> served_;  // tokens, as are the dead
   std::set<uint64_t> dead_;
   std::map<int64_t, uint64_t> taken_down_;  // item to version

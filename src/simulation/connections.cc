@@ -4,6 +4,7 @@
 #include "base/json.h"
 #include "genpin/internal/log.pb.h"
 #include "rollout/operator/reservation.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/store_layout.h"
 #include "simulation/world.h"
@@ -42,6 +43,8 @@ class EtcdConnection final : public Etcd {
     if (world.bug == Bug::kHoldWithoutPeak && record.has_held_at()) record.mutable_held_at()->Clear();
     if (world.bug == Bug::kCanaryNotAnnounced && record.has_canary())
       record.set_announced_canary(record.canary().generation().id());
+    if (world.bug == Bug::kOpeningNotAnnounced && OpenPercent(record) > 0)
+      record.set_announced_phase(pb::Canary::OPEN);
     if (world.bug == Bug::kRetreatByForgetting && record.canary().course() == pb::Canary::RETREAT) {
       *record.mutable_staged() = record.canary().generation();
       record.clear_canary();
@@ -120,7 +123,7 @@ class StoreConnection final : public Store {
 
   absl::Status Create(std::string_view key, std::string_view content) override {
     if (world_.bug == Bug::kNoReservation && key.starts_with(kReservations)) return absl::OkStatus();
-    if (world_.bug == Bug::kNoCanaryMarker && absl::StrContains(key, "/canary-")) return absl::OkStatus();
+    if (IsDroppedMarker(key)) return absl::OkStatus();
     if (world_.bug == Bug::kNoClearance && content == "cleared") {
       const absl::Status mark = Get(key).status();
       return absl::IsNotFound(mark) ? absl::OkStatus() : mark.ok() ? absl::AlreadyExistsError(key) : mark;
@@ -157,6 +160,13 @@ class StoreConnection final : public Store {
   }
 
  private:
+  bool IsDroppedMarker(std::string_view key) const {
+    const Fence marker = StoreLayout::ParseMarker(key).value_or(Fence());
+    return (world_.bug == Bug::kNoCanaryMarker && marker.canary.id != 0) ||
+           (world_.bug == Bug::kNoOpeningMarker && marker.share.phase == pb::Canary::OPEN) ||
+           (world_.bug == Bug::kNoClosingMarker && marker.share.phase == pb::Canary::CLOSED);
+  }
+
   template <typename Effect>
   std::invoke_result_t<Effect> Call(Effect effect) {
     return world_.Call<std::invoke_result_t<Effect>>(process_, Service::kStore, kStoreTimeout,

@@ -56,6 +56,7 @@ pb::NodeStatus SimulatedNode::Status() const {
   if (const GenerationKey& canary = permit_.highest().canary; !assignment_ && canary.id != 0) {
     *status.mutable_canary() = RefOf(canary);
     *status.mutable_canary_report() = canary_report_;
+    status.mutable_canary_report()->set_phase(permit_.highest().share.phase);
   }
   if (trial_.generation() != 0) *status.mutable_trial() = trial_;
   const auto add = [&](const GenerationKey& key, pb::GenerationStatus::State state,
@@ -90,21 +91,20 @@ GenerationKey SimulatedNode::Wanted(uint64_t id) const {
   return id == fence.floor.id ? fence.floor : id == fence.canary.id ? fence.canary : staged_;
 }
 
-bool SimulatedNode::GivesCanaryKeys() const {
-  const uint64_t id = permit_.highest().canary.id;
-  return !assignment_ && canary_report_.generation() == id && canary_report_.percent() > 0 &&
-         resident_.contains(id);
+CanaryKeys SimulatedNode::Keys() const {
+  const Fence& fence = permit_.highest();
+  if (resident_.contains(fence.canary.id))
+    return fence.share.percent > 0 ? CanaryKeys::kToCanary : CanaryKeys::kToFloor;
+  return failed_canary_ == fence.canary.id ? CanaryKeys::kToFloorAfterFailedLoad : CanaryKeys::kToFloor;
 }
 
-void SimulatedNode::CountCanary(const pb::Record& record) {
-  const pb::GenerationRef& canary = record.canary().generation();
-  if (canary_report_.generation() != canary.id()) canary_report_.Clear();
-  if (GivesCanaryKeys() && world_.rate > 0) {
-    canary_report_.mutable_canary()->set_answered(canary_report_.canary().answered() + world_.rate);
-    if (world_.FlawOf(canary.manifest()) == Flaw::kRare) canary_report_.set_failed_alone(1);
-  }
-  canary_report_.set_generation(canary.id());
-  canary_report_.set_percent(OpenPercent(record));
+void SimulatedNode::CountCanary() {
+  const GenerationKey& canary = permit_.highest().canary;
+  if (canary_report_.generation() != canary.id) canary_report_.Clear();
+  canary_report_.set_generation(canary.id);
+  if (assignment_ || Keys() != CanaryKeys::kToCanary || world_.rate == 0) return;
+  canary_report_.mutable_canary()->set_answered(canary_report_.canary().answered() + world_.rate);
+  if (world_.FlawOf(canary.manifest) == Flaw::kRare) canary_report_.set_failed_alone(1);
 }
 
 bool SimulatedNode::ServesOnly(uint64_t id) const {
@@ -130,7 +130,7 @@ void SimulatedNode::Heartbeat() {
         });
     if (!value.ok() || !*value) continue;
     const pb::Record record = *ParseRecord(**value);
-    CountCanary(record);
+    CountCanary();
     Finish({.began = began, .etcd = FenceOf(record)});
     ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
                     record.predecessor().id());
@@ -210,7 +210,10 @@ void SimulatedNode::Keep() {
     if (resident_.contains(ids_.floor)) served_ = ids_.floor;
     const auto ids = std::views::keys(resident_);
     std::vector<uint64_t> postponed;
-    if (world_.broken_disks.contains(process_->name())) postponed = {ids_.floor, ids_.staged};
+    if (world_.broken_disks.contains(process_->name())) {
+      postponed = {ids_.floor, ids_.staged};
+      failed_canary_ = ids_.canary;
+    }
     const ResidencyStep step = NextResidencyStep(ids_, std::vector(ids.begin(), ids.end()), postponed,
                                                  /*short_of_memory=*/world_.bug == Bug::kDropsOld);
     if (step.action == ResidencyStep::Action::kUnload) {
@@ -255,13 +258,14 @@ void SimulatedNode::Offer() {
   if (assignment_) return;
   const GenerationKey& floor = permit_.highest().floor;
   const Instant now = process_->Now();
-  const bool answers = permit_.Held(now) && resident_.contains(floor.id);
+  const bool awaits_canary = permit_.highest().share.percent > 0 && Keys() == CanaryKeys::kToFloor &&
+                             world_.bug != Bug::kCanaryNotAwaited;
+  const bool answers = permit_.Held(now) && resident_.contains(floor.id) && !awaits_canary;
   const bool lingers = world_.bug == Bug::kCanaryOutlivesFloor && ids_.canary != 0;
   const GenerationKey canary = lingers ? GenerationKey{ids_.canary} : permit_.highest().canary;
   world_.checker.Offer(*process_, {floor, permit_.applied(), canary},
                        answers ? process_->TrueTime(permit_.expiry()) : Instant(),
-                       process_->TrueTime(now + RequestLife(config_)) - process_->TrueTime(now),
-                       GivesCanaryKeys());
+                       process_->TrueTime(now + RequestLife(config_)) - process_->TrueTime(now), Keys());
 }
 
 }  // namespace genpin::simulation

@@ -33,8 +33,8 @@ class SimulatedNode {
   std::vector<std::optional<uint32_t>> PartsOf(const GenerationKey& key) const;
   // Of the floor or the staged generation.
   GenerationKey Wanted(uint64_t id) const;
-  bool GivesCanaryKeys() const;
-  void CountCanary(const pb::Record& record);
+  CanaryKeys Keys() const;
+  void CountCanary();
   void Heartbeat();
   void ReadStore();
   void Keep();
@@ -57,7 +57,8 @@ class SimulatedNode {
   std::map<uint64_t, GenerationKey> resident_;       // whole
   std::map<CopyId, std::optional<Instant>> loaded_;  // and when it was unloaded
   std::optional<GenerationKey> copying_;
-  uint64_t served_ = 0;  // the last floor that was resident
+  uint64_t served_ = 0;         // the last floor that was resident
+  uint64_t failed_canary_ = 0;  // the last that it could not load
   uint64_t epoch_ = 0;
   pb::TrialReport trial_;
   pb::CanaryReport canary_report_;

@@ -34,6 +34,10 @@ enum class Bug : uint8_t {
   kDropsOld,              // a node that lacks the new generation always seems to need the room
   kCanaryNotAnnounced,    // a canary's share opens without the wait
   kNoCanaryMarker,        // only etcd knows of a canary
+  kNoOpeningMarker,       // only etcd knows that a canary's share has opened
+  kNoClosingMarker,       // or that it has closed
+  kOpeningNotAnnounced,   // a canary is reported open without the second wait
+  kCanaryNotAwaited,      // a gateway answers while it is still loading an open canary
   kRetreatByForgetting,   // a retreat clears the record's canary, and leaves the floor
   kCanaryOutlivesFloor,   // a gateway goes on pinning a canary that is below its floor
   kCanaryFiguresUnseen,   // the controller does not see what gateways count

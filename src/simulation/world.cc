@@ -77,6 +77,10 @@ void World::WriteRecord(const std::string& value, const Process& writer) {
     scheduler.Trace("  and canary %d, with %g%%: %s %s", record.canary().generation().id(),
                     OpenPercent(record), pb::Canary::Course_Name(record.canary().course()),
                     record.canary().retreat_reason());
+    if (record.canary().course() == pb::Canary::RETREAT)
+      checker.RetreatOrdered(record.canary().generation().id());
+    if (IsOpenEverywhere(record)) checker.OpenEverywhere(record.canary().generation().id());
+    if (record.announced_phase() == pb::Canary::CLOSED) checker.ClosedEverywhere(record.announced_canary());
   }
   if (before.canary().course() != pb::Canary::PROMOTION &&
       record.canary().course() == pb::Canary::PROMOTION && writer.name().starts_with("controller")) {

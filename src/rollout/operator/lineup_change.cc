@@ -15,8 +15,8 @@ constexpr std::chrono::seconds kPatienceWithLeader{20};
 absl::Status Operator::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change) {
   RETURN_IF_ERROR(ReadConfig().status());
   RETURN_IF_ERROR(CheckNoCopy());
+  RETURN_IF_ERROR(AwaitUpgrade("a model or a route"));
   ASSIGN_OR_RETURN(const pb::Record before, ReadRecord());
-  RETURN_IF_ERROR(CheckUpgraded(before, "a model or a route"));
   const auto checked = [&](pb::Lineup& next) -> absl::Status {
     if (next.version() < before.lineup().version())
       return absl::FailedPreconditionError(

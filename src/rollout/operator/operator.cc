@@ -201,6 +201,7 @@ absl::StatusOr<pb::Record> Operator::Update(absl::FunctionRef<absl::Status(pb::R
 
 absl::Status Operator::CheckServing(const StageOptions& options) {
   if (!options.if_serving && !options.canary) return absl::OkStatus();
+  if (options.canary) RETURN_IF_ERROR(AwaitUpgrade("a canary"));
   // The store is ahead of an etcd that was restored.
   ASSIGN_OR_RETURN(const Fence marked, catalog().ReadFence());
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());

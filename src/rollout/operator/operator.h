@@ -163,6 +163,9 @@ class Operator {
                      const StatusCallback& on_status, Instant end = Instant::max());
   // For commands that need only etcd: refuses another cluster's store, and goes on without one that is away.
   absl::Status CheckNoOtherCluster();
+  // After an upgrade or a recovery, the leader takes some seconds to make sure that no earlier release runs.
+  // Refuses `what` at once if one does.
+  absl::Status AwaitUpgrade(std::string_view what);
   // Before a staged generation is withdrawn. A verdict in a copy would not outlast a restore of etcd.
   absl::Status CheckNoCopy();
   // `overtaken` is set if it failed only because a higher id was staged first.

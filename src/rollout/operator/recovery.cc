@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 200ms;
 // A controller looks at its store every 10 s, and one that cannot gives way after as long.
 constexpr Duration kPatienceWithControllers = 30s;
+// For a controller to take the lead, and then to watch the nodes.
+constexpr Duration kPatienceWithUpgrade = 40s;
 // By then, a controller that holds a lost takedown list has stored it again.
 constexpr Duration kPatienceWithLoss = 8s;
 
@@ -97,6 +99,20 @@ absl::Status Operator::AwaitCatchUp(const Fence& stored) {
                      ", and no controller has found them in its own, so nothing was changed; check --store, "
                      "and that a controller runs"));
   }
+}
+
+absl::Status Operator::AwaitUpgrade(std::string_view what) {
+  for (const Instant began = environment_->Now(); environment_->Now() - began < kPatienceWithUpgrade;
+       environment_->Sleep(kPollInterval)) {
+    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
+    if (record.format() >= kRecordFormat) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const ClusterState state, ReadState());
+    if (!AllAreUpgraded(state)) return CheckUpgraded(record, what);
+  }
+  return absl::UnavailableError(absl::StrCat(
+      what,
+      " must wait until a controller has made sure that no node runs a release before 0.6.0. That takes "
+      "ten minutes while a node is away; see `genpin status`, and try again"));
 }
 
 absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {

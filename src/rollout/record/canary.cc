@@ -4,7 +4,6 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
-#include "rollout/record/record.h"
 
 namespace genpin {
 namespace {
@@ -29,11 +28,15 @@ bool StagedIsRetreat(const pb::Record& record) {
   return record.has_staged() && record.staged().id() == record.canary().retreat();
 }
 
-double OpenPercent(const pb::Record& record) {
+CanaryShare ShareOf(const pb::Record& record) {
   const pb::Canary& canary = record.canary();
-  const bool open =
-      record.announced_canary() >= canary.generation().id() && canary.course() != pb::Canary::RETREAT;
-  return open ? canary.terms().percent() : 0;
+  if (canary.course() == pb::Canary::RETREAT) return {pb::Canary::CLOSED};
+  if (!record.has_canary() || record.announced_canary() < canary.generation().id()) return {};
+  return {pb::Canary::OPEN, canary.terms().percent()};
+}
+
+bool IsOpenEverywhere(const pb::Record& record) {
+  return ShareOf(record).phase == pb::Canary::OPEN && record.announced_phase() == pb::Canary::OPEN;
 }
 
 void OrderRetreat(pb::Record& record, std::string_view reason) {

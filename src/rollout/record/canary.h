@@ -1,16 +1,19 @@
 // The record's canary: a generation above the floor that answers a share of routing keys. No I/O.
 //
 // It has passed the whole commit rule, and so can never be reported dead. It is part of the fence, and its
-// share opens with that fence's acknowledgement, when every gateway can honour it as `min_generation`. Both
-// ways out raise the floor. A promotion commits it. A retreat commits the floor's manifest under a higher id.
-// Until the retreat is staged, the canary is also the staged generation, so nodes place, fetch and load it as
-// such. See journal/canary-commit-rule.md.
+// share opens with that fence's acknowledgement, when every gateway can honour it as `min_generation`. The
+// share is part of the fence too, so its opening and closing reach gateways that go by the store alone.
+//
+// Both ways out raise the floor. A promotion commits it. A retreat commits the floor's manifest under a
+// higher id. Until the retreat is staged, the canary is also the staged generation, so nodes place, fetch and
+// load it as such. See journal/canary-commit-rule.md.
 #pragma once
 
 #include <string_view>
 
 #include "absl/status/status.h"
 #include "genpin/internal/control.pb.h"
+#include "rollout/record/record.h"
 
 namespace genpin {
 
@@ -20,8 +23,11 @@ inline constexpr int kLateBounds = 5;
 
 bool StagedIsCanary(const pb::Record& record);
 bool StagedIsRetreat(const pb::Record& record);
-// The percentage of routing keys that gateways are to give the canary now.
-double OpenPercent(const pb::Record& record);
+// What gateways are to give the canary now.
+CanaryShare ShareOf(const pb::Record& record);
+inline double OpenPercent(const pb::Record& record) { return ShareOf(record).percent; }
+// Whether the share is open, and every gateway with a permit knows that.
+bool IsOpenEverywhere(const pb::Record& record);
 
 // These need a canary. A retreat closes the share at once, overrides a promotion that is not committed, and
 // keeps its first reason, which completes "since ...".

@@ -150,6 +150,13 @@ absl::StatusOr<std::map<ModelName, pb::Record>> ReadOtherRecords(Etcd& etcd, con
   return records;
 }
 
+bool AllAreUpgraded(const ClusterState& state) {
+  const auto reads_it = [](const auto& program) { return program.record_format() >= kRecordFormat; };
+  return std::ranges::all_of(std::views::values(state.controllers), reads_it) &&
+         std::ranges::all_of(std::views::values(state.nodes),
+                             [&](const pb::NodeStatus& node) { return reads_it(node.member().release()); });
+}
+
 std::string TakedownsWaitFor(const ClusterState& state) {
   if (state.leader.empty()) return "a controller: none is running";
   return state.takedown_obstacle.empty() ? "the controller and the gateways to read it"

@@ -76,6 +76,9 @@ absl::StatusOr<std::map<ModelName, pb::Record>> ReadOtherRecords(Etcd& etcd, con
 // gone.
 bool HasOlderLeader(const ClusterState& state);
 
+// Whether every node and controller that is listed can read a record of kRecordFormat.
+bool AllAreUpgraded(const ClusterState& state);
+
 // What a queued takedown waits for, in words that complete "waiting for ...".
 std::string TakedownsWaitFor(const ClusterState& state);
 

@@ -52,6 +52,22 @@ void RestoreCanary(pb::Record& record, const GenerationKey& canary) {
   OrderRetreat(record, "etcd had forgotten it");
 }
 
+// It has no manifests and no percentage.
+Fence AcknowledgedFence(const pb::Record& record) {
+  return {{record.acknowledged()},
+          record.acknowledged_takedowns(),
+          {record.announced_canary()},
+          {record.announced_phase()}};
+}
+
+// Gateways never go back to an earlier phase, so the record follows them.
+void RestorePhase(pb::Record& record, pb::Canary::Phase phase) {
+  if (phase == pb::Canary::CLOSED) return OrderRetreat(record, "that was ordered before etcd went back");
+  // A share opens only after its canary has been announced.
+  record.set_announced_canary(record.canary().generation().id());
+  record.clear_announced_phase();
+}
+
 void RaiseFloor(pb::Record& record, const GenerationKey& floor) {
   EndCanary(record, floor.id);
   *record.mutable_predecessor() = record.floor();
@@ -70,8 +86,16 @@ void RaiseFloor(pb::Record& record, const GenerationKey& floor) {
 void Fence::Raise(const Fence& other) {
   if (other.floor.id > floor.id) floor = other.floor;
   takedowns = std::max(takedowns, other.takedowns);
-  if (other.canary.id > canary.id) canary = other.canary;
-  if (canary.id <= floor.id) canary = {};
+  if (!KnowsCanaryOf(other)) {
+    canary = other.canary;
+    share = other.share;
+  }
+  if (canary.id <= floor.id) *this = {floor, takedowns};
+}
+
+bool Fence::KnowsCanaryOf(const Fence& other) const {
+  return floor.id >= other.canary.id ||
+         std::pair(canary.id, share.phase) >= std::pair(other.canary.id, other.share.phase);
 }
 
 GenerationKey KeyOf(const pb::GenerationRef& generation) {
@@ -108,11 +132,11 @@ void SetTakedownsInForce(pb::Record& record, const TakedownKey& takedowns) {
 }
 
 Fence FenceOf(const pb::Record& record) {
-  return {KeyOf(record.floor()), record.takedowns(), KeyOf(record.canary().generation())};
+  return {KeyOf(record.floor()), record.takedowns(), KeyOf(record.canary().generation()), ShareOf(record)};
 }
 
 Fence FenceOf(const pb::NodeStatus& node) {
-  return {KeyOf(node.floor()), node.takedowns(), KeyOf(node.canary())};
+  return {KeyOf(node.floor()), node.takedowns(), KeyOf(node.canary()), {node.canary_report().phase()}};
 }
 
 Duration AcknowledgementWait(const pb::ClusterConfig& config) {
@@ -166,8 +190,7 @@ absl::Status CheckUpgraded(const pb::Record& record, std::string_view what) {
 }
 
 bool IsAcknowledged(const pb::Record& record, const Fence& fence) {
-  return record.acknowledged() >= fence.floor.id && record.acknowledged_takedowns() >= fence.takedowns &&
-         std::max(record.acknowledged(), record.announced_canary()) >= fence.canary.id;
+  return AcknowledgedFence(record).Covers(fence);
 }
 
 const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id) {
@@ -251,9 +274,12 @@ void MakeStagedTheCanary(pb::Record& record) {
 
 void Acknowledge(pb::Record& record, const Fence& fence) {
   CHECK(FenceOf(record).Covers(fence));
-  record.set_acknowledged(std::max(record.acknowledged(), fence.floor.id));
-  record.set_acknowledged_takedowns(std::max(record.acknowledged_takedowns(), fence.takedowns));
-  record.set_announced_canary(std::max(record.announced_canary(), fence.canary.id));
+  Fence acknowledged = AcknowledgedFence(record);
+  acknowledged.Raise(fence);
+  record.set_acknowledged(acknowledged.floor.id);
+  record.set_acknowledged_takedowns(acknowledged.takedowns);
+  record.set_announced_canary(acknowledged.canary.id);
+  record.set_announced_phase(acknowledged.share.phase);
   SetOutcome(record, fence.floor.id, pb::HistoryEntry::ACKNOWLEDGED);
 }
 
@@ -269,6 +295,7 @@ void CatchUp(pb::Record& record, const Fence& committed) {
     record.set_history_stale(true);
   }
   if (committed.canary.id > FenceOf(record).newest()) RestoreCanary(record, committed.canary);
+  if (!FenceOf(record).KnowsCanaryOf(committed)) RestorePhase(record, committed.share.phase);
 }
 
 }  // namespace genpin

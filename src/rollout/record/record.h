@@ -20,18 +20,28 @@ inline constexpr uint32_t kControlFormat = 1;
 inline constexpr uint32_t kRecordFormat = 2;
 inline constexpr int kHistoryLength = 16;
 
+struct CanaryShare {
+  pb::Canary::Phase phase = pb::Canary::UNOPENED;
+  double percent = 0;  // of routing keys; 0 unless it is open
+
+  bool operator==(const CanaryShare&) const = default;
+};
+
 // What a gateway must have reached to hold a permit. No part ever falls.
 struct Fence {
   GenerationKey floor;
   uint64_t takedowns = 0;
   GenerationKey canary;  // above the floor, or else none
+  CanaryShare share;
 
   uint64_t newest() const { return std::max(floor.id, canary.id); }
   // Raises each part to `other`'s, if that is higher.
   void Raise(const Fence& other);
   bool Covers(const Fence& other) const {
-    return floor.id >= other.floor.id && takedowns >= other.takedowns && newest() >= other.canary.id;
+    return floor.id >= other.floor.id && takedowns >= other.takedowns && KnowsCanaryOf(other);
   }
+  // Whether this has `other`'s canary in the same phase or a later one, or has passed it.
+  bool KnowsCanaryOf(const Fence& other) const;
   bool operator==(const Fence&) const = default;
 };
 
@@ -60,7 +70,7 @@ void SetTakedownsInForce(pb::Record& record, const TakedownKey& takedowns);
 GenerationKey KeyOf(const pb::GenerationRef& generation);
 pb::GenerationRef RefOf(const GenerationKey& generation);
 Fence FenceOf(const pb::Record& record);
-// What the node has heard of.
+// What the node has heard of, but for the percentage of the canary.
 Fence FenceOf(const pb::NodeStatus& node);
 
 Duration PermitLife(const pb::ClusterConfig& config);

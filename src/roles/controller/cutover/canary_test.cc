@@ -174,11 +174,45 @@ TEST_F(Canary, ARestoredOneDoesNotUndoWhatCameAfterIt) {
   EXPECT_FALSE(Record().has_canary() || Record().has_staged());
 }
 
+TEST_F(Canary, TheStoreHasItsShareUntilARetreatIsOrdered) {
+  Open();
+  EXPECT_EQ(catalog.ReadFence()->share, CanaryShare(pb::Canary::OPEN, 10));
+  EXPECT_EQ(cluster.ReadStatus()->canary().state(), "opening");
+  Pass(7s);
+  EXPECT_EQ(cluster.ReadStatus()->canary().state(), "open");
+  nodes_load = false;
+  ASSERT_EQ(cluster.Retreat(3, "it looks bad").status(), absl::OkStatus());
+  Pass(1s);
+  EXPECT_EQ(catalog.ReadFence()->share, CanaryShare(pb::Canary::CLOSED));
+}
+
+TEST_F(Canary, ARestoredEtcdDoesNotOpenAClosedShareAgain) {
+  const pb::Claim claim = Open();
+  const KeyValues snapshot = etcd->values;
+  nodes_load = false;
+  ASSERT_EQ(cluster.Retreat(3, "it looks bad").status(), absl::OkStatus());
+  Pass(1s);
+  etcd->values = snapshot;
+  nodes_load = true;
+  EXPECT_THAT(Follow(cluster, claim).message(), HasSubstr("ordered before etcd went back"));
+  EXPECT_EQ(ServingRun(), "run-2");
+}
+
 TEST_F(Canary, IsRefusedWhileAnEarlierReleaseMayRun) {
   pb::Record record = Record();
   record.set_format(kControlFormat);
   etcd->values[keys::kRecord] = record.SerializeAsString();
+  pb::ControllerReport earlier;
+  earlier.set_name("earlier");
+  etcd->values[keys::kControllers + earlier.name()] = earlier.SerializeAsString();
   EXPECT_THAT(Publish(3, {.canary = pb::CanaryTerms()}).message(), HasSubstr("finish the upgrade"));
+}
+
+TEST_F(Canary, AsksForNoUpgradeIfOnlyTheLeadersWordIsMissing) {
+  etcd->values.clear();
+  ASSERT_EQ(cluster.Recover().status(), absl::OkStatus());
+  driver.reset();
+  EXPECT_THAT(Publish(3, {.canary = pb::CanaryTerms()}).message(), HasSubstr("must wait until a controller"));
 }
 
 TEST_F(Canary, NeedsAShareThatIsANumber) {

@@ -304,6 +304,9 @@ std::optional<Step> SteerCanary(pb::Record record, const Bake& bake) {
   if (course == pb::Canary::UNDECIDED && record.announced_canary() < id)
     return step::Wait{pb::WAIT_PERMITS, absl::StrCat("permits from before canary ", id, " to run out")};
   const Bake::Decision decision = bake.Decide(record);
+  if (decision.course == pb::Canary::UNDECIDED && !IsOpenEverywhere(record))
+    return step::Wait{pb::WAIT_PERMITS,
+                      absl::StrCat("permits from before canary ", id, " opened to run out")};
   if (decision.course == pb::Canary::UNDECIDED) return step::Wait{pb::WAIT_CANARY, decision.text};
   if (decision.course == pb::Canary::RETREAT) {
     OrderRetreat(record, decision.text);

@@ -118,6 +118,7 @@ absl::Status RolloutDriver::LookUp(const Fence& heard) {
     ASSIGN_OR_RETURN(const bool cleared, WasCleared(heard.*part));
     if (cleared) found.*part = heard.*part;
   }
+  found.share = heard.share;
   if (heard.takedowns > record_.takedowns()) {
     ASSIGN_OR_RETURN(const uint64_t newest, TakedownLog(catalog_).Newest());
     if (newest >= heard.takedowns) found.takedowns = heard.takedowns;
@@ -150,6 +151,7 @@ absl::StatusOr<std::optional<LiveNodes>> RolloutDriver::WithoutStrayFences(const
     if (!sound) sound = nodes;
     *sound->at(name).mutable_floor() = record_.floor();
     sound->at(name).set_takedowns(record_.takedowns());
+    sound->at(name).clear_canary();
   }
   stray_ = std::move(stray);
   return sound;

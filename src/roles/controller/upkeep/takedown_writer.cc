@@ -86,13 +86,7 @@ absl::Status TakedownWriter::Advance(const ClusterState& state) {
 bool TakedownWriter::MayRaiseFormat(const ClusterState& state) {
   const Instant now = environment_.Now();
   const bool watched = std::exchange(last_step_, now) + keys::kNodeLease > now;
-  const auto reads_it = [](const pb::NodeStatus& node) {
-    return node.member().release().record_format() >= kRecordFormat;
-  };
-  if (!watched || state.record->format() >= kRecordFormat ||
-      !std::ranges::all_of(std::views::values(state.nodes), reads_it) ||
-      std::ranges::any_of(std::views::values(state.controllers),
-                          [](const auto& report) { return report.record_format() < kRecordFormat; })) {
+  if (!watched || state.record->format() >= kRecordFormat || !AllAreUpgraded(state)) {
     upgraded_since_ = now;
     return false;
   }

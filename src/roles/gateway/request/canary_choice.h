@@ -1,4 +1,4 @@
-// Which requests the canary answers. Either answer is right, so the choice needs no fence.
+// Which requests the canary answers.
 #pragma once
 
 #include <cstdint>

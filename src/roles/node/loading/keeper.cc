@@ -251,8 +251,9 @@ void Keeper::FollowModels() {
     Follow(model, line);
     line.ShareMemory();
     // What fails to load must keep no node out of service.
-    starting = starting || !line.heard.heard || line.UnderWay(line.heard.ids.floor) ||
-               line.UnderWay(line.heard.fence.canary.id);
+    const uint64_t canary = line.heard.fence.canary.id;
+    if (!line.UnderWay(canary)) node_.serving.StopAwaitingCanary(model, canary);
+    starting = starting || !line.heard.heard || line.UnderWay(line.heard.ids.floor) || line.UnderWay(canary);
   }
   if (!starting) node_.serving.EndStart();
 }

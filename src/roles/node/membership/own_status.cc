@@ -65,7 +65,7 @@ void OwnStatus::Describe(const ModelName& model, const ClusterView::Snapshot& he
   *status.mutable_canary() = RefOf(heard.fence.canary);
   if (load.canary.generation() == heard.fence.canary.id) *status.mutable_canary_report() = load.canary;
   status.mutable_canary_report()->set_generation(heard.fence.canary.id);
-  status.mutable_canary_report()->set_percent(heard.canary_percent);
+  status.mutable_canary_report()->set_phase(heard.fence.share.phase);
 }
 
 pb::NodeStatus OwnStatus::Read() const {

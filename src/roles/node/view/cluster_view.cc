@@ -9,7 +9,6 @@
 #include "absl/random/random.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
-#include "rollout/record/canary.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/lineup.h"
@@ -21,6 +20,9 @@ using namespace std::chrono_literals;
 
 // Longer than a controller takes to take over from another.
 constexpr Duration kPlannerPatience = 12s;
+// No turn can reach a gateway that etcd does not answer, and it refuses all requests while it waits. Replicas
+// are as patient as ever, since they are far more, and each has far more to fetch.
+constexpr Duration kGatewayPatienceWithEtcd = 2s;
 // With no controller, nobody gives out turns at the store, so a node that repairs its floor reads slowly.
 constexpr uint64_t kUnplannedBytesPerSecond = 32 << 20;
 // A gateway that waits for its rank takes itself for one of so many, so that it does not dial every replica.
@@ -85,8 +87,6 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
                       record.predecessor().id());
   for (const pb::HistoryEntry& entry : record.history()) line.Remember(entry.claim().generation().id());
   line.staged = KeyOf(record.staged());
-  const std::pair open(record.canary().generation().id(), OpenPercent(record));
-  if (std::exchange(line.open_canary, open) != open && gateway_) wakeups_.heartbeat.Notify();
   if (gateway_ && record.has_trial() && record.epoch() != line.epoch)
     wakeups_.heartbeat.Notify();  // to echo it
   line.epoch = record.epoch();
@@ -199,7 +199,6 @@ ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
                     .ids = line.ids,
                     .fence = line.fence,
                     .staged = line.staged,
-                    .canary_percent = line.CanaryPercent(),
                     .epoch = line.epoch,
                     .staged_is_rollback = line.staged_is_rollback,
                     .unhurried_rollback = plan_.unhurried_rollback(),
@@ -243,8 +242,9 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<u
   }
   // Every node lacks a staged generation, and none can serve it before a controller commits it. So it waits.
   const Fence& fence = LineFor(id).fence;
-  if ((id != fence.floor.id && id != fence.canary.id) || Now() - planner_heard_ < kPlannerPatience)
-    return std::nullopt;
+  if (id != fence.floor.id && id != fence.canary.id) return std::nullopt;
+  const bool without_etcd = gateway_ && Now() - record_heard_ >= kGatewayPatienceWithEtcd;
+  if (!without_etcd && Now() - planner_heard_ < kPlannerPatience) return std::nullopt;
   pb::FetchOrder unplanned;
   unplanned.set_generation(id);
   unplanned.set_bytes_per_second(kUnplannedBytesPerSecond);
@@ -339,13 +339,8 @@ void ClusterView::LearnTakedowns(const pb::Record& record) {
   wakeups_.takedown_follower.Notify();
 }
 
-// A marker names no share, so a gateway that has never heard it from etcd gives the canary no key.
-double ClusterView::Line::CanaryPercent() const {
-  return open_canary.first == fence.canary.id ? open_canary.second : 0;
-}
-
 Serving::ModelTerms ClusterView::Line::Terms() const {
-  return {fence.floor, fence.canary, CanaryPercent(), permit ? permit->expiry() : Instant::min(), recent};
+  return {fence.floor, fence.canary, fence.share.percent, permit ? permit->expiry() : Instant::min(), recent};
 }
 
 void ClusterView::Line::Remember(uint64_t id) {

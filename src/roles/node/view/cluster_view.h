@@ -30,7 +30,6 @@ class ClusterView {
     RolloutIds ids;
     Fence fence;
     GenerationKey staged;
-    double canary_percent = 0;
     uint64_t epoch = 0;
     bool staged_is_rollback = false;
     uint64_t unhurried_rollback = 0;
@@ -101,7 +100,6 @@ class ClusterView {
  private:
   // What has been heard of one model.
   struct Line {
-    double CanaryPercent() const;
     Serving::ModelTerms Terms() const;
     void Remember(uint64_t id);
 
@@ -112,7 +110,6 @@ class ClusterView {
     RolloutIds ids;
     std::vector<uint64_t> recent;  // ids, ascending
     GenerationKey staged;
-    std::pair<uint64_t, double> open_canary;  // the last record's, and its percentage
     uint64_t epoch = 0;
     uint64_t forgotten = 0;
     bool staged_is_rollback = false;

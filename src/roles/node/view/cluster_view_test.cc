@@ -77,6 +77,45 @@ TEST_F(ClusterViewTest, NeverFallsBackToAnOlderResidentGeneration) {
   EXPECT_EQ(Pinned(), 0);
 }
 
+TEST_F(ClusterViewTest, TheStoreAloneOpensAndClosesACanarysShare) {
+  const auto percent_after = [&](CanaryShare share) {
+    EXPECT_TRUE(view_.HearStore(config_, {Key(5), 0, Key(6), share}, BootClock::now()).ok());
+    return serving_.PinFloor()->canary_percent;
+  };
+  EXPECT_EQ(percent_after({}), 0);
+  EXPECT_EQ(percent_after({pb::Canary::OPEN, 2.5}), 2.5);
+  EXPECT_EQ(percent_after({}), 2.5);
+  EXPECT_EQ(percent_after({pb::Canary::CLOSED}), 0);
+  EXPECT_EQ(percent_after({pb::Canary::OPEN, 2.5}), 0);
+}
+
+TEST_F(ClusterViewTest, PinsNothingWhileAnOpenCanaryIsStillToBeLoaded) {
+  ASSERT_TRUE(view_.HearStore(config_, {Key(5), 0, Key(7)}, BootClock::now()).ok());
+  EXPECT_EQ(Pinned(), 0);
+  serving_.EndStart();
+  EXPECT_EQ(Pinned(), 5);
+  ASSERT_TRUE(view_.HearStore(config_, {Key(5), 0, Key(7), {pb::Canary::OPEN, 5}}, BootClock::now()).ok());
+  serving_.StopAwaitingCanary({}, 6);
+  EXPECT_EQ(Pinned(), 0);
+  serving_.StopAwaitingCanary({}, 7);
+  EXPECT_EQ(Pinned(), 5);
+}
+
+TEST_F(ClusterViewTest, OnlyAGatewayThatEtcdDoesNotAnswerFetchesWithoutWaitingForAController) {
+  const auto fetches = [&](bool gateway, bool etcd_answers) {
+    Instant now = BootClock::now();
+    Serving serving([&] { return now; });
+    ClusterView view(gateway, Ours(), serving, wakeups_);
+    EXPECT_TRUE(view.HearStore(config_, {Key(5), 0, Key(7)}, now).ok());
+    now += 3s;
+    EXPECT_TRUE(!etcd_answers || view.HearRecord(NewRecord(config_), now, /*wrote=*/true).ok());
+    return view.OrderFor(7, std::nullopt, {}).has_value();
+  };
+  EXPECT_TRUE(fetches(/*gateway=*/true, /*etcd_answers=*/false));
+  EXPECT_FALSE(fetches(/*gateway=*/true, /*etcd_answers=*/true));
+  EXPECT_FALSE(fetches(/*gateway=*/false, /*etcd_answers=*/false));
+}
+
 TEST_F(ClusterViewTest, ALapsedPermitIsNotRenewedByEtcdAlone) {
   ASSERT_TRUE(FromStore(5, BootClock::now() - 2h).ok());
   ASSERT_TRUE(FromEtcd(5).ok());

@@ -47,6 +47,11 @@ void Serving::Remove(const Resident& generation) {
     resident_.erase(std::pair(generation.key.id, generation.shard));
 }
 
+void Serving::StopAwaitingCanary(const ModelName& model, uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  unawaited_canaries_[model] = id;
+}
+
 bool Serving::IsFloor(uint64_t id) const {
   const std::scoped_lock lock(mutex_);
   return id == terms_.floor.id ||
@@ -82,10 +87,14 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
           restored,
           item_position};
   pin.cluster_id = terms_.cluster_id;
+  bool awaits_canary = false;
   if (own.canary.id != 0) {
     pin.canary = FindLocked(own.canary.id, 0);
     if (pin.canary && pin.canary->key != own.canary) pin.canary = nullptr;
     pin.canary_percent = own.canary_percent;
+    const auto unawaited = unawaited_canaries_.find(model);
+    awaits_canary = pin.canary == nullptr && (pin.canary_percent > 0 || starting_) &&
+                    (unawaited == unawaited_canaries_.end() || unawaited->second != own.canary.id);
   }
   const bool loaded = pin.generation && pin.generation->key == own.floor;
   const uint64_t floor = own.floor.id;
@@ -103,7 +112,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
     return absl::UnavailableError(
         absl::StrCat("this gateway has not loaded generation ", floor, " yet; see genpin status"));
   }
-  if (pin.canary_percent > 0 && pin.canary == nullptr && starting_)
+  if (awaits_canary)
     return absl::UnavailableError("this gateway has not loaded the canary yet; see genpin status");
   return pin;
 }

@@ -50,8 +50,10 @@ class Serving {
   std::shared_ptr<const ReplicaList> replicas() const;
   void Add(std::shared_ptr<const Resident> generation);
   void Remove(const Resident& generation);
-  // Until this call, a gateway also needs the open canary to answer, so that a restart moves no key to the
-  // floor.
+  // Until this call, a gateway needs an open canary to answer, as it needs the floor, so that no key changes
+  // sides. At its start it needs any canary, which other gateways may have opened.
+  void StopAwaitingCanary(const ModelName& model, uint64_t id);
+  // Every model's generations have been loaded, or have failed to.
   void EndStart() { starting_ = false; }
   bool starting() const { return starting_; }
 
@@ -82,6 +84,7 @@ class Serving {
   Terms terms_;
   std::shared_ptr<const ReplicaList> replicas_ = std::make_shared<const ReplicaList>();
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::shared_ptr<const Resident>> resident_;
+  std::map<ModelName, uint64_t> unawaited_canaries_;
   std::atomic<uint64_t> floor_ = 0;
   std::atomic<bool> several_ = false;  // models, now or earlier
   std::atomic<bool> starting_ = true;

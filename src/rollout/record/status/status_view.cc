@@ -284,16 +284,12 @@ void AddHistory(const pb::Record& record, pb::ClusterStatus& status) {
 void AddCanary(const LiveNodes& nodes, const pb::Record& record, pb::ClusterStatus::Canary& shown) {
   const pb::Canary& canary = record.canary();
   pb::CanaryReport sum;
-  bool echoed = OpenPercent(record) > 0;
   for (const pb::NodeStatus& node : std::views::values(nodes)) {
     if (!IsGateway(node) || !BelongsTo(node, record.config())) continue;
-    const bool reports = node.canary_report().generation() == canary.generation().id();
-    if (reports) AddCounts(node.canary_report(), sum);
-    if (IsReady(node, canary.generation()) && !node.member().draining())
-      echoed = echoed && reports && node.canary_report().percent() > 0;
+    if (node.canary_report().generation() == canary.generation().id()) AddCounts(node.canary_report(), sum);
   }
   shown.set_generation(canary.generation().id());
-  shown.set_state(echoed ? "open" : "opening");
+  shown.set_state(IsOpenEverywhere(record) ? "open" : "opening");
   if (canary.course() != pb::Canary::UNDECIDED)
     shown.set_state(canary.course() == pb::Canary::RETREAT ? "retreating" : "promoting");
   shown.set_percent(canary.terms().percent());

@@ -1,6 +1,7 @@
 #include "rollout/record/store/store_layout.h"
 
 #include <algorithm>
+#include <format>
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
@@ -21,6 +22,8 @@ constexpr char kConfig[] = "default/cluster.json";
 constexpr char kModels[] = "default/models/";
 constexpr char kLineups[] = "default/lineups/";
 constexpr std::string_view kCanary = "canary-";
+constexpr std::string_view kUnopened = "unopened";
+constexpr std::string_view kClosed = "closed";
 constexpr std::string_view kCleared = "cleared";
 constexpr std::string_view kDead = "dead";
 // Each attempt that fails has lost to another writer's success.
@@ -55,6 +58,19 @@ absl::StatusOr<bool> CreateOurs(Store& store, std::string_view key, std::string_
   if (!same || absl::IsNotFound(read)) return false;
   RETURN_IF_ERROR(read);
   return bytes.empty();
+}
+
+// A percentage reads back as the same number. From 0.001 to 100, it has no exponent and so no hyphen.
+std::string NameOfShare(const CanaryShare& share) {
+  if (share.phase == pb::Canary::OPEN) return std::format("{}", share.percent);
+  return std::string(share.phase == pb::Canary::CLOSED ? kClosed : kUnopened);
+}
+
+bool ParseShare(std::string_view name, CanaryShare& share) {
+  share.phase = name == kUnopened ? pb::Canary::UNOPENED
+                : name == kClosed ? pb::Canary::CLOSED
+                                  : pb::Canary::OPEN;
+  return share.phase != pb::Canary::OPEN || absl::SimpleAtod(name, &share.percent);
 }
 
 }  // namespace
@@ -127,12 +143,12 @@ absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
   const std::vector<std::string_view> parts = absl::StrSplit(NameOf(name), '-');
   Fence fence;
   if (parts.size() < 3 || parts.size() > 4 || !absl::SimpleAtoi(parts[0], &fence.floor.id) ||
-      !absl::SimpleAtoi(parts[1], &fence.takedowns) ||
+      !(canary ? ParseShare(parts[1], fence.share) : absl::SimpleAtoi(parts[1], &fence.takedowns)) ||
       (parts.size() == 4 && !absl::SimpleAtoi(parts[3], &fence.floor.shards))) {
     return absl::DataLossError(absl::StrCat(key, " in the store is not a floor marker; remove it"));
   }
   fence.floor.manifest = parts[2];
-  return canary ? Fence{.canary = fence.floor} : fence;
+  return canary ? Fence{.canary = fence.floor, .share = fence.share} : fence;
 }
 
 absl::StatusOr<pb::ClusterConfig> StoreLayout::ReadConfig() const {
@@ -295,14 +311,14 @@ absl::StatusOr<std::optional<Verdict>> StoreLayout::ReadVerdict(uint64_t id) con
 }
 
 absl::Status StoreLayout::WriteMarker(const Fence& fence) const {
-  const auto write = [&](std::string_view prefix, const GenerationKey& generation, uint64_t takedowns) {
-    std::string key =
-        absl::StrFormat("%s-%010d-%s", NumberedKey(prefix, generation.id), takedowns, generation.manifest);
+  const auto write = [&](std::string_view prefix, const GenerationKey& generation, std::string_view middle) {
+    std::string key = absl::StrCat(NumberedKey(prefix, generation.id), "-", middle, "-", generation.manifest);
     if (generation.shards != 0) absl::StrAppend(&key, "-", generation.shards);
     return IgnoreExisting(store_->Create(key, ""));
   };
-  if (fence.canary.id != 0) RETURN_IF_ERROR(write(absl::StrCat(floors(), kCanary), fence.canary, 0));
-  return write(floors(), fence.floor, fence.takedowns);
+  if (fence.canary.id != 0)
+    RETURN_IF_ERROR(write(absl::StrCat(floors(), kCanary), fence.canary, NameOfShare(fence.share)));
+  return write(floors(), fence.floor, NumberedKey("", fence.takedowns));
 }
 
 absl::StatusOr<std::vector<Fence>> StoreLayout::ListMarkers() const {

@@ -2,7 +2,8 @@
 //
 //   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading. It
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
-//   floors/canary-ID-0-MANIFEST         the same for a canary. Releases before 0.6 pass over these
+//   floors/canary-ID-SHARE-MANIFEST     the same for a canary, with `unopened`, a percentage or `closed`.
+//                                       Releases before 0.6 pass over these
 //   past/ID-...                         what became of each generation; see past.h
 //   kept/, forgotten/                   an operator's word on a generation; see rollback_targets.h
 //
@@ -86,7 +87,7 @@ class StoreLayout {
   static std::string NumberedKey(std::string_view prefix, uint64_t number);
   static uint64_t NumberOf(std::string_view key);
   // The fence that a marker's key names. NOT_FOUND for a name that begins with no number, as other
-  // programs leave them. Listings pass over those. A canary's marker names nothing else.
+  // programs leave them. Listings pass over those. A canary's marker names only it and its share.
   static absl::StatusOr<Fence> ParseMarker(std::string_view key);
 
   // NOT_FOUND before the cluster is created.
