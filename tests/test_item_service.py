@@ -6,9 +6,11 @@ import grpc
 import numpy as np
 import pytest
 
+from genpin import Writer
 from genpin.v1 import items_pb2 as pb
 from harness.checker import check_answers
 from harness.cluster import local_cluster
+from harness.program import wait_until
 from harness.uploads import items_of, judge_as_whole, without
 
 LATE = 300
@@ -69,6 +71,31 @@ def test_single_uploads_through_both_controllers_are_served(secured, attributed,
 
     missing = channels[0].unary_stream("/genpin.v1.Items/ListMissing", bytes, pb.ItemIds.FromString)
     assert not list(missing(pb.ListMissingRequest(training_run=late.training_run).SerializeToString()))
+
+
+def test_an_addition_names_the_ids_whose_attributes_it_did_not_set(start_cluster, attributed):
+    cluster = start_cluster(4, 2, "--tls")
+    cluster.publish(attributed[0])
+    cluster.wait_until_ready()
+    old = int(np.load(attributed[0].ids)[0])
+    vectors = np.load(attributed[0].vectors)
+
+    def add(creators):
+        ids, attributes = list(creators), {"creator": list(creators.values())}
+        return writer.add_unsealed(attributed[0].training_run, ids, vectors[: len(ids)], attributes)
+
+    def ignored(creators):
+        return wait_until(lambda: (state := add(creators)).unchecked == () and state, "the replicas").ignored
+
+    with Writer.local(cluster.directory) as writer:
+        assert ignored({-1: 5, -2: 5}) == ignored({-1: 5, -2: 5}) == ()
+        with pytest.warns(UserWarning, match="had 2 of these ids already, such as -2"):
+            assert ignored({-1: 5, -2: 6, -3: 6, old: 6}) == (-2, old)
+        first, *others = cluster.nodes("replica")
+        cluster.pause(first)
+        assert ignored(dict.fromkeys(range(-40, -3), 7)) == ()
+        cluster.pause(*others)
+        assert add({-2: 6}).unchecked == (-2,)
 
 
 def column(name, **values):

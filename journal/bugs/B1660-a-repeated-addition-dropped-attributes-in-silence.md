@@ -28,4 +28,20 @@ in alternating runs with a directory store, on three cores of a busy machine:
 | Those 100 | 0.13, 0.15, 0.17 | 0.24, 0.24, 0.25 |
 | 200,000 | 0.16, 0.15, 0.15 | 0.40, 0.40, 0.38 |
 
-**What is left.** The service `Items` gives no such warning, since it cannot read that much for each call. Nothing compares vectors.
+## The service
+
+`AddItems` cannot read that much for each call. But an id's home replicas know whether they dropped it, so they now keep a digest of each added item's attributes.
+Once an addition with attributes is durable, the controller asks two copies of each home shard, and returns `ignored_ids`. The Python writer warns of those.
+An equal repeat is not named, so a retry gets the same answer. What no replica has answered for within 0.8 s is returned as `unchecked_ids`.
+
+| Option, not built | Why not |
+|---|---|
+| The controller keeps the ids | 320 MB for each run at 40M items, and a controller has 512 MB. |
+| It keeps a Bloom filter, and runs the command's check on a hit | At 16 bits an id and 10,000 additions a second, five false hits a second would each read the catalog's ids. |
+| Ask the replicas during the append, which takes no time | It misses an addition of a moment before, which is just when a writer corrects itself. |
+
+**Test.** `test_an_addition_names_the_ids_whose_attributes_it_did_not_set`.
+
+**Cost.** About 16 bytes for each added item. A call with attributes returns once a replica has read it.
+
+**What is left.** The service names every id of the catalog, even with equal values, since its home replica may not hold those. It takes no notice of `items set`. Nothing compares vectors.

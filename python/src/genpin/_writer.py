@@ -4,8 +4,9 @@ import itertools
 import json
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from os import PathLike
 from pathlib import Path
 from typing import Any
@@ -40,6 +41,9 @@ class LogState:
     serving: str | None
     staged: str | None
     cluster_id: str  # whose position it is
+    # After an addition with attributes: the ids that keep those that they had, and those that may.
+    ignored: tuple[int, ...] = ()
+    unchecked: tuple[int, ...] = ()
 
     @property
     def live_runs(self) -> list[str]:
@@ -50,7 +54,8 @@ class LogState:
 def _decode(state: pb.ItemLogState) -> LogState:
     serving = next((run.name for run in state.runs if run.serving), None)
     staged = next((run.name for run in state.runs if run.staged), None)
-    return LogState(state.position, [run.name for run in state.runs], serving, staged, state.cluster_id)
+    runs, repeats = [run.name for run in state.runs], (tuple(state.ignored_ids), tuple(state.unchecked_ids))
+    return LogState(state.position, runs, serving, staged, state.cluster_id, *repeats)
 
 
 def _pieces(request_for: Callable[[slice], Any], first: int, end: int) -> Iterator[Any]:
@@ -207,17 +212,27 @@ class Writer:
                 attributes=_columns(cells, rows),
             )
 
-        return self._write("AddItems", request_for, len(ids), 4 * vectors.shape[1] + 16, PATIENCE)
+        state = self._write("AddItems", request_for, len(ids), 4 * vectors.shape[1] + 16, PATIENCE)
+        if state.ignored:
+            warnings.warn(
+                f'training run "{run}" had {len(state.ignored)} of these ids already, such as '
+                f"{state.ignored[0]}, and they keep their attributes: change them with set_attributes",
+                stacklevel=3,
+            )
+        return state
 
     def _write(
         self, method: str, request_for: Callable[[slice], Any], rows: int, row_bytes: int, patience: float
     ) -> LogState:
         """`row_bytes` are those without attributes, for which a message leaves as much room again."""
         state, step = None, max(1, MESSAGE_BYTES // (2 * row_bytes))
+        ignored, unchecked = list[int](), list[int]()
         for first in range(0, rows, step):
             for request in _pieces(request_for, first, min(first + step, rows)):
                 state = self._call(method, request, patience)
-        return state or self.state()
+                ignored += state.ignored
+                unchecked += state.unchecked
+        return replace(state or self.state(), ignored=tuple(ignored), unchecked=tuple(unchecked))
 
     def _call(self, method: str, request: Any, patience: float) -> LogState:
         sent = request.SerializeToString()

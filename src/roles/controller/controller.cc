@@ -94,8 +94,8 @@ class RunningController final : public Controller {
     };
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
     if (!options_.items_listen.empty())
-      RETURN_IF_ERROR(
-          item_service_.emplace(*etcd_, *store_).Listen(options_.items_listen, options_.security));
+      RETURN_IF_ERROR(item_service_.emplace(*etcd_, *store_, [this] { return State(); })
+                          .Listen(options_.items_listen, options_.security));
     for (const auto job :
          {&RunningController::Lead, &RunningController::KeepReporting, &RunningController::Plan,
           &RunningController::Roll, &RunningController::Sweep, &RunningController::KeepTakedowns,

@@ -11,7 +11,9 @@
 #include "roles/node/loading/allocator.h"
 #include "roles/node/loading/memory.h"
 #include "roles/replica/added/item_follower.h"
+#include "roles/replica/added/repeat_service.h"
 #include "roles/replica/scan_service.h"
+#include "rollout/record/peer_methods.h"
 
 namespace genpin {
 namespace {
@@ -37,6 +39,8 @@ class RunningReplica final : public Replica {
     options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
     follower_.emplace(*etcd_, StoreLayout(*store_), options.data_dir, std::move(peer_tls),
                       std::bind_front(&RunningReplica::takedowns, this), registry_);
+    repeats_.emplace(*follower_);
+    options.peer_methods[kFindRepeatsMethod] = [this] { return repeats_->NewCall(); };
     options.other_memory = std::bind_front(&ItemFollower::bytes, &*follower_);
     ASSIGN_OR_RETURN(node_, Node::Start(options, std::bind_front(&RunningReplica::Load, this),
                                         std::bind_front(&RunningReplica::Report, this), registry_));
@@ -98,6 +102,7 @@ class RunningReplica final : public Replica {
   std::shared_ptr<Etcd> etcd_;
   std::optional<SegmentRelay> relay_;
   std::optional<ItemFollower> follower_;
+  std::optional<RepeatService> repeats_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<HttpServer> http_;
 };

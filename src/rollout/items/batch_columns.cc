@@ -1,5 +1,6 @@
 #include "rollout/items/batch_columns.h"
 
+#include "base/mix.h"
 #include "base/status.h"
 #include "rollout/items/item_client.h"
 
@@ -31,6 +32,15 @@ absl::StatusOr<Attributes> ColumnsOf(const pb::ItemBatch& batch) {
   }
   RETURN_IF_ERROR(attributes.Check(batch.ids_size()));
   return attributes;
+}
+
+uint64_t DigestOfValues(const Attributes& attributes, size_t item) {
+  uint64_t digest = 0;
+  for (const Column& column : attributes.columns) {
+    digest = Mix(digest + column[item].size());
+    for (const Value value : column[item]) digest += Mix(value);  // a list has no order
+  }
+  return digest;
 }
 
 std::vector<size_t> CutIntoBatches(size_t items, size_t dim, const Attributes& attributes) {

@@ -51,11 +51,11 @@ size_t FirstToMerge(std::span<const size_t> sizes) {
   return first;
 }
 
-// Its vector, its place in a tile and a share of the padding, its id in the part and in a table, and a few
-// values of each attribute.
+// Its vector, its place in a tile and a share of the padding, its id in the part and with a digest in a
+// table, and a few values of each attribute.
 uint64_t AddedItemBytes(size_t dim, size_t attributes) {
   return (32 * attributes) + (dim * sizeof(float)) + (((CodeAxes(dim) / 4) + ByteWidth(dim) + 12) * 3 / 2) +
-         40;
+         56;
 }
 
 }  // namespace genpin

@@ -53,14 +53,18 @@ class GetStateRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ItemLogState(_message.Message):
-    __slots__ = ("position", "runs", "cluster_id")
+    __slots__ = ("position", "runs", "cluster_id", "ignored_ids", "unchecked_ids")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    IGNORED_IDS_FIELD_NUMBER: _ClassVar[int]
+    UNCHECKED_IDS_FIELD_NUMBER: _ClassVar[int]
     position: int
     runs: _containers.RepeatedCompositeFieldContainer[TrainingRun]
     cluster_id: str
-    def __init__(self, position: _Optional[int] = ..., runs: _Optional[_Iterable[_Union[TrainingRun, _Mapping]]] = ..., cluster_id: _Optional[str] = ...) -> None: ...
+    ignored_ids: _containers.RepeatedScalarFieldContainer[int]
+    unchecked_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, position: _Optional[int] = ..., runs: _Optional[_Iterable[_Union[TrainingRun, _Mapping]]] = ..., cluster_id: _Optional[str] = ..., ignored_ids: _Optional[_Iterable[int]] = ..., unchecked_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class TrainingRun(_message.Message):
     __slots__ = ("name", "serving", "staged", "dim", "checkpoint", "steps")

@@ -1,6 +1,8 @@
 #include "roles/controller/items/item_service.h"
 
+#include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/status.h"
 #include "io/grpc/protocol.h"
@@ -8,6 +10,7 @@
 #include "io/store/deadline.h"
 #include "roles/controller/items/item_requests.h"
 #include "rollout/items/attribute_fence.h"
+#include "rollout/items/batch_columns.h"
 #include "rollout/items/item_gap.h"
 
 namespace genpin {
@@ -48,16 +51,24 @@ absl::StatusOr<Request> Parse(const QueuedCall& call) {
 // Whatever has become of the store or etcd, the caller is to try again.
 absl::Status AsOutage(const absl::Status& status) { return absl::UnavailableError(status.message()); }
 
+// The run's serving generation, or else its newest. It must have one.
+const KeptGeneration& LikeliestLoaded(const std::vector<KeptGeneration>& kept, std::string_view run) {
+  return *std::ranges::min_element(kept, {}, [&](const KeptGeneration& one) {
+    return std::pair(one.index.training_run() != run, one.role != KeptGeneration::Role::kServing);
+  });
+}
+
 void EndAll(const CallQueue::Calls& calls, const absl::Status& why) {
   for (const auto& call : calls) call->End(why);
 }
 
 }  // namespace
 
-ItemService::ItemService(Etcd& etcd, Store& store)
+ItemService::ItemService(Etcd& etcd, Store& store, LastState last_state)
     : etcd_(etcd),
       catalog_(store),
       client_(etcd, catalog_, RealEnvironment()),
+      last_state_(std::move(last_state)),
       additions_(kAddingThreads, kMostItemChangeBytes, std::bind_front(&ItemService::Add, this)),
       changes_(kSettingThreads, kMostItemChangeBytes, std::bind_front(&ItemService::Set, this)),
       states_(1, SIZE_MAX, std::bind_front(&ItemService::GetState, this)),
@@ -68,6 +79,8 @@ ItemService::~ItemService() {
 }
 
 absl::Status ItemService::Listen(const std::string& address, const Security& security) {
+  ASSIGN_OR_RETURN(TlsContext tls, TlsClientContext(security));
+  repeat_finder_.emplace(std::move(tls));
   rpc::Methods methods;
   methods["/genpin.v1.Items/AddItems"] = [this] { return additions_.NewCall(); };
   methods["/genpin.v1.Items/SetAttributes"] = [this] { return changes_.NewCall(); };
@@ -100,7 +113,8 @@ absl::StatusOr<std::shared_ptr<const ItemService::Kept>> ItemService::ReadKept()
 }
 
 // The runs are read afterwards, so that a writer learns of each that was staged before its addition.
-void ItemService::Answer(const Calls& calls, const absl::StatusOr<uint64_t>& position) {
+void ItemService::Answer(const Calls& calls, const absl::StatusOr<uint64_t>& position,
+                         std::vector<v1::ItemLogState> own) {
   // The leader refuses a well-formed change only for lack of memory, or if it has another store.
   if (absl::IsFailedPrecondition(position.status()))
     return EndAll(calls, absl::ResourceExhaustedError(position.status().message()));
@@ -109,7 +123,11 @@ void ItemService::Answer(const Calls& calls, const absl::StatusOr<uint64_t>& pos
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
   v1::ItemLogState state = StateOf(*position, (*kept)->generations);
   state.set_cluster_id((*kept)->record.config().cluster_id());
-  for (const auto& call : calls) call->Reply(state);
+  own.resize(calls.size());
+  for (size_t index = 0; index < calls.size(); ++index) {
+    own[index].MergeFrom(state);
+    calls[index]->Reply(own[index]);
+  }
 }
 
 void ItemService::Add(const Calls& calls) {
@@ -132,8 +150,43 @@ void ItemService::Add(const Calls& calls) {
     };
     if (absl::Status joined = join(); !joined.ok()) call->End(std::move(joined));
   }
-  for (auto& [run, one] : by_run)
-    Answer(one.second, client_.Append(std::move(one.first), BootClock::now() + kPatience));
+  for (const auto& [change, callers] : std::views::values(by_run)) {
+    const absl::StatusOr<uint64_t> position = client_.Append(change, BootClock::now() + kPatience);
+    Answer(callers, position,
+           position.ok() ? FindRepeats(**kept, change, *position) : std::vector<v1::ItemLogState>());
+  }
+}
+
+std::vector<v1::ItemLogState> ItemService::FindRepeats(const Kept& kept, const pb::ItemChange& change,
+                                                       uint64_t position) {
+  const KeptGeneration& generation = LikeliestLoaded(kept.generations, change.training_run());
+  pb::FindRepeatsRequest addition;
+  std::vector<v1::ItemLogState> states(change.batches_size());
+  std::vector<v1::ItemLogState*> owners;  // of each id
+  for (size_t index = 0; const pb::ItemBatch& batch : change.batches()) {
+    v1::ItemLogState& state = states[index++];
+    const Attributes given = ColumnsOf(batch).value_or(Attributes());
+    if (given.schema.empty() || generation.index.attributes().empty()) continue;
+    const Attributes served = given.Under(generation.index.attributes(), batch.ids_size());
+    for (size_t row = 0; const int64_t id : batch.ids()) {
+      addition.add_ids(id);
+      addition.add_digests(DigestOfValues(served, row++));
+      owners.push_back(&state);
+    }
+  }
+  std::vector<Effect> effects(owners.size());
+  const auto key = std::ranges::find(kept.in_use, generation.id, &GenerationKey::id);
+  if (const auto state = owners.empty() ? nullptr : last_state_(); state && key != kept.in_use.end()) {
+    addition.set_manifest(key->manifest);
+    addition.set_position(position);
+    effects = repeat_finder_->Find(state->nodes, kept.record.config(), RefOf(*key), addition);
+  }
+  for (size_t row = 0; const int64_t id : addition.ids()) {
+    if (effects[row] == Effect::kIgnored) owners[row]->add_ignored_ids(id);
+    if (effects[row] == Effect::kUnchecked) owners[row]->add_unchecked_ids(id);
+    ++row;
+  }
+  return states;
 }
 
 void ItemService::Set(const Calls& calls) {

@@ -1,12 +1,16 @@
 // The gRPC service Items. It is a client of the item log like any command, so a standby serves it too.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "genpin/v1/items.pb.h"
 #include "io/call_queue/call_queue.h"
 #include "io/net/listener.h"
+#include "roles/controller/items/repeat_finder.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/kept_runs.h"
 #include "rollout/operator/operator.h"
@@ -16,7 +20,10 @@ namespace genpin {
 // What it is given must outlive it.
 class ItemService {
  public:
-  ItemService(Etcd& etcd, Store& store);
+  // The last that etcd showed, or null.
+  using LastState = std::function<std::shared_ptr<const ClusterState>()>;
+
+  ItemService(Etcd& etcd, Store& store, LastState last_state);
   ~ItemService();
 
   // Call once.
@@ -35,14 +42,21 @@ class ItemService {
   // As of now.
   absl::StatusOr<std::shared_ptr<const Kept>> ReadKept();
   void Add(const Calls& calls);
+  // For each batch of `change`, which the log has at `position`: its ignored and unchecked ids.
+  std::vector<v1::ItemLogState> FindRepeats(const Kept& kept, const pb::ItemChange& change,
+                                            uint64_t position);
   void Set(const Calls& calls);
   void GetState(const Calls& calls);
   void ListMissing(const Calls& calls);
-  void Answer(const Calls& calls, const absl::StatusOr<uint64_t>& position);
+  // `own` is what each call is told besides.
+  void Answer(const Calls& calls, const absl::StatusOr<uint64_t>& position,
+              std::vector<v1::ItemLogState> own = {});
 
   Etcd& etcd_;
   const StoreLayout catalog_;
   const ItemClient client_;
+  const LastState last_state_;
+  std::optional<RepeatFinder> repeat_finder_;
   absl::Mutex mutex_;
   std::shared_ptr<const Kept> kept_ ABSL_GUARDED_BY(mutex_);
   CallQueue additions_;

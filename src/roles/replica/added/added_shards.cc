@@ -102,6 +102,18 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   return Show(head.position(), takedowns);
 }
 
+void AddedShards::FindRepeats(const pb::FindRepeatsRequest& addition,
+                              std::span<std::optional<bool>> ignored) {
+  if (!advancing_.try_lock()) return;
+  const bool has_read = view()->position >= addition.position();
+  for (int row = 0; has_read && row < addition.ids_size(); ++row) {
+    if (!Holds(addition.ids(row))) continue;
+    const auto first = added_.find(addition.ids(row));
+    ignored[row] = first == added_.end() || first->second != addition.digests(row);
+  }
+  advancing_.unlock();
+}
+
 absl::Status AddedShards::ReadCatalog() {
   if (in_catalog_) return absl::OkStatus();
   const auto local = [&](std::string_view digest) { return DiskCache(data_dir_).OpenFile(digest); };
@@ -200,7 +212,7 @@ absl::Status AddedShards::Take(const pb::ItemSegment& segment, uint64_t after) {
     const Attributes attributes = given.Under(index().attributes(), ids.size());
     for (size_t row = 0; row < ids.size(); ++row) {
       const int64_t id = ids[row];
-      if (!MayBeAdded(id) || !added_.insert(id).second) continue;
+      if (!MayBeAdded(id) || !added_.emplace(id, DigestOfValues(attributes, row)).second) continue;
       const float* const vector = batch.vectors().data() + (row * dim);
       recent_.Note(PositionOf(segment, batch), {&id, 1});
       taken_.ids.push_back(id);

@@ -10,7 +10,7 @@
 #include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
 #include "roles/replica/added/recent_ids.h"
@@ -66,6 +66,8 @@ class AddedShards {
   void Attach(const std::shared_ptr<const LoadedShard>& shard);
   // Reads the log up to `head`. After an error it has what it could read, and goes on from there.
   absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns);
+  // Fills in `ignored` for the ids that belong here, unless it is advancing or has yet to read the addition.
+  void FindRepeats(const pb::FindRepeatsRequest& addition, std::span<std::optional<bool>> ignored);
   // Merges some frozen parts, if that pays. Returns whether it did.
   absl::StatusOr<bool> Merge(const Takedowns& takedowns);
 
@@ -99,7 +101,8 @@ class AddedShards {
   AddedRows taken_ ABSL_GUARDED_BY(advancing_);   // and is not yet in a part
   // The ids that belong here, and that the catalog has on any shard. Read when first needed.
   std::optional<std::vector<int64_t>> in_catalog_ ABSL_GUARDED_BY(advancing_);
-  absl::flat_hash_set<int64_t> added_ ABSL_GUARDED_BY(advancing_);
+  // With the DigestOfValues of the addition that counted.
+  absl::flat_hash_map<int64_t, uint64_t> added_ ABSL_GUARDED_BY(advancing_);
   // Those after the export's position. Earlier ones only of ids that may be added, as no addition undoes one.
   AttributeChanges changes_ ABSL_GUARDED_BY(advancing_){index().attributes()};
   SegmentName last_change_ ABSL_GUARDED_BY(advancing_);

@@ -128,6 +128,26 @@ class AddedShardsTest : public testing::Test, public Environment {
   const std::vector<uint32_t> own = {1, 3};
 };
 
+TEST_F(AddedShardsTest, FindsTheIdsWhoseAttributesAnAdditionDidNotSet) {
+  AddedShards added(reader, manifest, {0, 1, 2, 3});
+  Write("run", {200}, 1);
+  Write("run", {201}, 2);
+  ASSERT_EQ(Advance(added), absl::OkStatus());
+  const std::vector<int64_t> ids = {kCatalog - 1, 200, 201, 202};
+  pb::FindRepeatsRequest addition;
+  addition.set_position(Write("run", ids, 2));
+  for (const int64_t id : ids) {
+    addition.add_ids(id);
+    addition.add_digests(DigestOfValues(Ratings(1, 2), 0));
+  }
+  std::vector<std::optional<bool>> ignored(ids.size());
+  added.FindRepeats(addition, ignored);
+  EXPECT_THAT(ignored, testing::Each(std::nullopt));
+  ASSERT_EQ(Advance(added), absl::OkStatus());
+  added.FindRepeats(addition, ignored);
+  EXPECT_THAT(ignored, testing::ElementsAre(true, true, false, false));
+}
+
 TEST_F(AddedShardsTest, HoldsEachNewIdOfItsRunAndItsShardsOnceInFewParts) {
   AddedShards added(reader, manifest, own);
   Write("other", Ids(-1000, 1000), 1);

@@ -59,15 +59,9 @@ void ItemFollower::Stop() {
 absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGeneration& files) {
   std::vector<uint32_t> shards = files.shards;
   if (!std::ranges::binary_search(shards, files.shard)) shards = {files.shard};
-  {
-    const absl::MutexLock lock(mutex_);
-    for (const Followed& one : followed_) {
-      std::shared_ptr<AddedShards> added = one.manifest == files.key.manifest ? one.added.lock() : nullptr;
-      if (added == nullptr) continue;
-      if (std::ranges::binary_search(added->shards(), files.shard)) return added;
-      std::erase_if(shards,
-                    [&](uint32_t shard) { return std::ranges::binary_search(added->shards(), shard); });
-    }
+  for (const std::shared_ptr<AddedShards>& added : Of(files.key.manifest)) {
+    if (std::ranges::binary_search(added->shards(), files.shard)) return added;
+    std::erase_if(shards, [&](uint32_t shard) { return std::ranges::binary_search(added->shards(), shard); });
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
   auto added = std::make_shared<AddedShards>(reader_, files.manifest, shards, data_dir_);
@@ -111,6 +105,16 @@ std::vector<std::shared_ptr<AddedShards>> ItemFollower::All(pb::ItemLogHead* hea
   }
   if (head != nullptr) *head = head_;
   return all;
+}
+
+std::vector<std::shared_ptr<AddedShards>> ItemFollower::Of(std::string_view manifest) const {
+  std::vector<std::shared_ptr<AddedShards>> found;
+  const absl::MutexLock lock(mutex_);
+  for (const Followed& one : followed_) {
+    if (one.manifest != manifest) continue;
+    if (std::shared_ptr<AddedShards> added = one.added.lock()) found.push_back(std::move(added));
+  }
+  return found;
 }
 
 uint64_t ItemFollower::bytes() const {

@@ -26,6 +26,8 @@ class ItemFollower {
   // as long as anyone holds them.
   absl::StatusOr<std::shared_ptr<AddedShards>> Join(const LocalGeneration& files);
 
+  std::vector<std::shared_ptr<AddedShards>> Of(std::string_view manifest) const;
+
   // Ends its threads, and so its calls of `takedowns`.
   void Stop();
 
