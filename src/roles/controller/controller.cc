@@ -502,7 +502,7 @@ class RunningController final : public Controller {
         problems.push_back(
             absl::StrCat("etcd's member ", name,
                          " does not answer; start it, or if it has lost its data, replace it as "
-                         "the runbook says"));
+                         "docs/tasks/recover.md says"));
       }
       const absl::MutexLock lock(mutex_);
       absent_members_ = std::move(problems);
