@@ -82,3 +82,41 @@ What would limit 5,000 nodes, the nearest first:
 2. **Nodes that come and go.** Every gateway hears of each one, about five times. A zone's return brings 200,000 watch events at 1,000 nodes and 5 million at 5,000, so start such a zone in batches.
 3. **The controller's turns.** Each reads all nodes: placement takes 9 to 13 ms on 5,000 simulated machines. Turns then come less often, so a rollout's copies spread more slowly.
 4. **The status page.** A browser takes half a second to draw 5,000 nodes, and polls less often.
+
+In later single runs, etcd's leader took 0.29 cores when idle and 0.54 in a rollout at 250 nodes, and 0.97 and 1.1 to 2.6 at 1,000. The leading controller took 0.06 and 0.24.
+
+## A second cut
+
+By 0dacae38 the manual had 35,825 words, and the aim was still the 26,187 of 769a8c3. Both are `find docs -name '*.md' | xargs cat | wc -w`, which counts code and the bars of tables too.
+
+| Option | Words | Outcome |
+|---|---|---|
+| Say each thing on one page, and drop mechanics that a header states, such as the threads, the probes of `--mean-recall` and a replica's standings | 3,950 | Chosen. This includes the alerts' conditions and the minor metrics, which `alerts.yml` and `/metrics` give. |
+| List the flags without a table for each command | 600 | Chosen, though nearly all of that is markup. |
+| Drop what the program says when it matters: the remedies in takedowns' errors, and the lesser thresholds of quality, which `judgement.cc` has | 950 | Chosen |
+| List only the flags' names, and leave their meanings to `--help`, as 769a8c3 did | About 1,500 | Rejected. One page that can be searched is worth its words. |
+| Move the proof and the pages for contributors out of `docs/` | About 3,800 | Rejected. It would change only the count. |
+
+**The aim was missed.** We guessed that repeats and internals were a quarter of the prose, and they were a sixth. The concepts shrank, but most tasks are a tested script with a few rules, and most of the reference is a format or a limit.
+769a8c3 had no list of flags, and nothing on seals, filters, added items, canaries, models, several vectors or regions.
+
+Trying the manual's claims on a local cluster, and comparing its numbers with the source's constants, found these:
+
+| The manual said | In fact |
+|---|---|
+| A refusal's `reason` says that `model` or `like_item_ids` could not be met. | Only with `UNAVAILABLE`. An unknown model or item is `NOT_FOUND`, with no reason. |
+| The JSON example shows the fields that are always there. | It lacked `clusterId`. |
+| `--json` has `generation` and `error`. | Each is there only where it applies. |
+| Run `genpin drain --undo`, or `genpin keep --undo`. | Both fail without their argument. |
+| The tutorial takes down video 34. | The catalog has no such video, so the step showed nothing. |
+| `status` sent operators to "the runbook". | That page is gone. |
+
+### What `--unsealed` no longer catches
+
+The changelog now gives this list in one sentence. 0.5.0 caught:
+
+- filler other than zeros in a first generation, among new items or in rows that no sample user has watched;
+- an unwritten part of a tower, unless zeros fill 3% of its float weights or its hits fall;
+- old rows that were centred or scaled, that fill up a catalog, or that no sample user has just watched, and a short stretch of the next run's rows;
+- the vectors of a run that was held for its hits, an unrelated pair that passes by luck, and another tower under the name of a run from before 0.3.0;
+- a lost Parquet part that only its job's list or its partition's `_SUCCESS` shows, a lost first part, and the halves of two exports.
