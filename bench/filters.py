@@ -29,12 +29,13 @@ def written(cluster: Cluster, name: str, requests: Iterable[Fields]) -> Path:
 class Peak:
     """One kind of traffic under slight overload. With less, spare time goes into shorter passes."""
 
-    def __init__(self, benchmark: Benchmark, cluster: Cluster, kind: str, flags: argparse.Namespace) -> None:
-        self._benchmark, self._cluster, self._seconds = benchmark, cluster, flags.seconds
+    def __init__(self, benchmark: Benchmark, cluster: Cluster, kind: str, seconds: int, rate: float) -> None:
+        self._benchmark, self._cluster, self._seconds = benchmark, cluster, seconds
         self._requests = written(
             cluster, kind, requests_of(kind, benchmark.exports[0], USERS, benchmark.seed)
         )
-        self.rate: float = flags.rate  # of the answers in the last run
+        self.rate = rate  # of the answers in the last run
+        self.gateway_us = 0.0  # for each of those
 
     def cpu_us(self, interface: str) -> float:
         """For each answer, on all nodes."""
@@ -46,19 +47,23 @@ class Peak:
             self.rate = offered * answered
             if 1 / OVERLOAD**2 < answered < 0.99:
                 check_load(self._cluster, run.load).require_pass()
+                self.gateway_us = run.cpu_us["gateway"] / answered
                 return sum(run.cpu_us.values()) / answered
 
 
 def measure(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> None:
-    plain = Peak(benchmark, cluster, "plain", flags)
+    plain = Peak(benchmark, cluster, "plain", flags.seconds, flags.rate)
+    plain.cpu_us("stream")
+    say(f"plain: {plain.rate:,.0f} a second, {plain.gateway_us:.0f} us at the gateway")
     for kind in flags.kinds or KINDS:
-        own = Peak(benchmark, cluster, kind, flags)
+        own = Peak(benchmark, cluster, kind, flags.seconds, plain.rate / OVERLOAD**2)
         for interface in flags.interfaces.split(","):
             turns = [(plain.cpu_us(interface), own.cpu_us(interface)) for _ in range(flags.turns)]
             ratios = [own_us / plain_us for plain_us, own_us in turns]
             say(
                 f"{interface}, {kind}: {median(ratios):.2f} times ({min(ratios):.2f} to {max(ratios):.2f}) "
-                f"{median(plain_us for plain_us, _ in turns):.0f} us; {own.rate:,.0f} a second"
+                f"{median(plain_us for plain_us, _ in turns):.0f} us; {own.rate:,.0f} a second, "
+                f"{own.gateway_us:.0f} us at the gateway"
             )
 
 
