@@ -10,8 +10,7 @@ from history import History
 from trouble import Trouble
 from wire import Message, Row
 
-_UNCONFIRMED_FIELDS = {15, 18}
-_RETURNED = 1  # an explanation's reason
+_UNCONFIRMED_FIELDS = "return_currency", "routing_key", "cluster_id"
 _FRESH = 5  # seconds in which an addition is served
 
 
@@ -46,7 +45,7 @@ def _check_origin(history: History, row: Row, request: Message, response: Messag
     if (response.model, response.training_run) != (export["model"], export["run"]):
         yield "names", f"generation {number} is not of {response.model} and {response.training_run}"
     if export["model"] not in history.models(
-        request.model, row.sent, row.received, bool(request.routing_key)
+        request.model, fenced(row), row.received, bool(request.routing_key)
     ):
         yield (
             "arms",
@@ -67,16 +66,21 @@ def _check_demands(request: Message, response: Message, shards: int) -> Findings
         yield "coverage", f"partial is {response.partial} with {missing} missing of {shards}"
     if response.generation < request.min_generation or response.position < request.min_position:
         yield "demands", "under min_generation or min_position"
+    if request.min_position and request.cluster_id == wire.OTHER_CLUSTER:
+        yield "demands", "another cluster's min_position was taken as met"
+    if not response.cluster_id or request.cluster_id not in ("", wire.OTHER_CLUSTER, response.cluster_id):
+        yield "names", f"the cluster's id has become {response.cluster_id!r}"
     if missing and request.require_complete:
         yield "demands", "partial despite require_complete"
-    fields = {field.number for field, _ in request.ListFields() if field.number >= 12} - _UNCONFIRMED_FIELDS
+    fields = {
+        f.number for f, _ in request.ListFields() if f.number >= 12 and f.name not in _UNCONFIRMED_FIELDS
+    }
     if set(response.applied_fields) != fields:
         yield "echoes", f"applied_fields is {response.applied_fields}, and not {fields}"
     if response.tag != request.tag or bool(response.user_vector) != request.return_user_vector:
         yield "echoes", "another tag, or a user vector that is not as asked"
-    returned = request.HasField("explain_item_id") and request.explain_item_id in response.item_ids
-    if returned != (response.explanation.reason == _RETURNED):
-        yield "echoes", f"the explanation is untrue: {response.explanation.message}"
+    if request.HasField("explain_item_id") != response.HasField("explanation"):
+        yield "explanations", "it is not as asked"
 
 
 def _check_service(history: History, trouble: Trouble, row: Row, response: Message) -> Findings:
@@ -85,7 +89,7 @@ def _check_service(history: History, trouble: Trouble, row: Row, response: Messa
     behind = response.position < history.position_by(sent - _FRESH)
     if not (response.partial or behind or received - sent > 0.5):
         return
-    if trouble.strained(sent - 1, received) or trouble.out(gateway, sent - 3, received):
+    if trouble.strained(sent - 1, received, gateway) or trouble.out(gateway, sent - 3, received):
         return
     if response.partial and not trouble.replicas_failed(sent - 30, received):
         yield "needless-gaps", f"no replica had failed, but {response.missing_shards} are missing"
@@ -139,4 +143,6 @@ def parse(history: History, row: Row) -> tuple[Message, Message]:
     request = wire.Request.FromString(row.request)
     if row.seen is not None:
         request.exclude_bloom = history.world.seen[row.seen]
+    if request.cluster_id == wire.OTHER_CLUSTER:
+        request.min_generation = 0
     return request, wire.Response.FromString(row.response)

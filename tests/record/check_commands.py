@@ -51,7 +51,7 @@ def _check_canary(history: History, roll: Event) -> Timed:
 
 
 def due_rows(history: History, roll: Event) -> Array:
-    """Nobody accepts `fresh-gap` here, so a new generation has all that was added before its `publish`."""
+    """Nobody accepts `fresh-gap` here, so a new generation has all that was added before it was staged."""
     number, model = roll["generation"], roll["model"]
     before = max(
         (
@@ -64,7 +64,15 @@ def due_rows(history: History, roll: Event) -> Array:
     if before not in history.export_of or before != history.floor(model, roll["began"]):
         return np.zeros(0, int)
     old, new = history.generation(before), history.generation(number)
-    due = (old.owed_from > new.export["position"]) & (old.owed_from <= history.position_by(roll["began"]))
+    statuses = (s for s in history.events["status"] if s["model"] == model and s["began"] > roll["began"])
+    lost = min(
+        (e["began"] for e in history.events["etcd lost"] if e["ended"] > roll["began"]), default=math.inf
+    )
+    unstaged = itertools.takewhile(
+        lambda s: s["ended"] < lost and all(g[0] < number for g in s["history"]), statuses
+    )
+    position = history.position_by(max([roll["began"], *(s["began"] for s in unstaged)]))
+    due = (old.owed_from > new.export["position"]) & (old.owed_from <= position)
     return np.asarray(old.rows[due & (history.takedown_group[old.rows] == len(history.takedowns))])
 
 
@@ -78,6 +86,37 @@ def _check_gap(history: History, roll: Event, first_answer: float) -> Timed:
             first_answer,
             f"generation {number} lacked {dropped.sum()} items that had been added",
         )
+
+
+def _check_commit(history: History, roll: Event, first_answer: float) -> Timed:
+    """By what `status` showed, unless etcd was set back meanwhile."""
+    number = roll["generation"]
+    if any(
+        roll["began"] < loss["ended"] and loss["began"] < first_answer + 5
+        for loss in history.events["etcd lost"]
+    ):
+        return
+    near = [
+        s
+        for s in history.events["status"]
+        if s["model"] == roll["model"] and abs(s["began"] - first_answer) < 4
+    ]
+    if any(s["began"] > first_answer and s["staged"] == number and not s["canary"] for s in near):
+        yield "whole", first_answer, f"generation {number} answered while it was only staged"
+    ready = {shard for s in near for held in s["ready"].values() for shard in held.get(str(number), [])}
+    watched = len(near) > 6 and near[0]["staged"] == number and not near[0]["canary"]
+    if watched and len(ready) < history.export_of[number]["shards"]:
+        yield "whole", first_answer, f"generation {number} went live with only the shards {ready}"
+
+
+def _check_missing(history: History, listing: Event) -> Timed:
+    """That the list is complete shows in the end of the hold."""
+    rows, at, adds = set(listing["rows"]), listing["began"], history.events["add"]
+    if rows - {row for add in adds if add["began"] < listing["ended"] for row in add["rows"]}:
+        yield "missing-items", at, f"it lists items for {listing['run']} that nobody has added"
+    down, _ = history.taken_down(at, listing["ended"], at)
+    if down[history.takedown_group[list(rows)]].any():
+        yield "missing-items", at, f"it lists items for {listing['run']} that are taken down"
 
 
 def _check_writes(history: History, trouble: Trouble) -> Timed:
@@ -109,6 +148,8 @@ def check_commands(history: History, trouble: Trouble, draws: list[Draw]) -> Tim
         yield from _check_report(history, roll)
         if roll["generation"] in history.canaries:
             yield from _check_canary(history, roll)
+        if roll["generation"] in first_answers:
+            yield from _check_commit(history, roll, first_answers[roll["generation"]])
         if roll["verb"] == "publish" and roll["generation"] in first_answers:
             yield from _check_gap(history, roll, first_answers[roll["generation"]])
     for one, later in itertools.combinations([roll for roll in rolls if roll["generation"]], 2):
@@ -116,6 +157,8 @@ def check_commands(history: History, trouble: Trouble, draws: list[Draw]) -> Tim
         if reused or (one["ended"] < later["began"] and later["generation"] < one["generation"]):
             yield "ids-grow", later["began"], f"generation {later['generation']} after {one['generation']}"
     yield from _check_writes(history, trouble)
+    for event in of["missing"]:
+        yield from _check_missing(history, event)
     for event in of["unattended"]:
         if not event["decided"]:
             yield "bakes", event["began"], f"the controller never ended canary {event['generation']}"

@@ -9,7 +9,7 @@ from attributes import MISSING
 from hashes import Array
 from history import History
 from reference import capped_list, reserved_list
-from wire import Message, Row
+from wire import Explanation, Message, Row
 
 Findings = Iterator[tuple[str, str]]  # the promise or the kind of lead, and what is wrong
 LEAD = "lead"  # breaks no promise, but wants an explanation
@@ -19,6 +19,16 @@ DELAY = "delay"  # the same, unless the cores were full
 def fenced(row: Row) -> float:
     """What was acknowledged by then binds the answer. A client drops one that comes after a second."""
     return row.received if row.received - row.sent <= 1 else row.sent
+
+
+def check_means(tally: Counter[str]) -> Findings:
+    """Over all that the listings of a record have counted."""
+    if tally["items that short lists lack"] > 0.05 * tally["items of short lists"]:
+        yield "recall", "short lists have under 95% on average"
+    if samples := tally["samples under --mean-recall"]:
+        mean = 1 - tally["items that samples lack"] / 200 / samples
+        if mean < 0.9 - 4 * 0.3 / samples**0.5:  # With a mean of 0.9, the deviation is at most 0.3.
+            yield "recall", f"--mean-recall=0.9 gave {mean:.3f} on {samples} requests like the sample"
 
 
 class Listing:
@@ -52,6 +62,8 @@ class Listing:
             yield from self._check_scores(scores, numbers)
             yield from self._check_eligibility()
             yield from self._check_omissions(tally)
+            if self._request.HasField("explain_item_id"):
+                yield from self._check_explanation(tally)
 
     def _check_scores(self, scores: Array, numbers: list[int]) -> Findings:
         response, places = self._response, self._places
@@ -97,6 +109,9 @@ class Listing:
         groups = self._history.takedown_group[rows]
         if self._down[groups].any():
             yield "takedowns", f"items of the groups {set(groups[self._down[groups]].tolist())}"
+        lasts = self._row.sent + self._response.currency.current_ms / 1000
+        if lasts > self._row.received and self._history.taken_down(lasts, lasts, lasts)[0][groups].any():
+            yield "currency", "a takedown of its items was acknowledged within its current_ms"
         if len(failing := rows[~self._passes(rows).any(axis=0)]):
             changed = np.isin(failing, np.concatenate(self._history.world.change_groups)).all()
             yield (
@@ -157,6 +172,46 @@ class Listing:
         reserved = favoured(self._exact[reserving][:, field])
         return np.asarray(field[reserved_list(scores, self._count, reserved, request.min_per_vector)])
 
+    def _reasons(self, place: int) -> Iterator[tuple[int, object, object]]:
+        """Those of an explanation in the order of the manual, and whether each may and must apply."""
+        request, response, generation = self._request, self._response, self._generation
+        yield Explanation.RETURNED, place in self._places, place in self._places
+        known = place >= 0 and generation.owed_from[place] <= response.position
+        absent = place < 0 or generation.allowed_since[place] > self._row.received
+        hidden = response.partial and (absent or generation.shard[place] in response.missing_shards)
+        yield Explanation.UNKNOWN, not known, absent and not hidden
+        rows = self._history.world.rows([request.explain_item_id])
+        group, passes = self._history.takedown_group[rows[0]], self._passes(rows)
+        yield Explanation.TAKEN_DOWN, not self._up[group], self._down[group]
+        seen = self._row.seen is not None and self._history.seen(self._row.seen)[rows[0]]
+        excluded = seen or self._excluded[rows[0]]
+        yield Explanation.EXCLUDED, excluded, excluded
+        yield Explanation.FILTERED_OUT, not passes.all(), not (passes.any() or hidden)
+        yield Explanation.MISSING_SHARD, hidden or (response.partial and not known), hidden
+        lead = self._best[place] - (response.scores[-1] if len(self._places) == self._count else -np.inf)
+        slack = 0.005 * self._sizes.max() * generation.lengths[place]
+        # Reserved items may score lower than one that has no place.
+        yield Explanation.OUTSCORED, lead <= slack or request.min_per_vector, False
+        yield Explanation.CAPPED, request.HasField("cap") and lead >= -slack, False
+        yield Explanation.MISSED, place in self._exact_list() or not self._owed(np.array([place]))[0], True
+
+    def _check_explanation(self, tally: Counter[str]) -> Findings:
+        told, generation = self._response.explanation, self._generation
+        place = generation.place[self._history.world.rows([self._request.explain_item_id])[0]]
+        name, true = Explanation.Reason.Name(told.reason), []
+        tally[f"explained as {name}"] += 1
+        for reason, may, must in self._reasons(place):
+            true += [Explanation.Reason.Name(reason)] * bool(may)
+            if must:
+                break
+        if name not in true:
+            yield "explanations", f"{name} in place of {true}: {told.message}"
+        if place >= 0 and told.HasField("shard") and told.shard != generation.shard[place]:
+            yield "explanations", f"shard {told.shard} in place of {generation.shard[place]}"
+        slack = 0.005 * self._sizes.max() * generation.lengths[place]
+        if told.HasField("score") and (place < 0 or abs(told.score - self._best[place]) > slack):
+            yield "explanations", "the score is not this generation's"
+
     def _check_omissions(self, tally: Counter[str]) -> Findings:
         generation, wanted = self._generation, self._exact_list()
         lacking = np.array(list(set(wanted.tolist()) - set(self._places.tolist())), int)
@@ -166,6 +221,8 @@ class Listing:
         if len(self._places) < len(wanted):
             yield "length", what
         if "--mean-recall=0.9" in generation.export["flags"]:
+            if self._row.kind == "sample":
+                tally.update({"samples under --mean-recall": 1, "items that samples lack": len(lacking)})
             return
         tally["lacking any exact item"] += bool(len(lacking))
         if self._count < 200:

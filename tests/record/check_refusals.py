@@ -33,22 +33,37 @@ def _check_min_generation(
         yield "not-stranded", f"the canary had opened: {row.text}"
 
 
+def _lacks_shards(history: History, trouble: Trouble, row: Row, request: Message, model: str) -> bool:
+    """Only a request that depends on the item log needs copies that can follow it."""
+    current = bool(request.min_position or request.filter or request.HasField("cap"))
+    healthy = trouble.healthy_shards(row.gateway, model, int(row.sent), current)
+    return not healthy or any(count < history.export_of[n]["shards"] for n, count in healthy.items())
+
+
+def _lacks_control(trouble: Trouble, row: Row) -> bool:
+    """By the table "What goes on without what", and the gateway's own words for what it lacks."""
+    gateway, span = row.gateway, (row.sent - 10, row.received)
+    store, etcd = trouble.apart(gateway, STORE, *span), trouble.lacks_etcd(gateway, *span)
+    if "cannot confirm" in row.text:
+        since = trouble.apart_since(gateway, STORE, *span)
+        return store and (trouble.out(gateway, since - 5, row.sent) or trouble.lacks_etcd(gateway, since - 5, row.sent))
+    if "lacks the takedown list" in row.text:
+        return store
+    return "has not loaded" in row.text and (store or etcd or trouble.fetches_alone(gateway, row.sent))
+
+
 def _has_cause(history: History, trouble: Trouble, row: Row, request: Message, models: set[str]) -> bool:
     gateway, sent, received = row.gateway, row.sent, row.received
-    if trouble.out(gateway, sent - 4, received + 1) or trouble.strained(sent - 1, received):
+    if trouble.out(gateway, sent - 4, received + 1) or trouble.strained(sent - 1, received, gateway):
         return True
     if row.code == wire.DISCONNECTED:  # An idle HTTP connection learns late of its end.
         return row.via == "json" and trouble.out(gateway, sent - 21, sent)
-    if request.min_position > history.position_by(sent) or 0 < request.timeout_ms < 700:
+    hasty = request.min_position > history.position_by(sent) or 0 < request.timeout_ms < 700
+    if hasty and (row.code == wire.DEADLINE or row.reason == wire.Refusal.MIN_POSITION):
         return True
-    for model in models if trouble.any_fault(sent - 30, received) else []:
-        healthy = trouble.healthy_shards(gateway, model, int(sent))
-        if not healthy or any(count < history.export_of[n]["shards"] for n, count in healthy.items()):
-            return True
-    control = trouble.lacks_etcd(gateway, sent - 10, received) or trouble.apart(
-        gateway, STORE, sent - 10, received
-    )
-    return row.code == wire.UNAVAILABLE and (control or trouble.out(gateway, sent - 10, received))
+    if trouble.any_fault(sent - 30, received) and any(_lacks_shards(history, trouble, row, request, model) for model in models):
+        return True
+    return row.code == wire.UNAVAILABLE and _lacks_control(trouble, row)
 
 
 def check_refusal(history: History, trouble: Trouble, row: Row, request: Message) -> Findings:
@@ -64,8 +79,12 @@ def check_refusal(history: History, trouble: Trouble, row: Row, request: Message
     elif row.code in (wire.INVALID, wire.NOT_FOUND, wire.PRECONDITION):
         if not _deserved(history, row, request, history.possible(models, row.sent, row.received)):
             yield "refusals", f"a sound request for {request.model!r} got code {row.code}: {row.text}"
+    elif row.code not in (*wire.HTTP, wire.DISCONNECTED) and row.via != "unary":
+        yield "refusals", f"the API has no code {row.code}: {row.text}"
     elif not demands.get(row.reason, True):
         yield "refusals", f"its reason {row.reason} is no demand of the request: {row.text}"
+    elif row.reason == wire.Refusal.MIN_POSITION and request.cluster_id == wire.OTHER_CLUSTER:
+        return
     elif row.reason == wire.Refusal.MIN_GENERATION:
         yield from _check_min_generation(history, trouble, row, request, models)
     elif not _has_cause(history, trouble, row, request, models):

@@ -18,7 +18,7 @@ import wire
 from check_answers import check_answer, parse, queries_of
 from check_arms import Draw, check_arms
 from check_commands import check_commands
-from check_items import DELAY, LEAD
+from check_items import DELAY, LEAD, check_means
 from check_refusals import check_refusal
 from history import History, flag
 from threadpoolctl import threadpool_limits
@@ -149,8 +149,8 @@ def judge(folder: Path) -> Verdict:
             verdict.add_tables(part)
     verdict.draws.sort()
     answers = verdict.tables["Answers"]
-    if answers.pop("items that short lists lack", 0) > 0.05 * answers.pop("items of short lists", 0):
-        verdict.found.append(("recall", begin["began"], "short lists have under 95% on average"))
+    verdict.found += [(promise, begin["began"], text) for promise, text in check_means(answers)]
+    verdict.add_plants(plant_records.plant_in_means(answers))
     verdict.found += check_arms(history, trouble, verdict.draws, verdict.tables["Keys"])
     verdict.found += check_commands(history, trouble, verdict.draws)
     verdict.add_plants(plant_records.plant_in_record(history, trouble, verdict.draws))

@@ -1,5 +1,6 @@
 """Errors to plant in single answers. Each spoils a right one, or is false if that one does not suit it."""
 
+import functools
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -168,6 +169,26 @@ def _stranded(v: Victim, canary: bool) -> bool:
     return bool(suits) and not excused and v.refuse(wire.UNAVAILABLE, wire.Refusal.MIN_GENERATION)
 
 
+def _explained(v: Victim, place: int, reason: str, **facts: object) -> bool:
+    item = v.history.world.ids[v.generation.rows[place]]
+    return v.ask(explain_item_id=item) and v.tell(explanation={"reason": reason, **facts})
+
+
+def _worst_explained(v: Victim, reason: str) -> bool:
+    places = np.flatnonzero(v.up & ~v.generation.added)
+    scores = (v.queries @ v.generation.vectors[places].T).max(axis=0)
+    return _by_tower(v) and len(places) > 1000 and _explained(v, places[scores.argmin()], reason)
+
+
+def _current_through_a_takedown(v: Victim) -> bool:
+    lasts = v.row.sent + 9
+    return (
+        bool(v.history.taken_down(lasts, lasts, lasts)[0][v.groups[v.places]].any())
+        and v.tell(currency={"current_ms": 9000})
+        and v.response.generation >= v.history.floor(v.response.model, lasts)
+    )
+
+
 def _nudged(values: Iterable[float], factor: float) -> list[float]:
     return [value * factor for value in values]
 
@@ -201,6 +222,25 @@ PLANTS: list[tuple[str, str, Callable[[Victim], object]]] = [
         "a refused generation",
         lambda v: v.tell(generation=min(v.history.dead, default=10**6)),
     ),
+    ("currency", "current through a takedown", _current_through_a_takedown),
+    *(
+        ("explanations", f"{reason} for a low score", functools.partial(_worst_explained, reason=reason))
+        for reason in wire.Explanation.Reason.keys()[1:]
+        if reason != "OUTSCORED"
+    ),
+    ("explanations", "another shard", lambda v: _explained(v, v.places[0], "RETURNED", shard=99)),
+    (
+        "explanations",
+        "another score",
+        lambda v: _explained(v, v.places[0], "RETURNED", score=-v.response.scores[0]),
+    ),
+    ("names", "another cluster", lambda v: v.ask(cluster_id="earlier")),
+    (
+        "demands",
+        "another cluster's position",
+        lambda v: v.response.position and v.ask(min_position=1, cluster_id=wire.OTHER_CLUSTER),
+    ),
+    ("refusals", "an internal error", lambda v: v.row.via == "stream" and v.refuse(13)),
     ("own-items", "an upload of another run", _upload_of_another_run),
     ("additions", "one lost addition", _one_lost_addition),
     (

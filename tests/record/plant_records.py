@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from check_arms import Draw, check_arms
 from check_commands import check_commands, due_rows
+from check_items import check_means
 from events import Event
 from history import History, flag
 from trouble import Trouble
@@ -82,9 +83,27 @@ _IN_EVENTS: list[tuple[str, str, str, Callable[[Event], Event]]] = [
     ),
     ("bakes", "a failing canary stays", "unattended", lambda e: {"decided": False}),
     ("takedowns", "the list lacks an id", "listed", lambda e: {"differences": 1}),
+    ("whole", "a staged generation answers", "status", lambda e: {"staged": e["serving"], "canary": None}),
+    (
+        "whole",
+        "a cutover without a shard",
+        "status",
+        lambda e: {
+            "ready": {
+                name: {n: [s for s in shards if s] for n, shards in held.items()}
+                for name, held in e["ready"].items()
+            }
+        },
+    ),
+    ("missing-items", "an id of the catalog", "missing", lambda e: {"rows": [*e["rows"], 5]}),
+]
+# The error, what is lacking, and how much of it for each of what.
+_IN_MEANS = [
+    ("recall", "short lists have 94%", "items that short lists lack", 0.06, "items of short lists"),
+    ("recall", "a mean of 0.8 for 0.9", "items that samples lack", 40, "samples under --mean-recall"),
 ]
 _GAP = "fresh-gap", "a cutover with a gap", "add"
-NAMES = [f"{plant[0]}: {plant[1]}" for plant in (*_IN_DRAWS, *_IN_EVENTS, _GAP)]
+NAMES = [f"{plant[0]}: {plant[1]}" for plant in (*_IN_DRAWS, *_IN_EVENTS, *_IN_MEANS, _GAP)]
 
 
 def _without_fillings(history: History, draws: list[Draw]) -> Callable[[Event], Event]:
@@ -98,6 +117,14 @@ def _without_fillings(history: History, draws: list[Draw]) -> Callable[[Event], 
     else:
         return lambda _: {}
     return lambda addition: {"rows": []} if addition["run"] == roll["run"] else {}
+
+
+def plant_in_means(tally: Counter[str]) -> dict[str, bool]:
+    return {
+        f"{promise}: {name}": any(check_means(Counter({**tally, lacking: int(share * tally[whole])})))
+        for promise, name, lacking, share, whole in _IN_MEANS
+        if tally[whole] > 200
+    }
 
 
 def plant_in_record(history: History, trouble: Trouble, draws: list[Draw]) -> dict[str, bool]:

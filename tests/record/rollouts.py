@@ -71,7 +71,9 @@ class Operator:
         )
         if not lab.disk(f"{run_name}.npy").exists():  # Clients make their own query vectors of these.
             np.save(lab.disk(f"{run_name}.npy"), run.vectors[:TOWER_ROWS])
-        flags = rng.choice([[]] * 7 + [["--exact"], ["--batch-users"], ["--mean-recall=0.9"]])
+        # Single answers are not judged for omissions under --mean-recall, so the busiest model never has it.
+        cheap = ["--mean-recall=0.9"] * (self.model != "default")
+        flags = rng.choice([[]] * 7 + [["--exact"], ["--batch-users"], cheap])
         facts = {
             "run": run_name,
             "position": snapshot.position,

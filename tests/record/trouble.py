@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 
 from events import Event
-from lab import ETCD, STORE
+from lab import CONTROLLERS, ETCD, GATEWAYS, STORE
 
 _DIALLING = 3  # seconds in which a gateway may not yet have found a replica that is back
 _FETCHING_ALONE = 20  # A node waits 12 s for its turn before it reads the store by itself.
@@ -30,7 +30,10 @@ class Trouble:
         for cut in of["cut"]:
             for pair in set(map(frozenset, cut["pairs"])):
                 self._cuts[pair].append([cut["began"], cut["ended"]])
-        self._strains = [[strain["began"], strain["ended"] + 2] for strain in of["strain"]]
+        self._strains = {
+            gateway: [[e["began"], e["ended"] + 2] for e in of["strain"] if gateway in ("", *e["names"])]
+            for gateway in ("", *GATEWAYS)
+        }
         self._etcd_losses = [[loss["began"], loss["ended"]] for loss in of["etcd lost"]]
         self._stalls = [[stall["ended"] - stall["seconds"], stall["ended"]] for stall in of["stall"]]
         self._towers = [strain for strain in of["strain"] if len(strain["names"]) == 1]
@@ -65,9 +68,21 @@ class Trouble:
     def apart(self, node: str, other: str, since: float, until: float) -> bool:
         return self.out(other, since, until) or _meets(self._cuts[frozenset((node, other))], since, until)
 
-    def strained(self, since: float, until: float) -> bool:
+    def apart_since(self, node: str, other: str, since: float, until: float) -> float:
+        """When the first separation of that time began."""
+        spans = self._outages[other] + self._cuts[frozenset((node, other))]
+        return min((span[0] for span in spans if _meets([span], since, until)), default=math.inf)
+
+    def fetches_alone(self, gateway: str, at: float) -> bool:
+        """It has started, and no controller could give it a turn at the store."""
+        span = at - _FETCHING_ALONE, at
+        return self.out(gateway, *span) and any(
+            self.out(name, *span) or self.lacks_etcd(name, *span) for name in CONTROLLERS
+        )
+
+    def strained(self, since: float, until: float, gateway: str = "") -> bool:
         """By an overload, by the loss of towers, or because the machine itself was starved."""
-        return _meets(self._strains, since, until) or _meets(self._stalls, since - 0.5, until)
+        return _meets(self._strains[gateway], since, until) or _meets(self._stalls, since - 0.5, until)
 
     def lacks_etcd(self, node: str, since: float, until: float) -> bool:
         pairs = [(node, member) for member in ETCD] + list(zip(ETCD, ETCD[1:] + ETCD[:1]))
@@ -115,8 +130,8 @@ class Trouble:
             if not self.apart(gateway, name, sent - _DIALLING, received)
         }
 
-    def _healthy_shards(self, gateway: str, model: str, second: int) -> dict[int, int]:
-        """How many shards of each generation that served had a copy which could also follow the item log."""
+    def _healthy_shards(self, gateway: str, model: str, second: int, current: bool) -> dict[int, int]:
+        """How many shards of each generation that served had a copy, or a `current` one."""
         around, span = self._around(model, second - _DIALLING, second + 2), (second - 8, second + 2)
         numbers = {s["serving"] for s in around} | {s["canary"]["generation"] for s in around if s["canary"]}
         healthy = {}
@@ -125,7 +140,7 @@ class Trouble:
             level = [
                 name
                 for name in copies
-                if not (self.lacks_etcd(name, *span) or self.apart(name, STORE, *span))
+                if not (current and (self.lacks_etcd(name, *span) or self.apart(name, STORE, *span)))
             ]
             healthy[number] = len({shard for name in level for shard in copies[name]})
         return healthy

@@ -17,8 +17,10 @@ _TYPES = message_factory.GetMessages(descriptor_pb2.FileDescriptorSet.FromString
 Request, Response = _TYPES["genpin.v1.CandidatesRequest"], _TYPES["genpin.v1.CandidatesResponse"]
 Requests, Responses = _TYPES["genpin.v1.RequestBatch"], _TYPES["genpin.v1.ResponseBatch"]
 Refusal, LogState = _TYPES["genpin.v1.Refusal"], _TYPES["genpin.v1.ItemLogState"]
+Explanation = _TYPES["genpin.v1.Explanation"]
 AddItems, SetAttributes = _TYPES["genpin.v1.AddItemsRequest"], _TYPES["genpin.v1.SetAttributesRequest"]
 
+OTHER_CLUSTER = "0123456789abcdef"
 INVALID, DEADLINE, NOT_FOUND, EXHAUSTED, PRECONDITION, UNAVAILABLE = 3, 4, 5, 8, 9, 14
 HTTP = {INVALID: 400, PRECONDITION: 400, NOT_FOUND: 404, EXHAUSTED: 429, UNAVAILABLE: 503, DEADLINE: 504}
 # Outcomes that gRPC has no code for.

@@ -15,6 +15,7 @@ import exports
 import grpc
 import numpy as np
 import wire
+from events import now
 from exports import Snapshot
 from hashes import Array
 from lab import CONTROLLERS, ITEMS_PORT, Done, Lab
@@ -69,7 +70,7 @@ class Writers:
             draft.rename(self._lab.disk("news.json"))
 
     def _add(self, name: str, rows: Array, again: bool = False) -> bool:
-        """With `again`, the run has the items already, and is offered other vectors that it must ignore."""
+        """With `again`, the run has the items already, and must ignore their other vectors and attributes."""
         run, ids, values = self.run(name), self._world.ids[rows], self._world.first_values
         if not again and (len(rows) > 2000 or self._rng.random() < 0.04):
             folder = self._lab.disk(f"upload-{next(self._files)}")
@@ -84,7 +85,9 @@ class Writers:
                 item_ids=ids.tolist(),
                 vectors=vectors.ravel().tolist(),
                 tags=exports.tags(run, ids, vectors).tolist(),
-                attributes=attributes.as_messages({column: codes[rows] for column, codes in values.items()}),
+                attributes=attributes.as_messages(
+                    {column: codes[rows - 100 * again] for column, codes in values.items()}
+                ),
             )
             with self._lab.journal.span("add", run=name, rows=[] if again else rows.tolist()) as event:
                 event |= self._call("AddItems", request.SerializeToString(), 4)
@@ -111,10 +114,10 @@ class Writers:
                     self._add(run.name, np.array(known), again=True)
 
     def fill_gap(self, run: str) -> None:
-        done = self._lab.admin("items", "missing", "--training-run", run, limit=15)
+        began, done = now(), self._lab.admin("items", "missing", "--training-run", run, limit=15)
         if not done.returncode and done.stdout.split():
             rows = self._world.rows(map(int, done.stdout.split()))
-            self._lab.journal.note("missing", run=run, rows=rows.tolist())
+            self._lab.journal.note("missing", began=began, run=run, rows=rows.tolist())
             self._add(run, rows)
 
     def _set(self, ids: Array, columns: attributes.Columns) -> Outcome:
