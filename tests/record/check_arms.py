@@ -90,8 +90,7 @@ def _check_canary(
             )
         if not draw.key or not draw.ordinary or draw.sent < opened:
             continue
-        unaware = trouble.without_etcd_since(draw.gateway, opened, draw.sent)
-        if unaware or trouble.may_lack_canary(draw.gateway, draw.sent):
+        if trouble.may_lack_canary(draw.gateway, draw.sent):
             tally["keys that the manual excepts from a canary"] += 1
         else:
             if draw.typical:

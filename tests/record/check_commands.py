@@ -112,11 +112,24 @@ def _check_commit(history: History, roll: Event, first_answer: float) -> Timed:
 def _check_missing(history: History, listing: Event) -> Timed:
     """That the list is complete shows in the end of the hold."""
     rows, at, adds = set(listing["rows"]), listing["began"], history.events["add"]
-    if rows - {row for add in adds if add["began"] < listing["ended"] for row in add["rows"]}:
+    if rows - {row for add in adds if add["began"] < listing["ended"] for row in add["rows"] + add["again"]}:
         yield "missing-items", at, f"it lists items for {listing['run']} that nobody has added"
     down, _ = history.taken_down(at, listing["ended"], at)
     if down[history.takedown_group[list(rows)]].any():
         yield "missing-items", at, f"it lists items for {listing['run']} that are taken down"
+
+
+def _check_repeats(history: History, add: Event) -> Timed:
+    """Only with `again` does a writer give an item other attributes than its first."""
+    if silent := set(add["again"]) - {*add["ignored"], *add["unchecked"]}:
+        yield "repeats", add["began"], f"{add['run']} ignored the attributes of the rows {silent} in silence"
+    wronged = np.setdiff1d(add["ignored"], add["again"])
+    for export in history.events["export"] if len(wronged) else []:
+        if export["run"] == add["run"] and export["began"] < add["ended"]:
+            with np.load(history.folder / f"{export['name']}.npz") as file:
+                wronged = np.setdiff1d(wronged, file["rows"])
+    if len(wronged):
+        yield "repeats", add["began"], f"{add['run']} claims to have ignored the rows {wronged[:4]}"
 
 
 def _check_writes(history: History, trouble: Trouble) -> Timed:
@@ -125,6 +138,8 @@ def _check_writes(history: History, trouble: Trouble) -> Timed:
         at, error = write["began"], write.get("error", "")
         if write.get("position", math.inf) < history.position_by(at):
             yield "positions", at, f"position {write['position']} came after {history.position_by(at)}"
+        if write["kind"] == "add" and "ignored" in write:
+            yield from _check_repeats(history, write)
         slow = write["kind"] == "add" and write["ended"] - at > 2
         own_fault = "rollback target" in error or (
             write["kind"] == "set failed" and error.startswith(("DEADLINE", "exit -9"))
@@ -143,7 +158,7 @@ def _check_writes(history: History, trouble: Trouble) -> Timed:
 def check_commands(history: History, trouble: Trouble, draws: list[Draw]) -> Timed:
     of = history.events
     first_answers = {draw.generation: draw.received for draw in reversed(draws)}
-    rolls = [roll for roll in of["roll"] if not _is_retry(history, roll)]
+    rolls = [roll for roll in of["roll"] if not (_is_retry(history, roll) or history.joins_retreat(roll))]
     for roll in rolls:
         yield from _check_report(history, roll)
         if roll["generation"] in history.canaries:
@@ -156,6 +171,15 @@ def check_commands(history: History, trouble: Trouble, draws: list[Draw]) -> Tim
         reused = later["generation"] == one["generation"]
         if reused or (one["ended"] < later["began"] and later["generation"] < one["generation"]):
             yield "ids-grow", later["began"], f"generation {later['generation']} after {one['generation']}"
+    files: dict[int, list[str]] = {}
+    for status in of["status"]:
+        for number, _, *shown in status["history"]:
+            if files.setdefault(number, shown) != shown:
+                yield (
+                    "ids-grow",
+                    status["began"],
+                    f"generation {number} was {files[number]}, and is now {shown}",
+                )
     yield from _check_writes(history, trouble)
     for event in of["missing"]:
         yield from _check_missing(history, event)

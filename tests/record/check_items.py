@@ -178,7 +178,11 @@ class Listing:
         yield Explanation.RETURNED, place in self._places, place in self._places
         known = place >= 0 and generation.owed_from[place] <= response.position
         absent = place < 0 or generation.allowed_since[place] > self._row.received
-        hidden = response.partial and (absent or generation.shard[place] in response.missing_shards)
+        # The item is looked up apart from the search, and a silent shard is given up only late.
+        late = self._row.received - self._row.sent > 0.5 * (request.timeout_ms or 1000) / 1000
+        hidden = late or (
+            response.partial and (not known or generation.shard[place] in response.missing_shards)
+        )
         yield Explanation.UNKNOWN, not known, absent and not hidden
         rows = self._history.world.rows([request.explain_item_id])
         group, passes = self._history.takedown_group[rows[0]], self._passes(rows)
@@ -187,7 +191,7 @@ class Listing:
         excluded = seen or self._excluded[rows[0]]
         yield Explanation.EXCLUDED, excluded, excluded
         yield Explanation.FILTERED_OUT, not passes.all(), not (passes.any() or hidden)
-        yield Explanation.MISSING_SHARD, hidden or (response.partial and not known), hidden
+        yield Explanation.MISSING_SHARD, hidden, False
         lead = self._best[place] - (response.scores[-1] if len(self._places) == self._count else -np.inf)
         slack = 0.005 * self._sizes.max() * generation.lengths[place]
         # Reserved items may score lower than one that has no place.

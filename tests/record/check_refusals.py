@@ -46,7 +46,9 @@ def _lacks_control(trouble: Trouble, row: Row) -> bool:
     store, etcd = trouble.apart(gateway, STORE, *span), trouble.lacks_etcd(gateway, *span)
     if "cannot confirm" in row.text:
         since = trouble.apart_since(gateway, STORE, *span)
-        return store and (trouble.out(gateway, since - 5, row.sent) or trouble.lacks_etcd(gateway, since - 5, row.sent))
+        return store and (
+            trouble.out(gateway, since - 5, row.sent) or trouble.lacks_etcd(gateway, since - 5, row.sent)
+        )
     if "lacks the takedown list" in row.text:
         return store
     return "has not loaded" in row.text and (store or etcd or trouble.fetches_alone(gateway, row.sent))
@@ -61,7 +63,9 @@ def _has_cause(history: History, trouble: Trouble, row: Row, request: Message, m
     hasty = request.min_position > history.position_by(sent) or 0 < request.timeout_ms < 700
     if hasty and (row.code == wire.DEADLINE or row.reason == wire.Refusal.MIN_POSITION):
         return True
-    if trouble.any_fault(sent - 30, received) and any(_lacks_shards(history, trouble, row, request, model) for model in models):
+    if trouble.any_fault(sent - 30, received) and any(
+        _lacks_shards(history, trouble, row, request, model) for model in models
+    ):
         return True
     return row.code == wire.UNAVAILABLE and _lacks_control(trouble, row)
 

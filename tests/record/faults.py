@@ -127,7 +127,7 @@ class Faults:
         names = self._lab.claim([self._rng.choice(GATEWAYS)])
         how, end = self._rng.choice([signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP]), now() + span
         self._journal.say("   ", how.name, "towers of", names, span)
-        with self._journal.span("strain", names=names):
+        with self._journal.span("strain", names=names, kills=how != signal.SIGSTOP):
             while names and now() < end:
                 children = _descendants(self._lab.processes[names[0]].pid)
                 chosen = [child for child in children if self._rng.random() < 0.5]

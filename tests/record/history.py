@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import itertools
 import math
 import re
 from collections import defaultdict
@@ -39,7 +40,8 @@ class History:
         self.folder, self.events, self.world = folder, of, world
         self._exports = {export["name"]: export for export in of["export"]}
         # Each generation's first command. With --if-serving, a later one for the same files names it too.
-        self.rolls = {roll["generation"]: roll for roll in reversed(of["roll"]) if roll["generation"]}
+        makers = [roll for roll in of["roll"] if roll["generation"] and not self.joins_retreat(roll)]
+        self.rolls = {roll["generation"]: roll for roll in reversed(makers)}
         self.canaries = {number: roll for number, roll in self.rolls.items() if flag(roll, "--canary")}
         self.export_of = self._find_exports()
         self.dead = {number for number, roll in self.rolls.items() if roll["outcome"] == "refused"}
@@ -61,6 +63,15 @@ class History:
         self._values = functools.lru_cache(32)(world.values_after)
         self.canary_seen = functools.cache(self._canary_seen)
         self.seen = functools.cache(lambda number: in_bloom(world.seen[number], world.ids))
+
+    def joins_retreat(self, roll: Event) -> bool:
+        """A rollback names the id that the controller has already given to the same retreat."""
+        return roll["verb"] == "rollback" and any(
+            (new[0], new[2], old[1]) == (roll["generation"], roll["run"], "retreated")
+            for status in self.events["status"]
+            if status["model"] == roll["model"] and status["began"] < roll["began"]
+            for new, old in itertools.pairwise(status["history"][:2])
+        )
 
     def _by_group(self, kind: str, groups: int) -> list[Steps]:
         return [Steps([e for e in self.events[kind] if e["group"] == group]) for group in range(groups)]

@@ -122,6 +122,8 @@ def _count_events(history: History, tables: dict[str, Counter[str]]) -> None:
     for kind in "promote", "unattended", "takedown", "add", "set", "missing", "route", "delete", "drained":
         tables["Commands"][kind] += len(of[kind])
     tables["Commands"]["added items"] += sum(len(e["rows"]) for e in of["add"] if "position" in e)
+    for outcome in "ignored", "unchecked":
+        tables["Commands"][f"{outcome} items"] += sum(len(e.get(outcome, [])) for e in of["add"])
     tables["Faults"].update(f"{roles[name[0]]} {e['fate']}" for e in of["fate"] for name in e["names"])
     tables["Faults"].update({kind: len(of[kind]) for kind in ("scene", "cut", "strain", "stall")})
 

@@ -125,7 +125,7 @@ class Lab:
     def resume(self, *names: str) -> None:
         for name in names:
             self.processes[name].send_signal(signal.SIGCONT)
-            self.journal.note("up", node=name, resumed=True)
+            self.journal.note("up", node=name)
 
     def disk(self, name: str) -> Path:
         return self.folder / "work" / name

@@ -57,7 +57,15 @@ class Writers:
             return {"via": CONTROLLERS[via], "error": f"{error.code().name} {error.details()}"}
         state = wire.LogState.FromString(reply)
         self._runs = list(state.runs)
-        return {"via": CONTROLLERS[via], "position": state.position}
+        ignored, unchecked = (
+            self._world.rows(ids).tolist() for ids in (state.ignored_ids, state.unchecked_ids)
+        )
+        return {
+            "via": CONTROLLERS[via],
+            "position": state.position,
+            "ignored": ignored,
+            "unchecked": unchecked,
+        }
 
     def _tell_clients(self, outcome: Outcome) -> None:
         with self._lock:
@@ -75,7 +83,7 @@ class Writers:
         if not again and (len(rows) > 2000 or self._rng.random() < 0.04):
             folder = self._lab.disk(f"upload-{next(self._files)}")
             flags = exports.write_items(folder, run, rows, values)
-            with self._lab.journal.span("add", run=name, rows=rows.tolist()) as event:
+            with self._lab.journal.span("add", run=name, rows=rows.tolist(), again=[]) as event:
                 event |= _outcome(self._lab.admin("items", "add", *flags, limit=10))
             shutil.rmtree(folder)
         else:
@@ -89,7 +97,8 @@ class Writers:
                     {column: codes[rows - 100 * again] for column, codes in values.items()}
                 ),
             )
-            with self._lab.journal.span("add", run=name, rows=[] if again else rows.tolist()) as event:
+            new, repeated = ([], rows.tolist()) if again else (rows.tolist(), [])
+            with self._lab.journal.span("add", run=name, rows=new, again=repeated) as event:
                 event |= self._call("AddItems", request.SerializeToString(), 4)
         self._tell_clients(event)
         return "position" in event
