@@ -43,7 +43,14 @@ def _check_canary(history: History, roll: Event) -> Timed:
     promoted = [status["ended"] for status in history.events["status"] if status["serving"] == number]
     ordered = any(promotion["generation"] == number for promotion in history.events["promote"])
     if promoted and not ordered:
-        opening = max(at, history.canary_seen(number, "opening")[1])
+        # A bake begins with the share, and so before every gateway is known to have that.
+        closed = [
+            s["began"]
+            for s in history.events["status"]
+            if s["canary"] and (s["canary"]["generation"], s["canary"]["state"]) == (number, "opening")
+            if "opened" not in s["waiting_for"]
+        ]
+        opening = max([at, *closed])
         if promoted[0] - opening < float(flag(roll, "--bake") or math.inf):
             yield "bakes", at, f"canary {number} was promoted before its time"
         if flag(roll, "--judge").endswith(("object", "silent")):

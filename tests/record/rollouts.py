@@ -158,7 +158,7 @@ class Operator:
     def promoted_canary(self) -> None:
         if (canary := self._canary())["outcome"] != "canary":
             return
-        time.sleep(self._rng.uniform(3, 12))
+        time.sleep(self._rng.uniform(5, 25))
         with self._lab.journal.span("promote", model=self.model, generation=canary["generation"]) as event:
             done = self._lab.admin("promote", canary["generation"], "--model", self.model)
             event |= {"code": done.returncode, "text": done.stderr[-300:]}
@@ -171,12 +171,12 @@ class Operator:
     def abandoned_canary(self) -> None:
         """`work` then rolls it back."""
         if self._canary()["outcome"] == "canary":
-            time.sleep(self._rng.uniform(3, 12))
+            time.sleep(self._rng.uniform(5, 25))
 
     def baked_canary(self) -> None:
         judge = self._rng.choice(["", "consent", "consent", "object", "object", "silent"])
         self._canary(
-            f"--bake={self._rng.randint(4, 10)}", *[f"--judge={self._judge_url}/{judge}"] * bool(judge)
+            f"--bake={self._rng.randint(4, 20)}", *[f"--judge={self._judge_url}/{judge}"] * bool(judge)
         )
 
     def _await_decision(self, canary: Event) -> None:
@@ -210,8 +210,8 @@ class Operator:
             self.hasty,
             self.interrupted,
         ]
-        canaries = [self.promoted_canary, self.abandoned_canary, self.baked_canary, self.baked_canary]
-        jobs: list[Any] = [*plain, *canaries, self.orphaned_canary, self.flawed_canary]
+        canaries = [self.promoted_canary, self.abandoned_canary, self.baked_canary]
+        jobs: list[Any] = [*plain, *canaries * 3, self.orphaned_canary, self.flawed_canary]
         for job in itertools.cycle(self._rng.sample(jobs, len(jobs))):
             if self._lab.ending.wait(self._rng.uniform(0, 4)):
                 return
