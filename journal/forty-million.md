@@ -161,3 +161,9 @@ Eight readers so make 300 MB/s. `curl` got 63 to 108 MB/s on each of eight strea
 
 Our S3 client asks for 8 MiB, waits for all of it, hashes and writes it, and only then asks again. It uploads parts one by one too. By reading, that explains the 37 MB/s and both of the tower's 18 s.
 Next come a few ranges in flight, whose memory a node's limit must allow for, or else `--store-readers 24`. A run should also last until `publish` has returned, and not for a time that was guessed beforehand.
+
+## The fourth series
+
+The S3 client now keeps four requests in flight. **Is the whole cluster sustained when the load comes from 28 machines, taken as they come, and how long does its `publish` take?**
+That is still the third series' question, which no slice can answer. We first time the client on the ten machines that prepare the data.
+The run lasts 250 s, `publish` begins 5 s into it, and a replica is killed at 100 s. Every run of that length is reported, and none is repeated without a change.

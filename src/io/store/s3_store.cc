@@ -18,11 +18,13 @@
 #include <atomic>
 #include <sstream>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "io/store/in_flight.h"
 #include "io/store/s3_client.h"
 
 namespace genpin {
@@ -30,12 +32,17 @@ namespace {
 
 namespace model = Aws::S3::Model;
 
-// Objects move in pieces of this size, each a request of its own that is retried alone. So memory
+// Objects are read in pieces and written in parts, each a request of its own that is retried alone. So memory
 // is constant, and a reader that pauses to keep under the rate cap holds no request open.
-constexpr uint64_t kPieceBytes = 8 << 20;
+constexpr uint64_t kPieceBytes = 4 << 20;
+constexpr uint64_t kPartBytes = 8 << 20;
+// For each read, and shared by the uploads, of which each gets at least one. With a single request, the link
+// would idle while the server seeks and while we hash.
+constexpr size_t kRequestsAtOnce = 4;
 constexpr uint64_t kMostParts = 10000;  // S3's limit
 // No key starts with a dot, so this is out of everyone's way.
 constexpr std::string_view kCreateOnlyProbe = ".create-only-check";
+constexpr std::string_view kOtherRange = "did not arrive as the range that was asked for";
 
 absl::Time TimeOf(const Aws::Utils::DateTime& time) { return absl::FromUnixMillis(time.Millis()); }
 
@@ -70,46 +77,23 @@ bool IsGone(const Outcome& outcome) {
   return !outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_UPLOAD;
 }
 
+struct Piece {
+  std::string content;
+  std::string tag;
+  uint64_t object_bytes = 0;
+};
+
 class S3Store final : public Store {
  public:
   explicit S3Store(S3Location location) : location_(std::move(location)), client_(MakeS3Client(location_)) {}
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
-    return ReadInPieces(key, offset, kPieceBytes, sink);
+    return ReadInPieces(key, offset, UINT64_MAX, kPieceBytes, sink);
   }
 
   absl::StatusOr<std::string> GetPart(std::string_view key, uint64_t offset, uint64_t bytes) override {
-    return TakePart(key, bytes,
-                    [&](Sink sink) { return ReadInPieces(key, offset, std::min(bytes, kPieceBytes), sink); });
-  }
-
-  absl::Status ReadInPieces(std::string_view key, uint64_t offset, uint64_t piece_bytes, Sink sink) {
-    RETURN_IF_ERROR(CheckKey(key));
-    std::string first_tag;
-    for (uint64_t size = offset + 1; offset < size;) {
-      auto request = RequestFor<model::GetObjectRequest>(key);
-      request.SetRange(absl::StrCat("bytes=", offset, "-", offset + piece_bytes - 1));
-      const auto outcome = Retry([&] { return client_->GetObject(request); });
-      const absl::Status status = StatusOf(outcome, "read", key);
-      if (absl::IsOutOfRange(status)) return CheckEndsAt(key, offset);
-      RETURN_IF_ERROR(status);
-
-      const model::GetObjectResult& result = outcome.GetResult();
-      if (first_tag.empty()) first_tag = result.GetETag();
-      if (result.GetETag() != first_tag) return Unusable(key, "was replaced while it was read");
-      std::string piece(result.GetContentLength(), '\0');
-      result.GetBody().read(piece.data(), std::ssize(piece));
-      // The range reads "bytes FIRST-LAST/SIZE". An empty object may come without one.
-      const std::string_view range = result.GetContentRange();
-      if (piece.empty()) return CheckEndsAt(key, offset);
-      if (!result.GetBody() || !range.starts_with(absl::StrCat("bytes ", offset, "-")) ||
-          !absl::SimpleAtoi(range.substr(range.rfind('/') + 1), &size)) {
-        return Unusable(key, "did not arrive as the range that was asked for");
-      }
-      RETURN_IF_ERROR(sink(piece));
-      offset += piece.size();
-    }
-    return absl::OkStatus();
+    const uint64_t end = offset + std::min(bytes, UINT64_MAX - offset);
+    return TakePart(key, bytes, [&](Sink sink) { return ReadInPieces(key, offset, end, kPieceBytes, sink); });
   }
 
   absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
@@ -163,23 +147,24 @@ class S3Store final : public Store {
     RETURN_IF_ERROR(CheckKey(key));
     ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
     ASSIGN_OR_RETURN(const uint64_t size, file.Size());
-    if (size <= kPieceBytes) {
+    if (size <= kPartBytes) {
       std::string content;
-      RETURN_IF_ERROR(ReadVerified(file, sha256, kPieceBytes, [&](std::string_view piece) {
+      RETURN_IF_ERROR(ReadVerified(file, sha256, kPartBytes, [&](std::string_view piece) {
         content.append(piece);
         return absl::OkStatus();
       }));
       return StatusOf(Put(key, RequestFor<model::PutObjectRequest>(key), std::move(content)), "write", key);
     }
-    const uint64_t part_bytes = std::max(kPieceBytes, (size / kMostParts) + 1);
+    const uint64_t part_bytes = std::max(kPartBytes, (size / kMostParts) + 1);
     return UploadInParts(key, sha256,
                          [&](Sink sink) { return ReadVerified(file, sha256, part_bytes, sink); });
   }
 
   absl::Status Copy(const StoredObject& from, std::string_view to) override {
-    if (from.bytes <= kPieceBytes) return Store::Copy(from, to);
+    if (from.bytes <= kPartBytes) return Store::Copy(from, to);
     RETURN_IF_ERROR(CheckKey(to));
-    return UploadInParts(to, /*sha256=*/"", [&](Sink sink) { return Read(from.key, 0, sink); });
+    return UploadInParts(to, /*sha256=*/"",
+                         [&](Sink sink) { return ReadInPieces(from.key, 0, UINT64_MAX, kPartBytes, sink); });
   }
 
   absl::Status Delete(std::string_view key) override { return DeleteAndSettle(key).status(); }
@@ -251,6 +236,53 @@ class S3Store final : public Store {
     return absl::UnavailableError(absl::StrCat(Url(key), " ", what));
   }
 
+  // The piece that starts at `offset`. It is empty if the object ends there.
+  absl::StatusOr<Piece> ReadPiece(std::string_view key, uint64_t offset, uint64_t wanted) const {
+    auto request = RequestFor<model::GetObjectRequest>(key);
+    request.SetRange(absl::StrCat("bytes=", offset, "-", offset + wanted - 1));
+    request.SetResponseStreamFactory([] { return Aws::New<std::stringstream>("piece"); });
+    const auto outcome = Retry([&] { return client_->GetObject(request); });
+    const absl::Status status = StatusOf(outcome, "read", key);
+    if (absl::IsOutOfRange(status) || (status.ok() && outcome.GetResult().GetContentLength() == 0)) {
+      RETURN_IF_ERROR(CheckEndsAt(key, offset));
+      return Piece{.object_bytes = offset};
+    }
+    RETURN_IF_ERROR(status);
+
+    const model::GetObjectResult& result = outcome.GetResult();
+    Piece piece{.content = std::move(dynamic_cast<std::stringstream&>(result.GetBody())).str(),
+                .tag = result.GetETag()};
+    const std::string_view range = result.GetContentRange();  // "bytes FIRST-LAST/SIZE"
+    if (!range.starts_with(absl::StrCat("bytes ", offset, "-", offset + piece.content.size() - 1, "/")) ||
+        !absl::SimpleAtoi(range.substr(range.rfind('/') + 1), &piece.object_bytes)) {
+      return Unusable(key, kOtherRange);
+    }
+    return piece;
+  }
+
+  // Up to `end`, or to the object's if that comes first.
+  absl::Status ReadInPieces(std::string_view key, uint64_t offset, uint64_t end, uint64_t piece_bytes,
+                            Sink sink) const {
+    RETURN_IF_ERROR(CheckKey(key));
+    ASSIGN_OR_RETURN(Piece piece, ReadPiece(key, offset, std::min(piece_bytes, end - offset)));
+    if (piece.content.empty()) return absl::OkStatus();
+    const auto version = std::pair(piece.tag, piece.object_bytes);
+    end = std::min(end, piece.object_bytes);
+    InFlight<absl::StatusOr<Piece>> ahead;
+    const uint64_t step = piece.content.size();  // the server has the last word
+    for (uint64_t next = offset + step;;) {
+      for (; next < end && ahead.size() + 1 < kRequestsAtOnce; next += step)
+        ahead.Start([=, this] { return ReadPiece(key, next, std::min(step, end - next)); });
+      RETURN_IF_ERROR(sink(piece.content));
+      if (ahead.empty()) return absl::OkStatus();
+      ASSIGN_OR_RETURN(piece, ahead.TakeOldest());
+      if (std::pair(piece.tag, piece.object_bytes) != version)
+        return Unusable(key, "was replaced while it was read");
+      offset += step;
+      if (piece.content.size() != std::min(step, end - offset)) return Unusable(key, kOtherRange);
+    }
+  }
+
   // S3 refuses a range that starts at the very end, just as one that starts beyond it.
   absl::Status CheckEndsAt(std::string_view key, uint64_t offset) const {
     const auto outcome =
@@ -308,18 +340,37 @@ class S3Store final : public Store {
     return status;
   }
 
+  absl::StatusOr<model::CompletedPart> SendPart(std::string_view key,
+                                                model::UploadPartRequest& request) const {
+    const auto outcome = Retry([&] { return WithETag(client_->UploadPart(Rewound(request))); });
+    RETURN_IF_ERROR(StatusOf(outcome, "write", key));
+    return model::CompletedPart()
+        .WithPartNumber(request.GetPartNumber())
+        .WithETag(outcome.GetResult().GetETag());
+  }
+
   absl::Status UploadParts(std::string_view key, const std::string& upload, std::string_view sha256,
                            Parts source) {
+    ++uploads_;
+    const absl::Cleanup leave = [this] { --uploads_; };
     model::CompletedMultipartUpload parts;
-    RETURN_IF_ERROR(source([&](std::string_view part) {
-      const int number = static_cast<int>(parts.GetParts().size()) + 1;
-      auto request = RequestFor<model::UploadPartRequest>(key).WithUploadId(upload).WithPartNumber(number);
-      SetContent(request, std::string(part));
-      const auto outcome = Retry([&] { return WithETag(client_->UploadPart(Rewound(request))); });
-      RETURN_IF_ERROR(StatusOf(outcome, "write", key));
-      parts.AddParts(model::CompletedPart().WithPartNumber(number).WithETag(outcome.GetResult().GetETag()));
+    InFlight<absl::StatusOr<model::CompletedPart>> sent;
+    const auto await_all_but = [&](size_t left) -> absl::Status {
+      while (sent.size() > left) {
+        ASSIGN_OR_RETURN(model::CompletedPart part, sent.TakeOldest());
+        parts.AddParts(std::move(part));
+      }
       return absl::OkStatus();
+    };
+    int count = 0;
+    RETURN_IF_ERROR(source([&](std::string_view part) {
+      const auto request = std::make_shared<model::UploadPartRequest>(
+          RequestFor<model::UploadPartRequest>(key).WithUploadId(upload).WithPartNumber(++count));
+      SetContent(*request, std::string(part));
+      sent.Start([this, key, request] { return SendPart(key, *request); });
+      return await_all_but((kRequestsAtOnce - 1) / uploads_);
     }));
+    RETURN_IF_ERROR(await_all_but(0));
     auto request = RequestFor<model::CompleteMultipartUploadRequest>(key);
     request.WithUploadId(upload).WithMultipartUpload(parts);
     const auto outcome = Retry([&] { return WithETag(client_->CompleteMultipartUpload(request)); });
@@ -344,6 +395,7 @@ class S3Store final : public Store {
 
   const S3Location location_;
   const std::unique_ptr<Aws::S3::S3Client> client_;
+  std::atomic<size_t> uploads_ = 0;        // those in parts that are under way
   std::atomic<bool> create_only_ = false;  // once proven. Under a lock, a call could outwait its deadline.
 };
 

@@ -6,6 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <future>
 #include <map>
 #include <thread>
 
@@ -144,6 +145,60 @@ TEST(S3Store, RetriesAThrottledAndACutReply) {
   });
   EXPECT_EQ(s3->Get("key").value(), "whole");
   EXPECT_EQ(calls, 3);
+}
+
+void ServeRange(std::string_view object, const Request& request, Response& response) {
+  const std::string range = request[http::field::range];
+  const size_t first = std::stoull(range.substr(range.find('=') + 1));
+  const size_t last = std::min<size_t>(std::stoull(range.substr(range.find('-') + 1)), object.size() - 1);
+  response.result(http::status::partial_content);
+  response.set(http::field::content_range, absl::StrCat("bytes ", first, "-", last, "/", object.size()));
+  response.body() = object.substr(first, last - first + 1);
+}
+
+TEST(S3Store, ReadsAFewPiecesAheadOfItsCallerAndKeepsTheirOrder) {
+  std::string object;
+  while (object.size() < (30 << 20)) absl::StrAppend(&object, object.size(), std::string(1000, ' '));
+  constexpr size_t kMostAhead = 16 << 20;
+  absl::Mutex mutex;
+  size_t served = 0;
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    ServeRange(object, request, response);
+    const absl::MutexLock lock(mutex);
+    served += response.body().size();
+  });
+  std::string taken;
+  const absl::Status read = s3->Read("key", 0, [&](std::string_view piece) {
+    const size_t due = std::min(object.size(), taken.size() + kMostAhead);
+    const auto is_ahead = [&] { return served >= due; };
+    const absl::MutexLock lock(mutex);
+    if (!mutex.AwaitWithTimeout(absl::Condition(&is_ahead), absl::Seconds(30)))
+      return absl::AbortedError("nothing was read ahead");
+    EXPECT_EQ(served, due);
+    taken += piece;
+    return absl::OkStatus();
+  });
+  EXPECT_EQ(read, absl::OkStatus());
+  EXPECT_TRUE(taken == object);
+
+  constexpr size_t kPart = (5 << 20) + 3;
+  EXPECT_TRUE(s3->GetPart("key", 7, kPart).value() == object.substr(7, kPart));
+  const absl::MutexLock lock(mutex);
+  EXPECT_EQ(served, object.size() + kPart);
+}
+
+TEST(S3Store, SendsLaterPartsWhileAnEarlierOneIsHeldUpAndListsThemInOrder) {
+  bool has_second = false;
+  std::promise<std::string> listed;
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (request.target() == "/bucket/key?partNumber=2&uploadId=u") has_second = true;
+    if (request.method() == http::verb::put && !has_second) Refuse(response, 503, "SlowDown");
+    if (request.method() != http::verb::post) return;
+    response.body() = kUploadResult;
+    if (!request.body().empty()) listed.set_value(request.body());
+  });
+  ASSERT_EQ(s3.Upload("key", std::string(kTwoParts, 'a')), absl::OkStatus());
+  EXPECT_THAT(listed.get_future().get(), testing::ContainsRegex("<PartNumber>1<.*<PartNumber>2<"));
 }
 
 TEST(S3Store, OutlastsASlowDown) {
