@@ -167,3 +167,5 @@ Next come a few ranges in flight, whose memory a node's limit must allow for, or
 The S3 client now keeps four requests in flight. **Is the whole cluster sustained when the load comes from 28 machines, taken as they come, and how long does its `publish` take?**
 That is still the third series' question, which no slice can answer. We first time the client on the ten machines that prepare the data.
 The run lasts 250 s, `publish` begins 5 s into it, and a replica is killed at 100 s. Every run of that length is reported, and none is repeated without a change.
+
+The first machines were Zen 4, on which only the first series has run, before the hedges' budget. **Does the quarter keep 40 ms on Zen 4 now?** We add the rest only if it has under 1% late at 25,000 requests/s, as Zen 5 had.
