@@ -101,7 +101,9 @@ def main() -> None:
     parser.add_argument("--store", choices=["s3"], help="SeaweedFS, in place of a directory")
     parser.add_argument("--additions", type=int, nargs="*", default=[1_000, 10_000], help="a second")
     parser.add_argument("--rate", type=int, default=1_000, help="of requests, while items are added")
-    parser.add_argument("--cost-rate", type=int, default=4_000, help="of requests, near the peak")
+    parser.add_argument(
+        "--cost-rates", type=int, nargs="+", default=[4_000], help="of requests, up to the peak"
+    )
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--out", type=Path, default=program.ROOT / "out", help="where data is cached")
     flags = parser.parse_args()
@@ -146,8 +148,9 @@ def main() -> None:
         program.wait_until(lambda: added.query({"min_position": position})[0] == 200, "all additions")
         say(f"`items add` of all {len(ids) // 5}, until they are served: {time.monotonic() - began:.1f} s")
 
-        for name, cluster in [("built", built), ("added", added)] * 4:
-            say(f"{name}: {cpu_us(cluster, export, flags.cost_rate, 5)}")
+        for rate in flags.cost_rates:
+            for name, cluster in [("built", built), ("added", added)] * 3:
+                say(f"{name}: {cpu_us(cluster, export, rate, 4)}")
         judge_as_whole(added, catalog, export)
         verdict = check_load(added, added.start_load(export, flags.rate, 5, "--sample", 500))
         verdict.require_pass()
