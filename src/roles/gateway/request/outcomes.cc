@@ -43,7 +43,8 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
   response.set_tag(ticket.request->tag());
   response.set_generation(pin.generation->key.id);
-  response.set_position(position);
+  // Its items were looked up earlier, and perhaps on other copies.
+  response.set_position(ticket.found ? std::min(position, ticket.found->position) : position);
   response.set_cluster_id(pin.cluster_id);
   response.set_model(pin.generation->model.text());
   response.set_training_run(GatewayGeneration::Of(pin).training_run);
