@@ -8,6 +8,7 @@ import towers
 from outcomes import assert_all_complete, events_in, window
 from test_canary import KEYS, refusal
 from test_cutover import ATTENTION, start_traffic
+from test_item_attributes import MARKED
 
 from genpin import Client, Request
 from harness import faults
@@ -42,6 +43,7 @@ def test_each_arm_has_its_own_cutovers_and_keeps_its_keys(start_cluster, exports
     assert (best.model, best.generation) == ("exp", tried)
     assert json.loads(cluster.run("query", "--model", "feed", "--json").stdout)["model"] == "default"
     assert "never served" in refusal(cluster, "rollback", "--to", tried)
+    assert "pass --model exp" in refusal(cluster, "forget", tried)
     assert "there is no model" in refusal(cluster, "status", "--model", "feed")
 
     with checked_load(cluster, exports[0], "--model", "feed", *KEYS) as load:
@@ -167,3 +169,17 @@ def test_a_new_model_that_takes_the_memory_for_rollouts_is_held(start_cluster, t
     assert "MiB of the replicas" in waiting_for()
     cluster.run("accept", *EXP)
     assert rollout.generation() == 2
+
+
+def test_no_route_moves_keys_to_an_arm_that_would_not_filter_them(start_cluster, exports, attributed):
+    cluster = start_cluster(1, 1)
+    cluster.run("model create", "exp")
+    cluster.publish(attributed[0], "--require-filter", "creator")
+    cluster.publish(exports[1], *EXP)
+    halves = "route set", "feed", "default=50", "exp=50"
+    assert "to exp, which was published without --require-filter creator" in refusal(cluster, *halves)
+    cluster.route("feed", default=100)
+    assert cluster.query(MARKED)[0] == 200
+    wait_until(lambda: 'lacks the attribute "creator"' in refusal(cluster, *halves), "the gateway's report")
+    cluster.run(*halves, "--accept-filters")
+    cluster.route("feed", default=100)

@@ -5,6 +5,7 @@
 #include "absl/strings/strip.h"
 #include "absl/time/clock.h"
 #include "commands/cli/operate.h"
+#include "roles/controller/cutover/attribute_hold.h"
 #include "roles/controller/cutover/shared_nodes.h"
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/lineup.h"
@@ -46,14 +47,51 @@ absl::Status CheckGrowingArmsServe(const ClusterState& state, const pb::Route& r
   return absl::OkStatus();
 }
 
-absl::Status CheckRoute(Operator& cluster, std::string_view name, const Change& change, bool accept_cost) {
+// A new route's keys may come from any of its arms.
+absl::Status CheckMovedKeysCanFilter(const StoreLayout& catalog, const ClusterState& state,
+                                     const pb::Route& route) {
+  std::map<std::string, uint32_t> gets = PlacesOf(route);
+  const pb::Route* const before = FindRoute(state.record->lineup(), route.name());
+  std::map<std::string, uint32_t> had;
+  if (before != nullptr) had = PlacesOf(*before);
+  std::map<ModelName, Profile> shrinking;
+  std::map<ModelName, Profile> growing;
+  for (const ModelName& model : state.Models()) {
+    const std::string arm(model.text());
+    const pb::GenerationRef& floor = state.Of(model).record->floor();
+    if (gets[arm] == had[arm] || floor.id() == 0) continue;
+    const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(floor.manifest());
+    if (IsLost(manifest.status())) continue;  // Nothing must keep keys on a damaged arm.
+    RETURN_IF_ERROR(manifest.status());
+    if (gets[arm] > had[arm]) growing[model] = ProfileOf(*manifest);
+    if (gets[arm] < had[arm] || before == nullptr) shrinking[model] = ProfileOf(*manifest);
+  }
+  for (const auto& [from, serving] : shrinking) {
+    for (const auto& [to, next] : growing) {
+      const std::string why = FiltersWouldDiffer({serving, next}, state.For(from).nodes);
+      if (why.empty()) continue;
+      return absl::FailedPreconditionError(absl::StrCat("keys would move from the model ", from.text(),
+                                                        " to ", to.text(), ", which ", why,
+                                                        "; publish to it again, or pass --accept-filters"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+struct Accepted {
+  bool cost = false;
+  bool filters = false;
+};
+
+absl::Status CheckRoute(Operator& cluster, std::string_view name, const Change& change, Accepted accepted) {
   ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
   RETURN_IF_ERROR(state.record.status());
   pb::Lineup next = state.record->lineup();
   RETURN_IF_ERROR(change(next, name));
   const pb::Route& route = *FindRoute(next, name);
   RETURN_IF_ERROR(CheckGrowingArmsServe(state, route));
-  if (accept_cost) return absl::OkStatus();
+  if (!accepted.filters) RETURN_IF_ERROR(CheckMovedKeysCanFilter(cluster.catalog(), state, route));
+  if (accepted.cost) return absl::OkStatus();
   const pb::Traffic peak = std::ranges::max(
       {PeakOf(state.peaks, absl::Now()), TrafficOf(Gateways(GroupsOf(state.nodes, state.record->config())))},
       {}, &pb::Traffic::requests_per_second);
@@ -92,9 +130,13 @@ const Command kRoute(36, [](CLI::App& app) {
     ASSIGN_OR_RETURN(const std::vector<RouteArm> arms, ParseArms(*words));
     return SetRoute(lineup, name, arms);
   };
-  const auto accepted = std::make_shared<bool>();
-  set.add_flag("--accept-cost", *accepted,
+  const auto accepted = std::make_shared<Accepted>();
+  set.add_flag("--accept-cost", accepted->cost,
                "Go on even if the nodes may not carry the peak with these shares");
+  // This lets arms differ in their attributes. It is off because the moved keys' requests would be refused,
+  // or go unfiltered. Turn it on if callers filter by arm. See journal/bugs/B1821.
+  set.add_flag("--accept-filters", accepted->filters,
+               "Go on even if keys move to a model that lacks a required filter, or an attribute in use");
   DefineChange(set, change, [change, accepted](Operator& cluster, std::string_view name) {
     return CheckRoute(cluster, name, change, *accepted);
   });

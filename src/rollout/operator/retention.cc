@@ -19,6 +19,13 @@ constexpr std::chrono::seconds kPatienceWithSweep{45};
 absl::StatusOr<GenerationKey> FindServed(const StoreLayout& catalog, const pb::Record& record, uint64_t id) {
   ASSIGN_OR_RETURN(const std::optional<GenerationKey> served, FindCommitted(catalog, record, id));
   if (served && id != 0) return *served;
+  if (id != 0 && id == record.canary().generation().id())
+    return absl::FailedPreconditionError(absl::StrCat("generation ", id, " is a canary; end that first"));
+  if (const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id); claim.ok() && !catalog.Owns(*claim)) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("generation ", id, " is another model's; pass --model ",
+                     claim->model().empty() ? ModelName().text() : claim->model()));
+  }
   return absl::NotFoundError(
       absl::StrCat("generation ", id,
                    " has never served, or has been cleaned up; `genpin status` lists those in the store"));

@@ -57,4 +57,9 @@ std::string DropsRequiredFilters(const Profiles& profiles) {
                       ", which the serving one has");
 }
 
+std::string FiltersWouldDiffer(const Profiles& profiles, const LiveNodes& nodes) {
+  const std::string lacking = LacksAttributes(profiles, nodes, {});
+  return lacking.empty() ? DropsRequiredFilters(profiles) : lacking;
+}
+
 }  // namespace genpin

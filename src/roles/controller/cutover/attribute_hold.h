@@ -14,4 +14,7 @@ std::string LacksAttributes(const Profiles& profiles, const LiveNodes& nodes, co
 
 std::string DropsRequiredFilters(const Profiles& profiles);
 
+// The same two for keys that a route moves from one model to another. `nodes` are narrowed to the first.
+std::string FiltersWouldDiffer(const Profiles& profiles, const LiveNodes& nodes);
+
 }  // namespace genpin
