@@ -124,13 +124,31 @@ def test_an_addition_warns_of_attributes_that_take_no_effect(start_cluster, attr
         assert "could not check" in last_note(1)
 
 
-def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_cluster, attributed, tmp_path):
+def test_a_change_that_a_shard_cannot_read_fails_and_stops_no_request(start_cluster, attributed, tmp_path):
     cluster = start_cluster(1, 1)
+    link = tmp_path / "link"
+    link.symlink_to(cluster.directory / "store")
+    cluster.relaunch(cluster.nodes("replica")[0], {"--store": link})
     cluster.publish(attributed[0])
-    cluster.pause(*cluster.nodes("replica"))
+    ids = np.load(attributed[0].ids)[:5]
+    pq.write_table(pa.table({"item_id": ids, "creator": [-7] * 5}), tmp_path / "change.parquet")
+    with faults.away(link):
+        refused = cluster.run("items set", "--attributes", tmp_path / "change.parquet", check=False)
+        assert refused.returncode == 1 and "no replica of shard 0" in refused.stderr
+        assert cluster.query(MARKED)[0] == 200
+    set_creators(cluster, ids, [-7] * 5)
+    assert len(marked(cluster)) == 5
+
+
+def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_cluster, attributed, tmp_path):
+    cluster = start_cluster(1, 2)
+    cluster.publish(attributed[0])
+    behind, level = cluster.nodes("replica")
+    cluster.pause(behind)
     set_creators(cluster, np.load(attributed[0].ids)[:5], [-7] * 5)
+    cluster.kill(level)
     with faults.away(next((cluster.directory / "store/default/items/segments").glob("*/*"))):
-        cluster.resume(*cluster.nodes("replica"))
+        cluster.resume(behind)
         wait_for_missing(cluster, [])
         code, answer = cluster.query(MARKED)
         assert code == 503 and "change of attributes at position 1" in str(answer)

@@ -172,6 +172,8 @@ Standpoint Node::standpoint() const {
   return {serving.Get(&Serving::Terms::rank), BootClock::now() >= serving.Get(&Serving::Terms::list_old_at)};
 }
 
+void Node::ReportChangesRead(uint64_t position) { parts_->context->status.SetChangesRead(position); }
+
 void Node::ReportUnreached(const std::vector<uint64_t>& incarnations) {
   parts_->context->status.SetUnreached(incarnations);
 }

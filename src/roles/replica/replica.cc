@@ -38,7 +38,10 @@ class RunningReplica final : public Replica {
     relay_.emplace(ItemLog(StoreLayout(*store_)));
     options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
     follower_.emplace(*etcd_, StoreLayout(*store_), options.data_dir, std::move(peer_tls),
-                      std::bind_front(&RunningReplica::takedowns, this), registry_);
+                      std::bind_front(&RunningReplica::takedowns, this), registry_,
+                      [this](uint64_t position) {
+                        if (started_) node_->ReportChangesRead(position);
+                      });
     repeats_.emplace(*follower_);
     options.peer_methods[kFindRepeatsMethod] = [this] { return repeats_->NewCall(); };
     options.other_memory = std::bind_front(&ItemFollower::bytes, &*follower_);

@@ -1,20 +1,64 @@
 #include "rollout/items/attribute_fence.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 
 namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kPatienceWithReplicas{20};
+// Each look reads every node's status.
+constexpr std::chrono::milliseconds kLookInterval{250};
+
+// Empty if there is none.
+std::string ShardBehind(const ClusterState& state, uint64_t position) {
+  const auto has_read = [&](const pb::NodeStatus* replica) {
+    // Releases before 0.6 serve no attributes.
+    return replica->changes_read() >= position || replica->member().release().record_format() < kRecordFormat;
+  };
+  for (const ModelName& model : state.Models()) {
+    const pb::Record& record = *state.Of(model).record;
+    const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), record.floor());
+    for (size_t shard = 0; record.floor().id() != 0 && shard < ShardGroups(groups).size(); ++shard) {
+      if (std::ranges::none_of(groups[shard], has_read)) return absl::StrCat("shard ", shard);
+    }
+  }
+  return "";
+}
+
+// Otherwise the fence would have every filtered request refused.
+absl::Status AwaitReplicas(Operator& cluster, uint64_t position, const WaitCallback& on_wait) {
+  Environment& environment = cluster.environment();
+  for (const Instant began = environment.Now();;) {
+    environment.Sleep(kLookInterval);
+    ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
+    RETURN_IF_ERROR(state.record.status());
+    const std::string behind = ShardBehind(state, position);
+    if (behind.empty()) return absl::OkStatus();
+    const Duration waited = environment.Now() - began;
+    if (waited >= kPatienceWithReplicas)
+      return absl::UnavailableError(absl::StrCat("no replica of ", behind, " has reported reading them"));
+    if (on_wait && waited >= kPatienceWithReplicas / 3) on_wait(absl::StrCat("a replica of ", behind));
+  }
+}
+
+absl::Status RaiseFence(Operator& cluster, uint64_t position, const WaitCallback& on_wait) {
+  ASSIGN_OR_RETURN(const TakedownOutcome outcome, cluster.RequireItemPosition(position, on_wait));
+  return cluster.AwaitTakedowns(outcome);
+}
+
+}  // namespace
 
 absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait) {
-  const auto fence = [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const TakedownOutcome outcome, cluster.RequireItemPosition(position, on_wait));
-    return cluster.AwaitTakedowns(outcome);
-  };
-  const absl::Status status = fence();
+  absl::Status status = AwaitReplicas(cluster, position, on_wait);
+  if (status.ok())
+    status =
+        Annotate(RaiseFence(cluster, position, on_wait), "they bind through the takedown list, of which");
   if (status.ok()) return status;
   return absl::UnavailableError(absl::StrCat("the new values are stored at position ", position,
                                              ", but some answers may still go by the old ones, so set them "
-                                             "again. They bind through the takedown list, "
-                                             "of which: ",
+                                             "again: ",
                                              status.message()));
 }
 

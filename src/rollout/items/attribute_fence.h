@@ -10,7 +10,8 @@
 
 namespace genpin {
 
-// Returns once no response can go by a value that the log has replaced up to `position`.
+// Returns once no response can go by a value that the log has replaced up to `position`. Fails, and leaves
+// the fence as it is, unless a replica of each shard has soon read that far.
 absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait = nullptr);
 
 }  // namespace genpin

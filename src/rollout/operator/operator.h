@@ -67,6 +67,7 @@ class Operator {
            ModelName model = {});
 
   StoreLayout catalog() const { return StoreLayout(*store_, model_); }
+  Environment& environment() const { return *environment_; }
   Etcd& etcd() const { return *etcd_; }
   // Also checks that the store is the cluster's own, and not behind its record.
   absl::StatusOr<pb::ClusterConfig> ReadConfig();

@@ -28,6 +28,8 @@ constexpr Duration kShortestQuiet = 12s;
 constexpr Duration kLongestQuiet = 60s;
 constexpr Duration kSpreadForReplica = 10ms;
 constexpr Duration kLongestSpread = 2s;
+// `items set` waits for only one copy of each shard, and must not have a large fleet write at once.
+constexpr Duration kLongestSpreadOfChanges = 10s;
 constexpr Duration kProgressInterval = 1s;
 constexpr Duration kRetryInterval = 500ms;
 // Bounds the rate of exchanges, and lets changes that come close together share one.
@@ -41,6 +43,7 @@ constexpr Duration kLongestRest = 1s;
 std::string NewsIn(pb::NodeStatus status) {
   status.clear_floor();
   status.clear_models();
+  status.clear_changes_read();
   status.clear_memory_bytes();
   status.clear_requests_per_second();
   status.clear_p99_ms();
@@ -102,6 +105,10 @@ absl::Status Heartbeat::Beat() {
   if (BootClock::now() >= watched_due_.load()) HearWatchedRecord();
   FollowPlan();
   const pb::NodeStatus status = Shortened(node_.status.Read());
+  if (std::exchange(changes_read_, status.changes_read()) != status.changes_read()) {
+    const Duration spread = std::min(kSpreadForReplica * replicas_.load(), kLongestSpreadOfChanges);
+    quiet_until_ = std::min(quiet_until_, BootClock::now() + RandomDelay(0s, spread));
+  }
   if (ExchangeIsDue(status)) RETURN_IF_ERROR(Exchange(status));
   if (has_planner_) node_.view.HearPlanner();
   return absl::OkStatus();

@@ -60,6 +60,7 @@ class Heartbeat {
   bool may_write_ = false;  // the node has joined, and etcd is not known to be another cluster's
   bool has_planner_ = false;
   int64_t revision_heard_ = 0;
+  uint64_t changes_read_ = 0;
   Instant quiet_until_;  // the next exchange is due then, at the latest
   int64_t lease_ = 0;
   Instant lease_renewed_;

@@ -145,6 +145,13 @@ void OwnStatus::SetUnreached(const std::vector<uint64_t>& incarnations) {
   heartbeat_.Notify();
 }
 
+void OwnStatus::SetChangesRead(uint64_t position) {
+  const absl::MutexLock lock(mutex_);
+  if (status_.changes_read() == position) return;
+  status_.set_changes_read(position);
+  heartbeat_.Notify();
+}
+
 void OwnStatus::SetTakedownsRead(const TakedownKey& key) {
   const absl::MutexLock lock(mutex_);
   if (KeyOf(status_.takedowns_read()) == key) return;

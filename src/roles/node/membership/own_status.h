@@ -45,6 +45,7 @@ class OwnStatus {
   void SetDraining();
   void SetLoad(const LoadReport& load, uint64_t memory_bytes);
   void SetUnreached(const std::vector<uint64_t>& incarnations);
+  void SetChangesRead(uint64_t position);
   void SetTakedownsRead(const TakedownKey& key);
   void SetTrial(pb::TrialReport report);
   // OK clears the problem. Logs when one begins and when it ends.

@@ -35,12 +35,14 @@ pb::ItemLogHead WithoutNewestEntry(pb::ItemLogHead head) {
 }  // namespace
 
 ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
-                           std::function<Takedowns()> takedowns, prometheus::Registry& registry)
+                           std::function<Takedowns()> takedowns, prometheus::Registry& registry,
+                           std::function<void(uint64_t)> on_read)
     : etcd_(etcd),
       log_(catalog),
       data_dir_(std::move(data_dir)),
       reader_(std::make_shared<SegmentReader>(log_, std::move(tls))),
       takedowns_(std::move(takedowns)),
+      on_read_(std::move(on_read)),
       position_(
           Gauge(registry, "genpin_item_log_position", "The position that all its shards have reached.")),
       lag_(Gauge(registry, "genpin_item_log_lag_seconds",
@@ -208,6 +210,9 @@ absl::Status ItemFollower::Advance() {
   pb::ItemLogHead head;
   absl::Status status;
   for (const auto& added : All(&head)) status.Update(added->Advance(head, takedowns_()));
+  uint64_t read = LastSegmentOf(StreamOf(head, "")).position;
+  for (const auto& added : All()) read = std::min(read, added->view()->position);
+  on_read_(read);
   merger_wakeup_.Notify();
   return status;
 }

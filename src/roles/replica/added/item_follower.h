@@ -19,8 +19,10 @@ namespace genpin {
 // Thread-safe. What it is given must outlive it.
 class ItemFollower {
  public:
-  ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
-               std::function<Takedowns()> takedowns, prometheus::Registry& registry);
+  // `on_read` is told, again and again, up to where all shards have the changes of attributes.
+  ItemFollower(
+      Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls, std::function<Takedowns()> takedowns,
+      prometheus::Registry& registry, std::function<void(uint64_t)> on_read = [](uint64_t) {});
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
   // as long as anyone holds them.
@@ -28,7 +30,7 @@ class ItemFollower {
 
   std::vector<std::shared_ptr<AddedShards>> Of(std::string_view manifest) const;
 
-  // Ends its threads, and so its calls of `takedowns`.
+  // Ends its threads, and so its calls of `takedowns` and `on_read`.
   void Stop();
 
   // The memory that all added items keep.
@@ -57,6 +59,7 @@ class ItemFollower {
   const Path data_dir_;
   const std::shared_ptr<SegmentReader> reader_;
   const std::function<Takedowns()> takedowns_;
+  const std::function<void(uint64_t)> on_read_;
   prometheus::Gauge& position_;
   prometheus::Gauge& lag_;
   prometheus::Gauge& items_;
