@@ -169,3 +169,13 @@ That is still the third series' question, which no slice can answer. We first ti
 The run lasts 250 s, `publish` begins 5 s into it, and a replica is killed at 100 s. Every run of that length is reported, and none is repeated without a change.
 
 The first machines were Zen 4, on which only the first series has run, before the hedges' budget. **Does the quarter keep 40 ms on Zen 4 now?** We add the rest only if it has under 1% late at 25,000 requests/s, as Zen 5 had.
+
+It does not. These are trials of 12 s at 99187d37's S3 client on 0dacae38, with seed 9146027, 14 gateways and seven load machines. We gave the machines back.
+
+| Offered | Refused | Late | p50, p99 in ms | Stolen: replicas, the worst one, gateways |
+|---|---|---|---|---|
+| 25,000 | 0.6% | 32% | 33, 145 | 11%, 53%, 14% |
+| 50,000 | 18% | 51% | 44, 144 | 10%, 60%, 10% |
+
+The client did gain, though on other machines than before. The tower's upload took 3.5 s where it had taken 18, and the idle quarter had every shard ready in 52 s, where it had needed about 80.
+We ask for the ten preparing machines again a little later, and go on to the whole only if they are Zen 5.
