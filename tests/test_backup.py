@@ -7,10 +7,12 @@ import shutil
 import subprocess
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 
 from harness.cluster import Cluster, local_cluster
 from harness.program import GENPIN, ROOT, finish, genpin, wait_until
+from harness.uploads import add_items, items_of, without
 
 
 def steps():
@@ -116,3 +118,21 @@ def test_a_rollback_through_a_copy_is_refused_and_never_serves(start_cluster, ex
     assert json.loads(slip.stdout)["outcome"] == "refused" and "--store" in slip.stderr
     assert cluster.status()["serving"] == 2
     assert cluster.rollback(1) == (4 if level else 3)
+
+
+def test_a_position_from_after_the_backup_hides_no_addition_to_the_restored_cluster(tmp_path, exports):
+    ids = np.load(exports[0].ids)[:2]
+    catalog = without(exports[0], ids, tmp_path / "catalog")
+    early, late = (items_of(exports[0], ids[[row]], tmp_path / f"items{row}") for row in range(2))
+    with local_cluster(tmp_path / "lost", 1, 1) as lost:
+        lost.publish(catalog)
+        lost.pause(*lost.nodes("controller"))
+        shutil.copytree(lost.directory / "store", tmp_path / "restored/store")
+        lost.resume(*lost.nodes("controller"))
+        add_items(lost, early)
+        position = lost.run("items position").stdout.strip()
+    index = catalog.build_index(1, tmp_path / "index", "--position", position)
+    with local_cluster(tmp_path / "restored", 1, 1) as restored:
+        assert position.startswith(f"{add_items(restored, late)}@")
+        restored.run("publish", "--tower", catalog.tower, "--index", index, "--histories", catalog.histories)
+        assert answer(restored, explain_item_id=int(ids[1]))["explanation"]["reason"] != "UNKNOWN"

@@ -28,7 +28,9 @@ absl::Status PrintMissing(Operator& cluster, const std::string& training_run, co
 absl::Status PrintPosition(Operator& cluster) {
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
-  std::cout << PositionText(head.position(), config.cluster_id()) << '\n';
+  ASSIGN_OR_RETURN(const std::string text,
+                   PositionText(cluster.catalog(), head.position(), config.cluster_id()));
+  std::cout << text << '\n';
   return absl::OkStatus();
 }
 

@@ -119,7 +119,7 @@ absl::Status CheckExists(const PublishOptions& options) {
 }
 
 absl::Status CheckIndexPosition(Operator& cluster, std::string_view cluster_id, const Path& directory) {
-  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexFor(cluster_id, directory));
+  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexFor(cluster.catalog(), cluster_id, directory));
   if (!index.has_position()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));

@@ -9,12 +9,15 @@
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
 #include "base/status.h"
+#include "rollout/record/store/recoveries.h"
 #include "search/format/description.h"
 
 namespace genpin {
 
-std::string PositionText(uint64_t position, std::string_view cluster_id) {
-  return absl::StrCat(position, "@", cluster_id);
+absl::StatusOr<std::string> PositionText(const StoreLayout& catalog, uint64_t position,
+                                         std::string_view cluster_id) {
+  ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(catalog));
+  return absl::StrCat(position, "@", cluster_id, recoveries.empty() ? "" : recoveries.back().token);
 }
 
 absl::Status ParsePositions(std::span<const std::string> texts, BuildOptions& options) {
@@ -38,14 +41,23 @@ absl::Status ParsePositions(std::span<const std::string> texts, BuildOptions& op
   return absl::OkStatus();
 }
 
-absl::StatusOr<pb::IndexDescription> ReadIndexFor(std::string_view cluster_id, const Path& directory,
-                                                  std::vector<std::string>* notes) {
+absl::StatusOr<pb::IndexDescription> ReadIndexFor(const StoreLayout& catalog, std::string_view cluster_id,
+                                                  const Path& directory, std::vector<std::string>* notes) {
   ASSIGN_OR_RETURN(pb::IndexDescription index, ReadIndexDescription(directory));
-  if (const auto own = index.positions().find(cluster_id); own != index.positions().end()) {
-    index.set_position(own->second);
-  } else if (notes != nullptr && !index.positions().empty()) {
-    notes->emplace_back("The index has no --position of this cluster, so the whole item log applies.");
+  if (index.positions().empty()) return index;
+  ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(catalog));
+  std::string note = "The index has no --position of this cluster, so the whole item log applies.";
+  for (const auto& [origin, given] : index.positions()) {
+    if (!origin.starts_with(cluster_id)) continue;
+    const uint64_t shared = SharedPosition(recoveries, origin.substr(cluster_id.size()), given);
+    index.set_position(shared);
+    note = shared == given ? ""
+                           : absl::StrCat(
+                                 "The index's --position is from before this cluster was restored, so the "
+                                 "item log applies after position ",
+                                 shared, ".");
   }
+  if (notes != nullptr && !note.empty()) notes->push_back(note);
   index.clear_positions();
   return index;
 }

@@ -120,7 +120,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
                                       const StoreLayout& catalog, const Progress& progress) {
   CheckedPair pair;
   pb::Manifest& manifest = pair.manifest;
-  ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexFor(cluster_id, options.index, &pair.notes));
+  ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexFor(catalog, cluster_id, options.index, &pair.notes));
   manifest.set_format(kManifestFormat);
   manifest.set_training_run(manifest.index().training_run());
   RETURN_IF_ERROR(RequireFilters(options.required_filters, manifest));

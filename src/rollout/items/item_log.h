@@ -81,7 +81,7 @@ const SegmentName* PackOver(std::span<const SegmentName> chain, const SegmentNam
 // The log as the store has it. Thread-safe, and cheap to copy.
 class ItemLog {
  public:
-  static constexpr char kEntries[] = "default/items/entries/";
+  static constexpr const char* kEntries = StoreLayout::kItemEntries;
   static constexpr char kSegments[] = "default/items/segments/";
   static constexpr char kChanges[] = "default/items/changes/";
   // In etcd. These lie outside keys::kAll, whose every change wakes all of a controller's jobs.

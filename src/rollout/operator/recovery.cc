@@ -5,6 +5,7 @@
 #include "rollout/operator/operator.h"
 #include "rollout/record/fleet/roster.h"
 #include "rollout/record/store/own_store.h"
+#include "rollout/record/store/recoveries.h"
 #include "rollout/record/store/stored_history.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
@@ -120,6 +121,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   if (adopt_store) {
     ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
     RETURN_IF_ERROR(CheckSameCluster(record, config));
+    RETURN_IF_ERROR(NoteRecovery(catalog(), environment_->Random()));
     // The floor comes last, as the controllers then begin to clean this store up.
     RETURN_IF_ERROR(RestoreMarkers(catalog(), record));
     RETURN_IF_ERROR(RestoreClaims(catalog(), {record.history().begin(), record.history().end()}));
@@ -132,9 +134,11 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   ASSIGN_OR_RETURN(const uint64_t whole_list, TakedownLog(catalog()).NewestWhole());
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(catalog()));
   Recovery recovery;
+  absl::Status noted;
   const auto rebuild = [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
     absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NoRecordError();
-    if (IsLost(record.status())) {
+    const bool rebuilt = IsLost(record.status());
+    if (rebuilt) {
       record = NewRecord(config);
       // Until the leader has seen which releases the nodes run. A canary shows that it has.
       if (fence.canary.id == 0) record->set_format(kControlFormat);
@@ -142,6 +146,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
+    if (rebuilt) noted = NoteRecovery(catalog(), environment_->Random());
     // Before a leader can take them over. If they stay, they cost no answer.
     if (!value) DeleteRosters(catalog()).IgnoreError();
     MergeHistory(history, *record);
@@ -157,6 +162,12 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     if (!text.empty()) recovery.problems.push_back(text);
   };
   if (const absl::Status status = RestoreClaims(catalog(), history); !status.ok()) note(status);
+  if (!noted.ok()) {
+    note(
+        absl::StrCat("If the store is a backup, rebuild any index whose --position is from after it, since "
+                     "the recovery could not be stored: ",
+                     noted.message()));
+  }
   note(WhatTheFloorLacks(catalog(), KeyOf(recovery.record.floor())));
   note(WhatTheListLacks(TakedownLog(catalog()), recovery.record.takedowns(), *environment_));
   return recovery;

@@ -19,6 +19,7 @@
 //   takedown-heads/                     the digest of each version that has a marker
 //   takedown-changes/SHA256             a change that a command has queued; see rollout/log/log.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
+//   recoveries/NUMBER-POSITION-TOKEN    see recoveries.h
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 //   lapsed-sweeps/, spares/             see spares.h
 //   ballast, room-check                 room for the clean-up in a store that is full, and its test for that
@@ -57,6 +58,7 @@ class StoreLayout {
   static constexpr char kTakedownCheckpoints[] = "default/takedown-checkpoints/";
   static constexpr char kTakedownChanges[] = "default/takedown-changes/";
   static constexpr char kRuns[] = "default/runs/";
+  static constexpr char kItemEntries[] = "default/items/entries/";
   // Clean-up leaves at least this many of the highest claims and takedown lists.
   static constexpr uint64_t kNumbersKept = 16;
 
