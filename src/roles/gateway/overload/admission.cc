@@ -88,6 +88,13 @@ void Admission::Step(const Signs& signs) {
   Judge(signs.waiting);
 }
 
+// A slow cluster would finish even kLeastWindow requests too late, so the floor sinks to what starts in half
+// a period. It sinks only by the share that is refused, or it could itself keep an overload going.
+double Admission::Floor() const {
+  return std::clamp(std::max(usually_started_ / 2, kLeastWindow * (1 - refused_share_)), kLeastWindow / 4,
+                    kLeastWindow);
+}
+
 void Admission::Steer(Duration queueing) {
   const auto in_flight = static_cast<double>(ordinary_.in_flight);
   double& window = ordinary_.window;
@@ -103,7 +110,7 @@ void Admission::Steer(Duration queueing) {
   const bool idle = !overloaded_ && queueing < kTarget / 2;
   window *= idle ? kFastestChange : std::max(1 + (kGain * slack), 1 / kFastestChange);
   const double used = in_flight + static_cast<double>(costly_.in_flight);
-  window = std::clamp(window, kLeastWindow, std::max(2 * used, kIdleWindow));
+  window = std::clamp(window, Floor(), std::max(2 * used, kIdleWindow));
 }
 
 // It makes way at half of the others' target, and may itself queue for twice that target.
@@ -121,6 +128,7 @@ void Admission::Judge(bool waiting) {
   period_.waited_throughout &= waiting;
   if (++period_.steps < kStepsInPeriod) return;
   const Period period = std::exchange(period_, {});
+  usually_started_ = std::lerp(usually_started_, static_cast<double>(period.started), 0.25);
   most_started_ = std::max(kBestKept * most_started_, static_cast<double>(period.started));
   const bool surge = static_cast<double>(period.came) > kSurge * most_started_;
   const double excess = static_cast<double>(period.came) - static_cast<double>(period.started);

@@ -24,7 +24,7 @@ class Admission {
   // With the scan's period and the gateway's own work, it leaves room for the spread within 40 ms.
   static constexpr Duration kTarget = std::chrono::milliseconds(10);
   static constexpr double kIdleWindow = 1024;  // a burst after a lull starts so much at once
-  static constexpr double kLeastWindow = 64;
+  static constexpr double kLeastWindow = 64;   // but see Floor
 
   static constexpr double kLeastCostlyPart = 16;
 
@@ -74,6 +74,7 @@ class Admission {
 
  private:
   Class& Of(bool costly) { return costly ? costly_ : ordinary_; }
+  double Floor() const;
   void Steer(Duration queueing);
   void SteerCostlyPart(Duration ordinary_queueing);
   void Judge(bool waiting);
@@ -96,7 +97,8 @@ class Admission {
   } period_;
   int periods_behind_ = 0;
   double excess_ = 0;
-  double most_started_ = 0;  // in a period, lately
+  double usually_started_ = 0;  // in a period
+  double most_started_ = 0;     // in a period, lately
   double refused_share_ = 0;
 };
 

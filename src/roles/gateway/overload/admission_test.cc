@@ -209,6 +209,30 @@ TEST(Admission, KeepsGoodputUnderAnyOverloadAndRecovers) {
   }
 }
 
+TEST(Admission, KeepsGoodputWhenAnOverloadedClusterLosesMostOfItsSpeed) {
+  for (const int gateways : {1, 3}) {
+    Cluster cluster(18, gateways);
+    cluster.Run(2000, 12 * gateways, 4 * gateways);
+    EXPECT_GT(cluster.Run(20'000, 12 * gateways, gateways).within_40_ms, 0.9 * 20'000 * gateways);
+    cluster.Run(500, 2 * gateways, 4 * gateways);
+    EXPECT_EQ(cluster.Run(2000, 2 * gateways, 4 * gateways).refused, 0);
+  }
+}
+
+// A smaller window would not shorten that wait, and would answer fewer.
+TEST(Admission, AFloodThatWaitsInThePortsLeavesQuickWorkItsWindow) {
+  Admission admission;
+  for (int step = 0; step < 300; ++step) {
+    for (int i = 0; i < 2000; ++i) {
+      if (admission.Admit(1, milliseconds(30))) admission.HasRoom() ? admission.Start(1) : admission.Drop(1);
+    }
+    admission.Step({.waiting = true});
+    admission.Finish(admission.in_flight());
+  }
+  EXPECT_TRUE(admission.overloaded());
+  EXPECT_EQ(admission.window(), Admission::kLeastWindow);
+}
+
 TEST(Admission, KeepsMostGoodputUnderASlightOverload) {
   Cluster cluster;
   cluster.Run(1000, 70, 100);
