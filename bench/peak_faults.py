@@ -70,6 +70,9 @@ class Stage:
         share, lost = good(events).mean(), np.count_nonzero(~complete(events))
         p50, p99 = np.percentile(latency_ms(events), (50, 99))
         latency = f"p50 {np.median(latency_ms(before)):.0f} to {p50:.0f}, p99 {p99:.0f}"
+        if share < 0.99:
+            tenths = np.array_split(good(np.sort(events, order="sent_ns")), 10)
+            latency += ", late " + "/".join(f"{100 - 100 * tenth.mean():.0f}" for tenth in tenths) + "%"
         return Result(bool(share >= 0.99), f"{share:.2%}, {latency}, {lost} lost; {host}", int(lost))
 
 
