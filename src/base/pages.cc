@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -16,6 +17,7 @@
 #include "absl/synchronization/mutex.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "base/threads.h"
 
 namespace genpin {
 namespace {
@@ -41,6 +43,11 @@ class SparePages {
     std::byte* const page = pages_.back();
     pages_.pop_back();
     return page;
+  }
+
+  size_t bytes() {
+    const absl::MutexLock lock(mutex_);
+    return pages_.size() * kHugePage;
   }
 
  private:
@@ -126,6 +133,14 @@ absl::StatusOr<uint64_t> PrivateMemory() {
   return (anonymous - lazily_free) << 10;
 }
 
+int64_t RoughPrivateMemory() {
+  int64_t mapped = 0;
+  int64_t resident = 0;
+  int64_t shared = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident >> shared;
+  return ((resident - shared) * sysconf(_SC_PAGESIZE)) - static_cast<int64_t>(Spare().bytes());
+}
+
 absl::StatusOr<Pages> ReadVerified(const Path& path, std::string_view sha256) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY, Caching::kNone));
   ASSIGN_OR_RETURN(const uint64_t size, file.Size());
@@ -135,6 +150,7 @@ absl::StatusOr<Pages> ReadVerified(const Path& path, std::string_view sha256) {
     const std::span piece = pages.bytes().subspan(offset, std::min(kPiece, size - offset));
     RETURN_IF_ERROR(file.Read(offset, piece.data(), piece.size()));
     hash.Update({reinterpret_cast<const char*>(piece.data()), piece.size()});
+    RestInBackground();
   }
   if (hash.Finish() != sha256) return absl::DataLossError(path.string() + " does not match its checksum");
   return pages;

@@ -34,6 +34,8 @@ class Pages {
 
 // This process's memory that the kernel cannot take back, as it can cached files and waiting pages.
 absl::StatusOr<uint64_t> PrivateMemory();
+// Changes whenever that does, and walks no pages. It is too low once the kernel has taken waiting ones.
+int64_t RoughPrivateMemory();
 
 // What one child holds for this process, in bytes, for as long as this lives. Thread-safe.
 class ChildMemory {

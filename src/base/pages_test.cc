@@ -5,7 +5,12 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <fstream>
 #include <vector>
+
+#include "absl/strings/str_cat.h"
+#include "base/sha256.h"
+#include "base/threads.h"
 
 namespace genpin {
 namespace {
@@ -70,6 +75,20 @@ TEST(Pages, OnlyThoseInUseCountAsPrivateMemory) {
     pages = {};
     EXPECT_LT(PrivateMemory().value(), holding - (60 * kMiB));
   }
+}
+
+TEST(Pages, ALoaderRestsWhileItReadsAFile) {
+  const Path path = absl::StrCat(testing::TempDir(), "/pages-", getpid());
+  const std::string content(4 * kMiB, 'x');
+  std::ofstream(path) << content;
+  size_t rests = 0;
+  const auto rest = [&](Duration) {
+    ++rests;
+    return Duration();
+  };
+  InTheBackground({.rest = rest}, [&] { EXPECT_TRUE(ReadVerified(path, Sha256Of(content)).ok()); });
+  EXPECT_GE(rests, 4);
+  std::filesystem::remove(path);
 }
 
 }  // namespace

@@ -30,6 +30,7 @@ std::atomic<int> in_the_background = 0;
 double given_cores = 0;
 thread_local std::optional<Background> background_here;
 thread_local bool yielding = false;
+thread_local double cpu_at_last_rest = 0;
 
 // A turn of 0 is the kernel's default.
 void Schedule(uint32_t policy, int32_t nice, uint64_t turn_ns) {
@@ -115,12 +116,8 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body, size_t thre
   std::atomic<size_t> next = 0;
   auto work = [&] {
     for (size_t i = next++; i < count; i = next++) {
-      const bool rests = background_here && background_here->rest;
-      const double began = rests ? ThreadCpuSeconds() : 0;
       body(i);
-      if (!rests) continue;
-      const std::chrono::duration<double> took(ThreadCpuSeconds() - began);
-      std::this_thread::sleep_for(background_here->rest(std::chrono::duration_cast<Duration>(took)));
+      RestInBackground();
     }
   };
   std::vector<std::jthread> others;
@@ -139,10 +136,18 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body, size_t thre
 
 size_t BackgroundShare() { return (CoreCount() + 3) / 4; }
 
+// It leaves a core idle for each that others use, since they work in bursts. On a busy machine it takes a
+// third of the idle ones, and a few at least.
+size_t ThreadsBesideOthers(size_t cores, double idle) {
+  const double share = std::max((2 * idle) - 1, idle / 3);
+  return std::max<size_t>(cores > 4 ? 2 : 1, std::lround(share * static_cast<double>(cores)));
+}
+
 void EnterBackground(Background background) {
   Foreground();
   background_here = std::move(background);
   yielding = true;
+  cpu_at_last_rest = ThreadCpuSeconds();
   // Not SCHED_IDLE, which gets a 300th of a busy core and which a thread cannot leave.
   constexpr int32_t kNicer = 10;
   Schedule(SCHED_BATCH, Niceness() + kNicer, 0);
@@ -179,6 +184,15 @@ bool InBackground() { return yielding; }
 bool AnyWorkInTheBackground() { return in_the_background > 0; }
 
 bool BackgroundCancelled() { return background_here && background_here->cancelled(); }
+
+void RestInBackground() {
+  if (!background_here || !background_here->rest) return;
+  const double before = std::exchange(cpu_at_last_rest, ThreadCpuSeconds());
+  const std::chrono::duration<double> took(cpu_at_last_rest - before);
+  std::this_thread::sleep_for(background_here->rest(std::chrono::duration_cast<Duration>(took)));
+  // A thread that has woken on this core may else wait for the kernel's next tick.
+  sched_yield();
+}
 
 double IdleCpu::Share() {
   const absl::MutexLock lock(mutex_);

@@ -32,13 +32,16 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body, size_t thre
 // The threads that background work may have however busy the cores are, as a replica's are under any load.
 size_t BackgroundShare();
 
+// The threads for a command on a machine that may be serving, if that share of its `cores` is `idle`.
+size_t ThreadsBesideOthers(size_t cores, double idle);
+
 struct Background {
   // Asked by each ParallelFor. Low priority alone is not enough: once no core is idle, the kernel stops
   // spreading the serving threads out, and they queue behind one another.
   std::function<size_t()> threads = BackgroundShare;
   // Whether the result is no longer wanted. Called from all of those threads.
   std::function<bool()> cancelled = [] { return false; };
-  // How long a thread sleeps after a piece of a ParallelFor that took so much CPU. May be null.
+  // How long a thread sleeps in RestInBackground, after it has taken so much CPU. May be null.
   std::function<Duration(Duration)> rest;
 };
 
@@ -57,6 +60,9 @@ bool InBackground();
 bool AnyWorkInTheBackground();
 // ParallelTry asks before each piece. Never true outside those two kinds of work.
 bool BackgroundCancelled();
+// ParallelFor calls this after each piece, and so should any other long loop. Hold no lock that serving
+// needs.
+void RestInBackground();
 
 // How idle this process's CPUs are, where work of low priority counts as idle. Thread-safe.
 class IdleCpu {

@@ -45,6 +45,14 @@ TEST(Background, RestsAfterEachPieceAsItIsTold) {
   EXPECT_GE(BootClock::now() - began, 5 * kRest);
 }
 
+TEST(Threads, ACommandTakesAnIdleMachineButFewOfABusyOnesIdleCores) {
+  EXPECT_EQ(ThreadsBesideOthers(32, 1), 32);
+  EXPECT_EQ(ThreadsBesideOthers(32, 0.75), 16);
+  EXPECT_EQ(ThreadsBesideOthers(32, 0.3), 3);
+  EXPECT_EQ(ThreadsBesideOthers(32, 0), 2);
+  EXPECT_EQ(ThreadsBesideOthers(1, 0), 1);
+}
+
 TEST(Threads, WorkIsDoneEvenIfNoThreadCanStart) {
   pthread_attr_t usual;
   pthread_attr_t impossible;

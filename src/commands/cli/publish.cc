@@ -97,15 +97,12 @@ auto Choices(const pb::Manifest& manifest) {
                     manifest.index().attributes_digest(), absl::StrJoin(manifest.required_filters(), ","));
 }
 
-// The checks take a core for minutes in all, and this machine may be serving. So each step leaves a core idle
-// for each that others use then.
+// The checks take a core for minutes in all, and this machine may be serving. So each step looks how idle it
+// is.
 void YieldToOthers() {
   const auto idle = std::make_shared<IdleCpu>();
   std::this_thread::sleep_for(IdleCpu::kShortest);
-  EnterBackground({.threads = [idle] {
-    const double share = std::max(0.0, (2 * idle->Share()) - 1);
-    return std::max<size_t>(BackgroundShare(), std::lround(share * static_cast<double>(CoreCount())));
-  }});
+  EnterBackground({.threads = [idle] { return ThreadsBesideOthers(CoreCount(), idle->Share()); }});
 }
 
 // Not left to the parser, whose errors --json does not print.

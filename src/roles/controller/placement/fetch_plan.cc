@@ -199,6 +199,26 @@ bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, uint
   return now - reader.progressed < kStallTime;
 }
 
+std::vector<const pb::NodeStatus*> FetchPlanner::StillLoading(const Records& records, const LiveNodes& nodes,
+                                                              Instant now) {
+  const auto unloaded = [&](const pb::GenerationStatus& held) {
+    return (held.state() == pb::GenerationStatus::FETCHED || held.state() == pb::GenerationStatus::LOADING) &&
+           held.problem().empty() && !records.IsFloor(held.generation().id());
+  };
+  std::vector<const pb::NodeStatus*> loading;
+  std::map<std::string, Loader> loaders;
+  for (const auto& [name, node] : nodes) {
+    const Loader current{absl::c_count_if(node.generations(), unloaded), now};
+    if (current.unloaded == 0) continue;
+    const auto known = loaders_.find(name);
+    const bool same = known != loaders_.end() && known->second.unloaded == current.unloaded;
+    const Loader& loader = loaders[name] = same ? known->second : current;
+    if (now - loader.progressed < kStallTime) loading.push_back(&node);
+  }
+  loaders_ = std::move(loaders);
+  return loading;
+}
+
 void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instant now, Plans& plans) {
   const pb::Record& record = records.first();
   Sources sources;
@@ -260,6 +280,8 @@ void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instan
     if (order != given.end() && StillGood(need, *order->second, bytes_done.at(need.name()), now))
       give(need, order->second->peer_address());
   }
+  for (const pb::NodeStatus* node : StillLoading(records, nodes, now))
+    usage.staging[node->member().host()].insert(node->member().name());
   // In each generation the store's readers come first, as the others wait for them.
   for (const pb::GenerationRef& generation : records.Wanted()) {
     const uint64_t id = generation.id();

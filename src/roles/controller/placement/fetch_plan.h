@@ -22,7 +22,7 @@ struct StoreCap {
 // carries out its orders one at a time, so the caps count nodes.
 class FetchPlanner {
  public:
-  // A reader that gets no further for this long gives way to the next.
+  // A reader or loader that gets no further for this long gives way to the next.
   static constexpr std::chrono::seconds kStallTime{10};
   // A source goes on serving requests while it is copied.
   static constexpr int kMostCopiesFromPeer = 3;
@@ -41,13 +41,22 @@ class FetchPlanner {
     uint64_t bytes_done = 0;  // of all its shards
     Instant progressed;
   };
+  // And of one that has fetched copies of a staged generation.
+  struct Loader {
+    ptrdiff_t unloaded = 0;
+    Instant progressed;
+  };
 
   // Most urgent first.
   std::vector<Need> NeedsOf(const Records& records, const LiveNodes& nodes, Sources& all);
   bool StillGood(const Need& need, const pb::FetchOrder& order, uint64_t bytes_done, Instant now);
+  // These keep their turn on the host, since a load takes more of its cores than a fetch.
+  std::vector<const pb::NodeStatus*> StillLoading(const Records& records, const LiveNodes& nodes,
+                                                  Instant now);
 
   StoreCap cap_;
   std::map<std::string, Reader> readers_;
+  std::map<std::string, Loader> loaders_;
   // The nodes that several peers have failed, which a status forgets with each copy. They stay here until
   // they lack nothing, or the store has failed them too.
   std::set<std::string> confined_;

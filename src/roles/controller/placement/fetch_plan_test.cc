@@ -67,6 +67,19 @@ TEST_F(FetchPlan, NodesThatTakeTurnsOnAHostShareTheWholeRate) {
   EXPECT_EQ(plans["0a"].orders(0).bytes_per_second(), 25);
 }
 
+TEST_F(FetchPlan, ANodeKeepsItsTurnOnTheHostUntilItHasLoadedFailedOrStalled) {
+  for (auto& [name, node] : nodes) node.mutable_member()->set_host("one");
+  for (const char* name : {"ga", "0a", "1a"}) Set(name, 2, State::LOADING);
+  Set("2a", 2, State::FETCHED);
+  EXPECT_EQ(Orders(), "");
+  Set("ga", 2, State::READY);
+  EXPECT_EQ(Orders(), "0b<0a");
+  Set("2a", 2, State::FETCHED).set_problem("it needs more memory");
+  EXPECT_EQ(Orders(), "0b<0a 0c<0a");
+  now += FetchPlanner::kStallTime;
+  EXPECT_EQ(Orders(), "0b<0a 0c<0a 1b<1a 1c<1a");
+}
+
 TEST_F(FetchPlan, AShardWithNoSpareTakesItsTurnFirst) {
   for (const char* name : {"0d", "0e", "0f", "0g"}) AddReplica(name, 0, "a");
   for (auto& [name, node] : nodes) node.mutable_member()->set_host("one");

@@ -26,6 +26,11 @@ TEST(BatchGap, IsLongerWhereTheScanGetsTheCpuThatItSaves) {
   EXPECT_LT(GapBetweenBatches(costs), costs.patience / 2);
 }
 
+TEST(BatchGap, AWideRowOnSharedCoresGetsFewFramesForEachCore) {
+  const BatchCosts costs{.frames = 64, .lanes = 4, .cores = 32, .pooled_cores = 32, .patience = 8ms};
+  EXPECT_LE(costs.frames * 1s / GapBetweenBatches(costs), 250 * costs.pooled_cores);
+}
+
 TEST(BatchGap, LeavesMostOfADeadline) {
   EXPECT_LE(GapBetweenBatches({.frames = 1000, .pooled_cores = 2, .patience = 1s}), 10ms);
 }

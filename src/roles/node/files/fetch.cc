@@ -192,6 +192,8 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
     (from_store ? node.metrics.bytes_from_store : node.metrics.bytes_from_peers)
         .Increment(static_cast<double>(bytes.size()));
     RETURN_IF_ERROR(sink(bytes));
+    // The store has few readers, whom their peers wait for, and the keeper rests after a metered copy.
+    if (!from_store && order.bytes_per_second() == 0) RestInBackground();
     interrupted_ = !Wanted() || !AwaitTurn(from_store, bytes.size(), stop) || stop.stop_requested() ||
                    BackgroundCancelled();
     return interrupted_ ? absl::CancelledError() : absl::OkStatus();

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cerrno>
 #include <fstream>
+#include <utility>
 
 #include "absl/strings/str_format.h"
 #include "base/cgroup.h"
@@ -65,6 +66,9 @@ uint64_t AnonymousMemory() {
 uint64_t RecentMemory::At(Instant now) {
   if (now < due_) return bytes_;
   due_ = now + std::chrono::seconds(1);
+  const int64_t rough = RoughPrivateMemory() + static_cast<int64_t>(ChildMemory::OfAll());
+  if (bytes_ > 0 && std::cmp_less(std::abs(rough - rough_), bytes_ / 50)) return bytes_;
+  rough_ = rough;
   return bytes_ = AnonymousMemory();
 }
 

@@ -24,8 +24,8 @@ uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shar
 // The memory of this process and its children that the kernel cannot take back, as it was last read.
 uint64_t AnonymousMemory();
 
-// The same for a figure that may be a second old. A reading walks all of the process's pages, and a stream of
-// takedowns wakes a node many times a second.
+// The same for a figure that may be a second old, or 2% off. A reading walks all of the process's pages, and
+// a stream of takedowns wakes a node many times a second.
 class RecentMemory {
  public:
   uint64_t At(Instant now);
@@ -33,6 +33,7 @@ class RecentMemory {
  private:
   Instant due_ = Instant::min();
   uint64_t bytes_ = 0;
+  int64_t rough_ = 0;  // at the last reading
 };
 
 // What `held` bytes leave, but never less than a load keeps free.

@@ -28,5 +28,20 @@ TEST(RecentMemory, WalksThePagesOnlyOnceASecond) {
   EXPECT_GT(memory.At(began + 1s), before + (kBytes / 2));
 }
 
+TEST(RecentMemory, WalksThemAgainOnlyAfterALargeChange) {
+  using namespace std::chrono_literals;
+  constexpr size_t kBytes = 256 << 20;
+  Pages large = Pages::Allocate(kBytes).value();
+  std::ranges::fill(large.bytes(), std::byte{1});
+  RecentMemory memory;
+  const Instant began;
+  const uint64_t before = memory.At(began);
+  const Pages small = Pages::Allocate(kBytes / 1024).value();
+  std::ranges::fill(small.bytes(), std::byte{1});
+  EXPECT_EQ(memory.At(began + 1s), before);
+  large = {};
+  EXPECT_LT(memory.At(began + 2s), before - (kBytes / 2));
+}
+
 }  // namespace
 }  // namespace genpin
