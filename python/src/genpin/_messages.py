@@ -8,6 +8,7 @@ from typing import Any
 import grpc
 
 from genpin._filters import Cap, Condition, encode_bloom, encode_cap, encode_filter
+from genpin._packed_ids import packed_ids, request_of
 from genpin._seen import SeenFilter
 from genpin._values import as_list, in_order, int64s, plain_value
 from genpin.v1 import candidates_pb2 as pb
@@ -128,10 +129,10 @@ _BAD_VALUE = (AttributeError, TypeError, ValueError, OverflowError)
 _IDS = "a list of 64-bit integers, not bytes or text; floats lose ids above 2^53"
 # For each field, its conversion and what it takes.
 _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
-    "item_ids": (int64s, _IDS),
+    "item_ids": (packed_ids, _IDS),
     "weights": (in_order, "a list of numbers, not bytes or text"),
     "count": (plain_value, "a whole number"),
-    "exclude_item_ids": (int64s, _IDS),
+    "exclude_item_ids": (packed_ids, _IDS),
     "features": (
         _encode_features,
         "a float, a signed 64-bit integer, a string or a flat list of such for each name",
@@ -182,10 +183,10 @@ def encode(request: Request) -> pb.CandidatesRequest:
             if (value := getattr(request, name)) is not _UNSET.get(name, MISSING):
                 values[name] = convert(value)
         try:
-            return pb.CandidatesRequest(**values)
+            return request_of(values)
         except _BAD_VALUE:
             for name in values:  # to find which
-                pb.CandidatesRequest(**{name: values[name]})
+                request_of({name: values[name]})
             raise
     except _BAD_VALUE:
         raise ValueError(f"{name} must be {_FIELDS[name][1]}") from None  # The cause would quote the value.
