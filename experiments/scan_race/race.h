@@ -48,12 +48,19 @@ class Race {
   Race() { K = one_.knobs; }
   ~Race() {
     const double ticks = __rdtsc() - began_;
+    if (!timed_) return;
     const std::lock_guard lock(variants.mutex);
     one_.logs += std::log(ticks);
     ++one_.slices;
   }
 
  private:
+  // The fit's scans are of other kinds.
+  static inline thread_local const bool timed_ = [] {
+    char name[16];
+    pthread_getname_np(pthread_self(), name, sizeof name);
+    return std::string_view(name) == "scan";
+  }();
   static inline thread_local std::mt19937 random_{std::random_device()()};
   Variants::One& one_ = variants.all[random_() % variants.all.size()];
   uint64_t began_ = __rdtsc();

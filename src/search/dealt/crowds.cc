@@ -83,33 +83,33 @@ void Crowds::CodeStrictly(std::span<const double> coordinates, StrictTerms& term
   terms.sieve = PrepareForSieve(shard_->dim(), coordinates, rules.sieve_margin, weights);
 }
 
+void Crowds::RotateWaiting(uint32_t group) {
+  const size_t axes = CodeAxes(shard_->dim());
+  Grow(steps_, kRotatedAtOnce * axes);
+  if (!loose_.empty()) shard_->StepsOf(group).Find(loose_, steps_.data());
+  for (size_t i = 0; const auto& [picks, weights] : loose_places_)
+    PickAxes({&steps_[i++ * axes], axes}, *picks, weights);
+  const PackedMatrix<double>& matrix = shard_->RotationOf(group).query_axes();
+  Grow(coordinates_, kRotatedAtOnce * matrix.stride());
+  matrix.Multiply(units_.data(), strict_places_.size(), coordinates_.data());
+  for (size_t i = 0; const auto& [terms, weights] : strict_places_)
+    CodeStrictly({&coordinates_[i++ * matrix.stride()], axes}, *terms, weights);
+  loose_.clear();
+  loose_places_.clear();
+  strict_places_.clear();
+}
+
 // Small jobs are rotated together, so that the matrix is read less often. Threads that start on one group at
 // once share its jobs out. None waits for another, but does again what that has not finished.
 size_t Crowds::RotateJobs(uint32_t group, bool kept) {
   const size_t dim = shard_->dim();
   const size_t axes = CodeAxes(dim);
-  const PackedMatrix<double>& matrix = shard_->RotationOf(group).query_axes();
   Grow(units_, kRotatedAtOnce * dim);
-  Grow(coordinates_, kRotatedAtOnce * matrix.stride());
-  struct Waiting {
-    const RotatedQueries* job;
-    bool loose;
-    size_t alike;
-  };
-  absl::InlinedVector<Waiting, kRotatedAtOnce> waiting;
+  const auto waiting = [&] { return loose_places_.size() + strict_places_.size(); };
   const uint32_t number = shard_->NumberOf(group);
   absl::InlinedVector<size_t, kRotatedAtOnce> unkept;  // readers whose queries are all done, or waiting
   const auto flush = [&] {
-    matrix.Multiply(units_.data(), waiting.size(), coordinates_.data());
-    for (size_t i = 0; const auto [job, loose, alike] : waiting) {
-      const std::span own(&coordinates_[i++ * matrix.stride()], axes);
-      if (loose) {
-        PickAxes(own, job->loose.terms(alike), job->loose.weights(alike));
-      } else {
-        CodeStrictly(own, job->strict.terms(alike), job->strict.weights(alike));
-      }
-    }
-    waiting.clear();
+    RotateWaiting(group);
     for (const size_t reader : unkept) derived_[reader]->Keep(number, rotated_[reader]);
     unkept.clear();
   };
@@ -127,16 +127,23 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
     for (size_t query = 0, loose_ones = 0, strict_ones = 0; query < job.size(); ++query) {
       const bool loose = RulesOf(reader, query) == &shard_->rules().loose();
       if (!loose && RulesOf(reader, query) != &shard_->rules().strict()) continue;
-      if (waiting.size() == kRotatedAtOnce) flush();
-      const double scale = (*derived_[reader])[query].inverse_length;
-      std::transform(job.vector(query), job.vector(query) + dim, &units_[waiting.size() * dim],
-                     [&](float value) { return value * scale; });
-      waiting.emplace_back(rotated.get(), loose, (loose ? loose_ones : strict_ones)++);
+      if (waiting() == kRotatedAtOnce) flush();
+      const DealtQueries::Query& own = (*derived_[reader])[query];
+      if (loose) {
+        loose_.emplace_back(job.vector(query), own.inverse_length, own.length);
+        loose_places_.emplace_back(&rotated->loose.terms(loose_ones), rotated->loose.weights(loose_ones));
+        ++loose_ones;
+        continue;
+      }
+      std::transform(job.vector(query), job.vector(query) + dim, &units_[strict_places_.size() * dim],
+                     [scale = own.inverse_length](float value) { return value * scale; });
+      strict_places_.emplace_back(&rotated->strict.terms(strict_ones), rotated->strict.weights(strict_ones));
+      ++strict_ones;
     }
     rotated_[reader] = kept ? std::move(rotated) : rotated;
     count += job.size();
     if (kept) unkept.push_back(reader);
-    if (kept && waiting.size() >= kRotatedAtOnce / 2) flush();
+    if (kept && waiting() >= kRotatedAtOnce / 2) flush();
   };
   Grow(own_, readers_.size());
   rotated_.assign(readers_.size(), nullptr);

@@ -72,6 +72,7 @@ struct Crowds {
   void CodeStrictly(std::span<const double> coordinates, StrictTerms& terms, int8_t* weights) const;
   void FillLoose(Placed& crowd, CrowdBytes* weights);
   void FillStrict(const Placed& crowd);
+  void RotateWaiting(uint32_t group);
   size_t RotateJobs(uint32_t group, bool kept);
 
   const DealtShard* shard_ = nullptr;
@@ -85,8 +86,13 @@ struct Crowds {
   std::vector<Placed> crowds_;
   size_t crowd_count_ = 0;
   std::vector<CrowdBytes> weights_;  // [crowds, axes]
+  // Queries that wait to be rotated, and where each one's terms and weights go.
+  std::vector<StepFinder::Query> loose_;
+  std::vector<std::pair<Picks*, int8_t*>> loose_places_;
+  std::vector<std::pair<StrictTerms*, int8_t*>> strict_places_;
+  hwy::AlignedVector<double> units_;  // of the strict ones
   // Working memory.
-  hwy::AlignedVector<double> units_;
+  hwy::AlignedVector<int16_t> steps_;
   hwy::AlignedVector<double> coordinates_;
   hwy::AlignedVector<uint8_t> weight_rows_;
 };

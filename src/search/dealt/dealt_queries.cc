@@ -49,13 +49,14 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
       // The last window may reach past the lists.
       reaches_(std::make_unique_for_overwrite<int16_t[]>((job.size() * lists.stride()) + kWindow)),
       bytes_(job.size() * ByteWidth(rotation.dim())),
-      probe_tables_(rules.lossy() ? job.size() * rotation.axes() * kTableBytesForAnAxis : 0) {
+      probe_tables_(rules.lossy() ? job.size() * ByteWidth(rotation.axes() * kTableBytesForAnAxis) : 0) {
   const size_t dim = rotation.dim();
   const size_t stride = lists.stride();
   const MatrixView units = ViewOf({job.vector(0), job.size() * dim}, dim);
   const auto [coordinates, lengths] = rotation.Rotate(units);
   lists.Score(units, scores_.get());
   std::fill_n(&reaches_[job.size() * stride], kWindow, 0);
+  std::vector<float> direction(dim);
   const int range = RowKernelsHere().query_range;
   for (size_t i = 0; i < job.size(); ++i) {
     const QueryHeader& header = job.header(i);
@@ -75,10 +76,13 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
                    1 / scale,
                    RoundToBytes(RowOf(units, i), scale, bytes),
                    1 / std::max(lengths[static_cast<Eigen::Index>(i)], 1e-30),
+                   static_cast<float>(Normalise(RowOf(units, i), direction.data())),
                    static_cast<uint8_t>(std::clamp(least_depth, 0, UINT8_MAX))};
     if (!probes) continue;
     queries_[i].probe = PrepareProbes(RowOf(coordinates, i), RotatedDim(dim), rules.ProbeMarginOf(header),
-                                      &probe_tables_[i * rotation.axes() * kTableBytesForAnAxis]);
+                                      &probe_tables_[i * ByteWidth(rotation.axes() * kTableBytesForAnAxis)]);
+    queries_[i].probe.least_depth = queries_[i].least_depth;
+    queries_[i].probe.reaches = queries_[i].reaches;
   }
 }
 

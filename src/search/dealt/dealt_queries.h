@@ -65,6 +65,7 @@ class DealtQueries {
     float inverse_scale;     // of the bytes
     Rounding rounding;
     double inverse_length;  // after the map
+    float length;           // before it
     uint8_t least_depth;    // as in Crowd
     ProbeTerms probe;
   };

@@ -50,7 +50,7 @@ LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t 
   const uint64_t rotation = RotatedDim(dim) * CodeAxes(dim) * sizeof(double);
   // Ordering the items takes a few numbers for each. A thread makes a rotation, or holds a tile as doubles.
   return {
-      file + AttributeBytes(index, items) + (places * place) + (3 * groups * rotation) +
+      file + AttributeBytes(index, items) + (places * place) + (5 * groups * rotation) +
           ((lists + 64) * dim * sizeof(float)) + sizeof(DealtShard),
       {.once = 32 * places, .each_thread = std::max(6 * rotation, 4 * kTileItems * dim * sizeof(double))}};
 }
@@ -59,6 +59,7 @@ DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles t
                        std::shared_ptr<const Rulebook> rules)
     : items_(std::move(items)),
       rotations_(std::move(rotations)),
+      steps_(rotations_.begin(), rotations_.end()),
       tiles_(std::move(tiles)),
       strips_(std::move(strips)),
       rules_(std::move(rules)),

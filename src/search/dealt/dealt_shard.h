@@ -9,6 +9,7 @@
 #include "search/dealt/dealt_queries.h"
 #include "search/dealt/lane_tiles.h"
 #include "search/dealt/look_rules.h"
+#include "search/dealt/step_finder.h"
 #include "search/scan/back_end.h"
 
 namespace genpin {
@@ -58,6 +59,7 @@ class DealtShard final : public LoadedShard {
   const Strips& strips() const { return strips_; }
   const Rulebook& rules() const { return *rules_; }
   const Rotation& RotationOf(uint32_t group) const { return rotations_[group]; }
+  const StepFinder& StepsOf(uint32_t group) const { return steps_[group]; }
   // Which of the index's rotations that is.
   uint32_t NumberOf(uint32_t group) const {
     return rules_->lossy() ? 0 : (number() * rotations_.size()) + group;
@@ -67,6 +69,7 @@ class DealtShard final : public LoadedShard {
  private:
   Items items_;
   std::vector<Rotation> rotations_;
+  std::vector<StepFinder> steps_;
   LaneTiles tiles_;
   Strips strips_;
   std::shared_ptr<const Rulebook> rules_;

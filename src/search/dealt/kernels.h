@@ -135,6 +135,7 @@ struct VisitRoom {
   // For the kernels' own use.
   std::array<uint16_t, (kCrowd * kTileItems / 32) + 64> parts;
   std::array<int16_t, kMostPairs> sums;
+  std::array<int16_t, kMostPairs> depths;
   std::array<uint32_t, kMostPairs> bits;
   std::array<uint32_t, kMostPairs> firsts;
 };

@@ -213,7 +213,7 @@ class Counter {
  public:
   HWY_INLINE Counter(Half starts, Half shown) : within_(shown) {
 #pragma GCC unroll 8
-    for (int d = 0; d < kDigits; ++d) digits_[d] = _mm256_cmpeq_epi8(starts & Bytes(1 << d), Bytes(1 << d));
+    for (int d = 0; d < kDigits; ++d) digits_[d] = DigitOf(starts, d);
   }
 
   // The shown items whose counters do not overflow.
@@ -232,6 +232,20 @@ class Counter {
     Half one;
     Half same;
   };
+
+  // Fills each byte with that bit of it. Most take one operation, since a shuffle reads only four bits and
+  // the sign.
+  static HWY_INLINE Half DigitOf(Half starts, int digit) {
+    alignas(kHalf) static constexpr auto kFilled = [] {
+      std::array<std::array<uint8_t, kHalf>, 4> filled{};
+      for (size_t i = 0; i < 4 * kHalf; ++i)
+        filled[i / kHalf][i % kHalf] = (i >> (i / kHalf)) % 2 * UINT8_MAX;
+      return filled;
+    }();
+    if (kDigits < 8 && digit == kDigits - 1) return _mm256_cmpgt_epi8(starts, Bytes((1 << digit) - 1));
+    if (kDigits < 8 && digit < 4) return _mm256_shuffle_epi8(Load(&kFilled[digit]), starts);
+    return _mm256_cmpeq_epi8(starts & Bytes(1 << digit), Bytes(1 << digit));
+  }
 
   // A bit at the low end, and the opposite of one at the high end.
   static HWY_INLINE Two TwoAt(const uint64_t* low, const uint64_t* high) {
@@ -497,33 +511,59 @@ void AddPiece(const TurnedCodes& turned, const int8_t* weights, size_t stride, c
   }
 }
 
+// Moves to the front the pairs whose sums reach the cuts of their depths, and returns how many.
+size_t KeepPassing(const Crowd& crowd, size_t count, VisitRoom& room) {
+  static constexpr auto kSetBits = SetBits<uint8_t>([](int bit) { return bit; });
+  const Table<kDepths> table(crowd.rules->table.cuts.data());
+  const Half unit = _mm256_set1_epi16(static_cast<int16_t>(-CutUnit(crowd.axes) / 2 & UINT8_MAX));
+  size_t kept = 0;
+  for (size_t first = 0; first < count; first += kHalf) {
+    // Unpacking undoes the order that packing gives.
+    const Half cuts =
+        table[Capped(_mm256_packus_epi16(Load(&room.depths[first]), Load(&room.depths[first + 16])))];
+    const auto margins = [&](size_t at, Half own) GENPIN_INLINED {
+      return _mm256_adds_epi16(Load(&room.sums[at]), _mm256_maddubs_epi16(own, unit));
+    };
+    const Half lost =
+        AndNot(IsZero(cuts), _mm256_packs_epi16(margins(first, _mm256_unpacklo_epi8(cuts, cuts)),
+                                                margins(first + 16, _mm256_unpackhi_epi8(cuts, cuts))));
+    const uint32_t passed =
+        _bzhi_u32(~MaskOf(_mm256_permute4x64_epi64(lost, 0xd8)), std::min(kHalf, count - first));
+    Half pairs[4];
+#pragma GCC unroll 4
+    for (size_t i = 0; i < 4; ++i) pairs[i] = Load(&room.pairs[first + (8 * i)]);
+#pragma GCC unroll 4
+    for (size_t i = 0; i < 4; ++i) {
+      const uint8_t own = passed >> (8 * i);
+      const Half places = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kSetBits[own]));
+      Store(&room.pairs[kept], _mm256_permutevar8x32_epi32(pairs[i], places));
+      kept += std::popcount(own);
+    }
+  }
+  return kept;
+}
+
 size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t count, VisitRoom& room,
                 Fetching& fetching) {
   uint32_t* const pairs = room.pairs.data();
   std::fill_n(pairs + count, 8, pairs[0]);
-  int16_t* const sums = room.sums.data();
-  std::fill_n(sums, count + 8, 0);
+  for (size_t i = 0; i < count; ++i) {
+    const size_t query = plan.order[pairs[i] / kTileItems];
+    const size_t lane = pairs[i] % kTileItems / kLaneItems;
+    room.depths[i] = static_cast<int16_t>(crowd.windows[query][tile.slots[lane]] - tile.classes[lane]);
+    room.sums[i] = crowd.picks[query].sieve_start;
+  }
   Ahead::Stream stream = fetching.stream;
   TurnedCodes turned;
   for (size_t axis = 0; axis < crowd.axes; axis += kSievePiece) {
     constexpr std::array kAdders{AddPiece<1>, AddPiece<2>, AddPiece<3>, AddPiece<4>};
     const size_t axes = std::min(kSievePiece, crowd.axes - axis);
     TurnCodes(tile.codes() + axis, axes, turned, stream);
-    kAdders[(axes / kHalf) - 1](turned, crowd.weight_rows + axis, crowd.axes, plan, {pairs, count}, sums);
+    kAdders[(axes / kHalf) - 1](turned, crowd.weight_rows + axis, crowd.axes, plan, {pairs, count},
+                                room.sums.data());
   }
   fetching.stream = stream;
-
-  const int unit = CutUnit(crowd.axes) / 2;
-  const uint8_t* const cuts = crowd.rules->table.cuts.data();
-  size_t kept = 0;
-  for (size_t i = 0; i < count; ++i) {
-    const uint32_t pair = pairs[kept] = pairs[i];
-    const size_t query = plan.order[pair / kTileItems];
-    const int cut = cuts[DepthOf(tile, pair % kTileItems / kLaneItems, crowd, query)];
-    kept += static_cast<size_t>(cut == 0) |
-            static_cast<size_t>(sums[i] + crowd.picks[query].sieve_start >= cut * unit);
-  }
-  return kept;
+  return KeepPassing(crowd, count, room);
 }
 
 }  // namespace

@@ -11,6 +11,12 @@
 namespace genpin {
 namespace {
 
+std::vector<int16_t> StepsOf(std::span<const double> coordinates) {
+  std::vector<int16_t> steps(coordinates.size());
+  std::ranges::transform(coordinates, steps.begin(), StepOf);
+  return steps;
+}
+
 using Pairs = std::vector<uint32_t>;
 
 // A tile of random codes, a crowd of random queries, and bars that lose some of those and not all.
@@ -109,7 +115,7 @@ class Scene {
       crowd.depths[slot][query] = crowd.windows[query][slot] = depth + (random_() % 10);
     const std::span weights = std::span(weight_rows_).subspan(query * crowd.axes);
     crowd.least_depths[query] = query % 3 == 2 ? random_() % 100 : 0;
-    PickAxes(RowOf(coordinates, query), crowd.picks[query], weights.data());
+    PickAxes(StepsOf(RowOf(coordinates, query)), crowd.picks[query], weights.data());
     for (size_t axis = 0; axis < crowd.axes; ++axis) weights_[axis][query] = weights[axis];
     crowd.sieve_starts[0][query] = crowd.picks[query].sieve_start;
     crowd.sieve_starts[1][query] = static_cast<uint16_t>(crowd.picks[query].sieve_start) >> 8U;
@@ -247,7 +253,7 @@ TEST(PickAxes, GoesByStepAndThenByAxis) {
       std::ranges::stable_sort(order, {}, [&](size_t axis) { return StepOf(Flat(coordinates)[axis]); });
       Picks picks;
       std::vector<int8_t> weights(axes);
-      PickAxes(Flat(coordinates), picks, weights.data());
+      PickAxes(StepsOf(Flat(coordinates)), picks, weights.data());
       for (size_t i = 0; i < picks.size(); ++i)
         ASSERT_EQ(picks[i], kAxisWords * order[i % 2 == 0 ? i / 2 : axes - 1 - (i / 2)]);
     }

@@ -57,7 +57,7 @@ int SparedDepthFor(float mean_recall) {
 
 // The best items lie well above the threshold, so one that barely reaches it may be missed more often.
 double ProbeMarginFor(float mean_recall) {
-  return -quantile(boost::math::normal(), std::clamp(3. * (1 - mean_recall), 1e-6, 0.3));
+  return -quantile(boost::math::normal(), std::clamp(2. * (1 - mean_recall), 1e-6, 0.3));
 }
 
 }  // namespace

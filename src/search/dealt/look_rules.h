@@ -11,8 +11,8 @@
 
 namespace genpin {
 
-// Up to this scanned share, probes cost less than looks in passes of any size up to 128.
-inline constexpr float kMostProbedShare = 0.07F;
+// Up to this scanned share, probes cost less than looks in small passes, and about as much in passes of 128.
+inline constexpr float kMostProbedShare = 0.125F;
 
 // All shards of a generation share one. Immutable and thread-safe.
 class Rulebook {
@@ -26,7 +26,9 @@ class Rulebook {
     const QueryHeader& header = job.header(query);
     if (header.caution == Caution::kExact) return &exact_;
     if (!lossy_) return header.caution == Caution::kLoose ? &loose_ : &strict_;
-    return probed_ && header.end_level < kLevels && job.masked(query).empty() ? nullptr : &loose_;
+    // A first round's share may take in all tiles that can reach its threshold, and is still small.
+    const bool few = header.end_level < kLevels || header.caution == Caution::kFirstRound;
+    return probed_ && few && job.masked(query).empty() ? nullptr : &loose_;
   }
   // What is added to the depth of every item, for a query that takes looks.
   int ExtraDepthOf(const QueryHeader& header) const;

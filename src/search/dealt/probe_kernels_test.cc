@@ -40,24 +40,20 @@ TEST(Probes, PassMostItemsThatReachAndFewOthersOnAnyProcessor) {
     const LaneTiles tiles = LaneTiles::Build(items, {&rotation, 1}, 1).value();
     const Strips strips = Strips::Build(tiles, items).value();
     hwy::AlignedVector<uint8_t> tables(rotation.axes() * kTableBytesForAnAxis);
-    const ProbeTerms terms = PrepareProbes(Flat(rotation.Rotate(ViewOf(Flat(query), dim)).coordinates),
-                                           RotatedDim(dim), 1.5, tables.data());
-    const auto passing = [&](int16_t reach, int least_depth) {
+    ProbeTerms terms = PrepareProbes(Flat(rotation.Rotate(ViewOf(Flat(query), dim)).coordinates),
+                                     RotatedDim(dim), 1.5, tables.data());
+    const auto passing = [&](int16_t reach, int16_t least_depth) {
       const std::vector reaches(kLists + kWindow, reach);
-      std::vector<Probe> probes(kItems);
-      std::vector<uint16_t> passed(kItems);
-      probes.resize(
-          ListProbes(strips, {0, kLists, reaches.data(), least_depth, terms.slope, 0}, probes.data()));
-      probes.resize(RunProbes(strips, &terms, probes, passed.data()));
+      terms.reaches = reaches.data();
+      terms.least_depth = least_depth;
+      ProbeBlock block;
+      ListProbes(strips, 0, kLists, {&terms, 1}, 0, block);
+      EXPECT_TRUE(std::ranges::equal(block.probes, block.strips, {}, &Probe::strip));
+      std::vector<ProbedItem> passed;
+      RunProbes(strips, tiles, &terms, block.probes, block.strips, passed);
       std::set<uint32_t> found;
-      for (size_t i = 0; i < probes.size() * kStripItems; ++i) {
-        if ((passed[i / kStripItems] >> (i % kStripItems)) % 2 == 0) continue;
-        EXPECT_TRUE(
-            found
-                .insert(
-                    tiles.ResidualAt(strips.PlacesOf(probes[i / kStripItems].strip)[i % kStripItems]).item)
-                .second);
-      }
+      for (const ProbedItem item : passed)
+        EXPECT_TRUE(found.insert(tiles.ResidualAt(item.place).item).second);
       return found;
     };
     const auto reach = static_cast<int16_t>(std::ceil(-kLevelsPerE * std::log(0.5)));

@@ -1,60 +1,51 @@
 #include "search/dealt/prober.h"
 
-#include <bit>
-
 namespace genpin {
 namespace {
 
-constexpr size_t kProbesAtOnce = 1024;
-// What the queries read of so many lists stays in the cache until the last has read it.
-constexpr size_t kListsAtOnce = 64;
+// A block's strips stay in the cache until its last query has read them, unless one list has more.
+constexpr size_t kBlockStrips = 2048;
+constexpr size_t kBlockProbes = kCrowd * kBlockStrips;
 
 }  // namespace
 
 void Prober::Scan(const DealtShard& shard, size_t first_tile, size_t end_tile,
                   std::span<const ScanReader> readers) {
-  strips_ = &shard.strips();
-  const size_t first = strips_->ListFrom(first_tile);
-  const size_t end = strips_->ListFrom(end_tile);
+  shard_ = &shard;
+  const Strips& strips = shard.strips();
+  size_t first = strips.ListFrom(first_tile);
   for (size_t i = crowds_.in_crowds(); i < crowds_.size; ++i) {
-    FetchSoon(crowds_.reaches[i] + first, (kListsAtOnce + kWindow) * sizeof(int16_t));
+    FetchSoon(crowds_.reaches[i] + first, (ProbeBlock::kMostLists + kWindow) * sizeof(int16_t));
     terms_[i] = crowds_.members[i].derived->probe;
     eligible_[i] = readers[crowds_.members[i].reader].eligible;
   }
-  for (size_t list = first; list < end; list += kListsAtOnce)
-    ScanLists(list, std::min(end, list + kListsAtOnce));
-  Run();
-}
-
-void Prober::ScanLists(size_t first, size_t end) {
-  const size_t first_strip = strips_->ListAt(first).first;
-  const size_t strips = strips_->ListAt(end - 1).first + strips_->ListAt(end - 1).strips - first_strip;
-  FetchSoon(&strips_->ListAt(first), static_cast<ptrdiff_t>((end - first) * sizeof(Strips::List)));
-  FetchSoon(strips_->worths() + first_strip, static_cast<ptrdiff_t>(strips * sizeof(int16_t)));
-  probes_.resize(std::max(probes_.size(), kProbesAtOnce + strips + kWindow));
-  passed_.resize(probes_.size());
-  for (size_t i = crowds_.in_crowds(); i < crowds_.size; ++i) {
-    FetchSoon(crowds_.reaches[i] + end, (kListsAtOnce + kWindow) * sizeof(int16_t));
-    waiting_ += ListProbes(*strips_,
-                           {first, end, crowds_.reaches[i], crowds_.members[i].derived->least_depth,
-                            terms_[i].slope, static_cast<uint16_t>(i)},
-                           &probes_[waiting_]);
-    if (waiting_ >= kProbesAtOnce) Run();
-  }
-}
-
-void Prober::Run() {
-  std::span probes = std::span(probes_).first(std::exchange(waiting_, 0));
-  stats_.lines += probes.size() * strips_->sign_bytes() / sizeof(Bits);
-  probes = probes.first(RunProbes(*strips_, terms_.data(), probes, passed_.data()));
-  for (const Probe& probe : probes) __builtin_prefetch(strips_->PlacesOf(probe.strip));
-  for (size_t i = 0; const auto [strip, query, rise] : probes) {
-    for (uint32_t rest = passed_[i++]; rest != 0; rest &= rest - 1) {
-      const size_t place = strips_->PlacesOf(strip)[std::countr_zero(rest)];
-      if (eligible_[query] == nullptr || eligible_[query]->Admits(place / kTileItems, place % kTileItems))
-        next_.Test(place, query);
+  for (const size_t last = strips.ListFrom(end_tile); first < last;) {
+    size_t end = std::min(last, first + ProbeBlock::kMostLists);
+    while (end > first + 1 && strips.CountIn(first, end) > kBlockStrips) --end;
+    const size_t count = strips.CountIn(first, end);
+    FetchSoon(&strips.ListAt(end - 1), ProbeBlock::kMostLists * sizeof(Strips::List));
+    FetchSoon(strips.worths() + strips.ListAt(first).first + count,
+              static_cast<ptrdiff_t>(count * sizeof(int16_t)));
+    for (size_t query = crowds_.in_crowds(); query < crowds_.size && count > 0;) {
+      const size_t next = std::min(crowds_.size, query + 1 + (kBlockProbes / count));
+      ListProbes(strips, first, end, std::span(terms_).first(next), std::exchange(query, next), coming_);
+      Advance();
     }
+    first = end;
   }
+  if (!waiting_.probes.empty()) Advance();
+}
+
+void Prober::Advance() {
+  stats_.lines += waiting_.probes.size() * (shard_->strips().stride() - sizeof(Strip)) / sizeof(Bits);
+  stats_.sieved +=
+      RunProbes(shard_->strips(), shard_->tiles(), terms_.data(), waiting_.probes, coming_.strips, passed_);
+  for (const auto [place, query, rise] : passed_) {
+    if (eligible_[query] == nullptr || eligible_[query]->Admits(place / kTileItems, place % kTileItems))
+      next_.Test(place, query);
+  }
+  std::swap(waiting_, coming_);
+  coming_.Reserve(0, 0);
 }
 
 }  // namespace genpin

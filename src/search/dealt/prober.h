@@ -19,18 +19,18 @@ class Prober {
   void Scan(const DealtShard& shard, size_t first_tile, size_t end_tile, std::span<const ScanReader> readers);
 
  private:
-  void ScanLists(size_t first, size_t end);
-  void Run();
+  // Runs the block that waits while it fetches the next, which then waits.
+  void Advance();
 
   const Crowds& crowds_;
   SureTests& next_;
   ScanStats& stats_;
-  const Strips* strips_ = nullptr;
+  const DealtShard* shard_ = nullptr;
   ByQuery<ProbeTerms> terms_;
   ByQuery<const Eligibility*> eligible_{};
-  std::vector<Probe> probes_;
-  std::vector<uint16_t> passed_;
-  size_t waiting_ = 0;
+  ProbeBlock waiting_;
+  ProbeBlock coming_;
+  std::vector<ProbedItem> passed_;
 };
 
 }  // namespace genpin

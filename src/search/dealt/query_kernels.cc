@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "hwy/contrib/sort/vqsort.h"
 
@@ -12,6 +13,7 @@
 // After foreach_target.h:
 #include "hwy/contrib/math/math-inl.h"
 #include "hwy/highway.h"
+#include "search/dealt/own_codes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace genpin::HWY_NAMESPACE {
@@ -100,17 +102,43 @@ void FillWindows(const int16_t* const* reaches, size_t count, const int16_t* siz
   }
 }
 
-// Writes StepOf each.
-void FindSteps(const double* coordinates, size_t axes, int16_t* steps) {
-  constexpr hn::ScalableTag<double> kDoubles;
-  constexpr hn::Rebind<int32_t, decltype(kDoubles)> kInts;
-  constexpr hn::Rebind<int16_t, decltype(kDoubles)> kShorts;
-  for (size_t i = 0; i < axes; i += hn::Lanes(kDoubles)) {
-    const auto whole = hn::DemoteTo(
-        kInts, hn::Floor(hn::Mul(hn::LoadU(kDoubles, coordinates + i), hn::Set(kDoubles, kStepsPerUnit))));
-    hn::StoreU(hn::Clamp(hn::DemoteTo(kShorts, whole), hn::Set(kShorts, -256), hn::Set(kShorts, 255)),
-               kShorts, steps + i);
+void FloorSums(PartedSums sums, int16_t* HWY_RESTRICT steps, uint64_t* HWY_RESTRICT near) {
+  constexpr size_t kAtOnce = 32;
+  constexpr hn::CappedTag<float, kAtOnce> kFloats;
+  constexpr hn::Rebind<int16_t, decltype(kFloats)> kShorts;
+  constexpr size_t kLanes = hn::MaxLanes(kFloats);
+  for (size_t first = 0; first < sums.errors.size(); first += kAtOnce) {
+    hn::Vec<decltype(kFloats)> totals[kAtOnce / kLanes];
+#pragma GCC unroll 8
+    for (auto& total : totals) total = hn::Zero(kFloats);
+    for (size_t part = 0; part < sums.count; ++part) {
+#pragma GCC unroll 8
+      for (size_t i = 0; i < kAtOnce; i += kLanes)
+        totals[i / kLanes] =
+            hn::Add(totals[i / kLanes], hn::LoadU(kFloats, &sums.parts[(part * sums.stride) + first + i]));
+    }
+    uint64_t sure = 0;
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kAtOnce; i += kLanes) {
+      const auto value = hn::Mul(totals[i / kLanes], hn::Set(kFloats, sums.scale));
+      const auto error = hn::MulAdd(hn::LoadU(kFloats, &sums.errors[first + i]),
+                                    hn::Set(kFloats, sums.error_scale), hn::Set(kFloats, sums.least_error));
+      sure |= hn::BitsFromMask(kFloats, hn::Gt(hn::AbsDiff(value, hn::Round(value)), error)) << i;
+      const auto within = hn::Clamp(value, hn::Set(kFloats, -256), hn::Set(kFloats, 255));
+      hn::StoreU(hn::DemoteTo(kShorts, hn::FloorInt(within)), kShorts, steps + first + i);
+    }
+    near[first / 64] |= (sure ^ UINT32_MAX) << (first % 64);
   }
+}
+
+double MixedDot(const float* a, const double* b, size_t size) {
+  constexpr hn::ScalableTag<double> kDoubles;
+  constexpr hn::Rebind<float, decltype(kDoubles)> kFloats;
+  auto sums = hn::Zero(kDoubles);
+  size_t i = 0;
+  for (; i + hn::Lanes(kDoubles) <= size; i += hn::Lanes(kDoubles))
+    sums = hn::MulAdd(hn::PromoteTo(kDoubles, hn::LoadU(kFloats, a + i)), hn::LoadU(kDoubles, b + i), sums);
+  return std::inner_product(a + i, a + size, b + i, hn::ReduceSum(kDoubles, sums));
 }
 
 // A key is a step above an axis. Sorting is far faster if that fits 16 bits.
@@ -176,28 +204,16 @@ int Weigh(const int16_t* steps, size_t axes, int8_t* weights) {
 }
 
 int WeighCodes(const uint8_t* codes, const int8_t* weights, size_t axes) {
-  constexpr hn::CappedTag<uint8_t, kCodeRun> kCodes;
-  constexpr hn::RebindToSigned<decltype(kCodes)> kWeights;
-  constexpr hn::Repartition<int16_t, decltype(kCodes)> kShorts;
-  auto sum = hn::Zero(kShorts);
-  for (size_t axis = 0; axis < axes; axis += hn::Lanes(kCodes)) {
-    const auto bytes = hn::BitCast(kShorts, hn::LoadU(kCodes, codes + CodeByte(axis)));
-    const auto own =
-        hn::And(hn::BitCast(kCodes, hn::ShiftRightSame(bytes, CodeShift(axis))), hn::Set(kCodes, 3));
-    sum = hn::Add(sum, hn::SatWidenMulPairwiseAdd(kShorts, own, hn::LoadU(kWeights, weights + axis)));
-  }
-  return hn::ReduceSum(kShorts, sum);
+  return WeighOwnCodes(codes, weights, axes);
 }
 
-void PickAxes(const double* coordinates, size_t axes, Picks& picks, int8_t* weights) {
-  alignas(64) std::array<int16_t, kMostAxes> steps;
-  FindSteps(coordinates, axes, steps.data());
+void PickAxes(const int16_t* steps, size_t axes, Picks& picks, int8_t* weights) {
   if (axes == 128) {
-    SortAndPick<int16_t>(steps.data(), 128, picks);
+    SortAndPick<int16_t>(steps, 128, picks);
   } else {
-    SortAndPick<int32_t>(steps.data(), axes, picks);
+    SortAndPick<int32_t>(steps, axes, picks);
   }
-  picks.sieve_start = static_cast<int16_t>(Weigh(steps.data(), axes, weights));
+  picks.sieve_start = static_cast<int16_t>(Weigh(steps, axes, weights));
 }
 
 }  // namespace
@@ -211,6 +227,8 @@ HWY_EXPORT(DealtKernelsHere);
 HWY_EXPORT(ScorePanel);
 HWY_EXPORT(FindReaches);
 HWY_EXPORT(FillWindows);
+HWY_EXPORT(FloorSums);
+HWY_EXPORT(MixedDot);
 HWY_EXPORT(PickAxes);
 HWY_EXPORT(WeighCodes);
 
@@ -230,8 +248,16 @@ void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, 
   HWY_DYNAMIC_DISPATCH(FillWindows)(reaches.data(), reaches.size(), sizes, first_list, crowd);
 }
 
-void PickAxes(std::span<const double> coordinates, Picks& picks, int8_t* weights) {
-  HWY_DYNAMIC_DISPATCH(PickAxes)(coordinates.data(), coordinates.size(), picks, weights);
+void FloorSums(const PartedSums& sums, int16_t* steps, uint64_t* near) {
+  HWY_DYNAMIC_DISPATCH(FloorSums)(sums, steps, near);
+}
+
+double MixedDot(const float* a, std::span<const double> b) {
+  return HWY_DYNAMIC_DISPATCH(MixedDot)(a, b.data(), b.size());
+}
+
+void PickAxes(std::span<const int16_t> steps, Picks& picks, int8_t* weights) {
+  HWY_DYNAMIC_DISPATCH(PickAxes)(steps.data(), steps.size(), picks, weights);
 }
 
 int WeighCodes(const uint8_t* codes, std::span<const int8_t> weights) {

@@ -32,8 +32,24 @@ void FindReaches(std::span<const float> scores, float threshold, float offset, i
 void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, size_t first_list,
                  Crowd& crowd);
 
-// From a query's rotated coordinates, whose number is a multiple of 32. `weights` gets as many.
-void PickAxes(std::span<const double> coordinates, Picks& picks, int8_t* weights);
+// A query's coordinates in steps, as sums of parts times a scale.
+struct PartedSums {
+  const float* parts;  // [count, stride]
+  size_t count;
+  size_t stride;
+  float scale;
+  // Each may be wrong by its error times `error_scale`, plus `least_error`. Their number is a multiple of 32.
+  std::span<const float> errors;
+  float error_scale;
+  float least_error;
+};
+// Writes their `steps`, and sets the bit of `near` for each that may be wrong.
+void FloorSums(const PartedSums& sums, int16_t* steps, uint64_t* near);
+// In float64.
+double MixedDot(const float* a, std::span<const double> b);
+
+// From the steps of a query's rotated coordinates, whose number is a multiple of 32. `weights` gets as many.
+void PickAxes(std::span<const int16_t> steps, Picks& picks, int8_t* weights);
 
 // The sum of weight times code, for the codes of one item (lanes.h).
 int WeighCodes(const uint8_t* codes, std::span<const int8_t> weights);

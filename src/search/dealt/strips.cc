@@ -34,21 +34,19 @@ absl::StatusOr<Strips> Strips::Build(const LaneTiles& tiles, const Items& items)
   }
   strips.list_worths_.assign(places.size() + kWindow, INT16_MIN);
   strips.worths_.resize(count + kWindow);
-  strips.sign_bytes_ = kStripItems * CodeAxes(items.dim) / 8;
-  ASSIGN_OR_RETURN(strips.memory_, Pages::Allocate(count * kStripItems * BytesForAnItem(items.dim)));
+  strips.stride_ = kStripItems * BytesForAnItem(items.dim);
+  ASSIGN_OR_RETURN(strips.memory_, Pages::Allocate(count * strips.stride_));
   std::span memory = strips.memory_.bytes();
-  for (std::span<uint8_t>& plane : strips.planes_) plane = Carve<uint8_t>(memory, count * strips.sign_bytes_);
-  strips.places_ = Carve<uint32_t>(memory, count * kStripItems);
-  strips.ratios_ = Carve<Ratios>(memory, count);
+  strips.strips_ = Carve<uint8_t>(memory, count * strips.stride_);
   RETURN_IF_ERROR(ParallelTry(places.size(), [&](size_t list) {
-    if (!places[list].empty()) strips.Fill(tiles, items, list, places[list], RowOf(directions, list));
-    return absl::OkStatus();
+    if (places[list].empty()) return absl::OkStatus();
+    return strips.Fill(tiles, items, list, places[list], RowOf(directions, list));
   }));
   return strips;
 }
 
-void Strips::Fill(const LaneTiles& tiles, const Items& items, size_t number, std::span<const uint32_t> places,
-                  std::span<const float> direction) {
+absl::Status Strips::Fill(const LaneTiles& tiles, const Items& items, size_t number,
+                          std::span<const uint32_t> places, std::span<const float> direction) {
   List& list = lists_[number];
   list.middle_size = tiles.ResidualAt(places[places.size() / 2]).size;
   const MatrixView rows = ViewOf(items.rows, items.dim);
@@ -67,26 +65,31 @@ void Strips::Fill(const LaneTiles& tiles, const Items& items, size_t number, std
   // One long item does not pay for a trip to the list.
   list_worths_[number] = worth_at(std::min<size_t>(kStripItems, ranked.size() / 4));
   for (size_t i = 0; i < list.strips; ++i) worths_[list.first + i] = worth_at(i * kStripItems);
-  const double middle = Ratios::kUnit * std::exp(list.middle_size / double{kLevelsPerE});
+  const double middle = Strip::kRatioUnit * std::exp(list.middle_size / double{kLevelsPerE});
   for (size_t slot = list.first * kStripItems; const auto& [worth, place] : ranked) {
-    places_[slot] = place;
-    ratios_[slot / kStripItems][slot % kStripItems] =
-        static_cast<uint16_t>(std::clamp<double>(middle / tiles.ResidualAt(place).radius, 1, UINT16_MAX));
-    FillPlanes(tiles.OwnCodes(place), slot++);
+    auto& strip = reinterpret_cast<Strip&>(strips_[slot / kStripItems * stride_]);
+    const size_t item = slot % kStripItems;
+    if (item == 0) strip.ratios.fill(Strip::kPadded);
+    strip.ratios[item] =
+        std::lround(std::min<double>(middle / tiles.ResidualAt(place).radius, Strip::kPadded - 1));
+    strip.low_shifts[item] = place - slot;
+    strip.high_shifts[item] = static_cast<int16_t>((place - slot) >> 8U);
+    // The two differ by at most a list and the padding before it.
+    if (PlaceOf(slot / kStripItems, item) != place)
+      return absl::FailedPreconditionError("a shard has millions of like items; build the index with more");
+    FillSigns(tiles.OwnCodes(place), slot++);
   }
+  return absl::OkStatus();
 }
 
-void Strips::FillPlanes(const uint8_t* codes, size_t slot) {
-  const size_t first = (slot / kStripItems * sign_bytes_) + (slot % kStripItems);
-  for (size_t at = 0, axis = 0; at < sign_bytes_; at += kStripItems, axis += 8) {
+void Strips::FillSigns(const uint8_t* codes, size_t slot) {
+  const size_t first = (slot / kStripItems * stride_) + (slot % kStripItems);
+  for (size_t at = sizeof(Strip), axis = 0; at < stride_; at += kStripItems, axis += 8) {
     uint64_t eight = 0;
     std::memcpy(&eight, codes + CodeByte(axis), sizeof eight);
     // The product gathers the lowest bit of each byte in the highest byte.
-    const auto gather = [&](int shift) {
-      return (((eight >> shift) & 0x0101010101010101U) * 0x0102040810204080U) >> 56U;
-    };
-    planes_[0][first + at] = gather(CodeShift(axis) + 1);
-    planes_[1][first + at] = gather(CodeShift(axis));
+    strips_[first + at] =
+        (((eight >> (CodeShift(axis) + 1)) & 0x0101010101010101U) * 0x0102040810204080U) >> 56U;
   }
 }
 

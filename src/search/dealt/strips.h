@@ -14,9 +14,18 @@ namespace genpin {
 
 inline constexpr size_t kStripItems = 2 * kLaneItems;
 
-// By item of a strip, the length that its list's middle size stands for over its own. It is 0 for padding.
-struct alignas(32) Ratios : std::array<uint16_t, kStripItems> {
-  static constexpr int kUnit = 4096;
+// The high bits of its items' codes follow it in memory. For each eight axes, they have a byte for each item.
+struct alignas(64) Strip {
+  static constexpr int kRatioUnit = 64;
+  static constexpr uint8_t kPadded = UINT8_MAX;
+
+  const uint8_t* signs() const { return reinterpret_cast<const uint8_t*>(this + 1); }
+
+  // By item, the length that its list's middle size stands for over its own.
+  std::array<uint8_t, kStripItems> ratios;
+  // And its place in the tiles less its place in the strips, in 24 bits.
+  std::array<uint8_t, kStripItems> low_shifts;
+  std::array<int16_t, kStripItems> high_shifts;
 };
 
 // Immutable and thread-safe.
@@ -25,8 +34,8 @@ class Strips {
   Strips() = default;
   // `tiles` are of one group, and their blocks of one list. Uses all cores.
   static absl::StatusOr<Strips> Build(const LaneTiles& tiles, const Items& items);
-  static size_t BytesForAnItem(size_t dim) {
-    return (CodeAxes(dim) / 4) + sizeof(uint32_t) + sizeof(uint16_t);
+  static constexpr size_t BytesForAnItem(size_t dim) {
+    return (CodeAxes(dim) / 8) + (sizeof(Strip) / kStripItems);
   }
 
   struct List {
@@ -36,6 +45,10 @@ class Strips {
     int middle_size;  // as in Residual
   };
   const List& ListAt(size_t list) const { return lists_[list]; }
+  // Of the strips of one or more lists.
+  size_t CountIn(size_t first, size_t end) const {
+    return lists_[end - 1].first + lists_[end - 1].strips - lists_[first].first;
+  }
   // The first list that begins in this tile or later.
   size_t ListFrom(size_t tile) const;
 
@@ -43,25 +56,25 @@ class Strips {
   // A window's worth of padding follows each.
   const int16_t* list_worths() const { return list_worths_.data(); }
   const int16_t* worths() const { return worths_.data(); }
-  const Ratios* ratios() const { return ratios_.data(); }
-  const uint32_t* PlacesOf(size_t strip) const { return &places_[strip * kStripItems]; }
-  // The high bits of all codes, and the low ones. For each eight axes, a strip has a byte for each item.
-  std::array<const uint8_t*, 2> planes() const { return {planes_[0].data(), planes_[1].data()}; }
-  size_t sign_bytes() const { return sign_bytes_; }
+  // Strips are this far apart, with their signs.
+  size_t stride() const { return stride_; }
+  const Strip& At(size_t strip) const { return reinterpret_cast<const Strip&>(strips_[strip * stride_]); }
+  uint32_t PlaceOf(size_t strip, size_t item) const {
+    return (strip * kStripItems) + item + (int64_t{At(strip).high_shifts[item]} * 256) +
+           At(strip).low_shifts[item];
+  }
 
  private:
-  void Fill(const LaneTiles& tiles, const Items& items, size_t number, std::span<const uint32_t> places,
-            std::span<const float> direction);
-  void FillPlanes(const uint8_t* codes, size_t slot);
+  absl::Status Fill(const LaneTiles& tiles, const Items& items, size_t number,
+                    std::span<const uint32_t> places, std::span<const float> direction);
+  void FillSigns(const uint8_t* codes, size_t slot);
 
-  size_t sign_bytes_ = 0;
+  size_t stride_ = 0;
   std::vector<List> lists_;
   std::vector<int16_t> list_worths_;
   std::vector<int16_t> worths_;
   Pages memory_;
-  std::array<std::span<uint8_t>, 2> planes_;
-  std::span<Ratios> ratios_;
-  std::span<uint32_t> places_;
+  std::span<uint8_t> strips_;
 };
 
 }  // namespace genpin

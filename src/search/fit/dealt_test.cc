@@ -156,6 +156,8 @@ TEST_F(DealtTest, ASmallShareIsProbedAlikeInAnySlicesAndBatches) {
   const size_t each = request.size() / kUsers;
   ScanStats looked;
   lossy.search.Scan(request, looked);
+  EXPECT_EQ(looked.visits, 0) << "one query would make a whole pass plan its looks";
+  lossy.search.Scan(Request(Caution::kAnyLook, 30), looked);
   EXPECT_GT(looked.visits, 0);
   for (size_t at = offsetof(QueryHeader, end_level); at < request.size(); at += each)
     request[at] = kLevels - 1;

@@ -34,6 +34,10 @@ class PackedMatrix {
   // The number of columns, rounded up to whole panels of zeros.
   size_t stride() const { return stride_; }
 
+  T At(size_t row, size_t column) const {
+    return values_[(((column / kPanel * inner_) + row) * kPanel) + (column % kPanel)];
+  }
+
   // Sets `out` [rows, stride()] to `left` [rows, inner] times this.
   void Multiply(const T* left, size_t rows, T* out) const;
 
