@@ -48,6 +48,18 @@ In the same run, a video was taken down in west while east was dead. East came b
 | One list, fenced in both regions | A region that cannot reach it must stop within 5 s, or else takedowns must wait for it. Either ties the regions' fates together. |
 | Each controller follows the other's log | It needs credentials across regions, and an order for an `add` and a `remove` that cross. A region that returns while the other is away still cannot know. |
 | A command that takes several clusters, or that copies the list | It is the shell's loop or pipe, with a second set of addresses and certificates. It would not cover `items set`. |
-| **A queue for each region, and failing back by hand** | Chosen, with no code. Every change is safe to repeat, and the source of the changes is the only one who knows what a region has missed. |
+| A queue for each region, and failing back by hand | Our first choice, with no code. But a region that returns passes `/readyz`, so the balancer sends it traffic before anyone has looked. |
+| A region that finds it was down stays closed until it is opened | One that was only cut off notices nothing. |
+| **A queue for each region, and a lease from the source** | Chosen. The source of the changes is the only one who knows what a region has missed. Neither region can stop the other. |
 
-The copy uses `add` and not `replace`, which would undo a takedown that came between the listing and the change.
+Only the last was built. `takedown lease --until T` is a change to the takedown list that names no id, and gateways refuse requests from T on.
+
+| Question | Answer, and why |
+|---|---|
+| A time, or a duration | A time. A duration would start anew when a queue delivers it an hour late, or when a gateway restarts. The price is that a gateway whose clock is behind serves that much longer. |
+| In the record, the lineup or the list | The list. It is ordered with the takedowns and with `items set`, so no gateway has a renewal without them. It also outlasts etcd, and a gateway that cannot read it refuses already. |
+| Fail only `/readyz`, or refuse too | Refuse. Clients keep their connections, and many balancers fail open. |
+| The latest time wins, or the last command | The last command, so that a mistake can be corrected. An old renewal that comes late can only shorten the lease. |
+
+It is off until the first such command, since a lone cluster is better off serving through an outage of its controllers. With it, a source that is down for a whole lease stops both regions, so an alert comes five minutes before.
+A request costs one more comparison without a lease, and a call of `time` with one. Neither was measured.

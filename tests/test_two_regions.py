@@ -1,6 +1,7 @@
 """Two clusters serve the same exports, and neither takes the other's numbers for its own."""
 
 import json
+import time
 
 import numpy as np
 import pytest
@@ -67,3 +68,36 @@ def test_an_index_goes_by_the_position_of_the_cluster_that_gets_it(regions, expo
 def test_a_position_that_could_be_misread_is_refused(exports, tmp_path, positions):
     with pytest.raises(program.CommandError, match="--position: "):
         exports[0].build_index(1, tmp_path / "index", "--position", *positions.split())
+
+
+def test_a_region_that_outstays_its_lease_serves_nothing_until_it_has_caught_up(exports, tmp_path):
+    request = {"item_ids": [12]}
+    with local_cluster(tmp_path / "east", 1, 1) as east:
+
+        def lease_has_ended():
+            code, answer = east.query(request)
+            assert code == 503
+            return "genpin takedown lease" in json.dumps(answer)
+
+        east.publish(exports[0])
+        for mistake in 0, 600, int(time.time() * 1000):
+            assert "give Unix seconds" in east.run("takedown lease", "--until", mistake, check=False).stderr
+        east.run("takedown lease", "--until", int(time.time()) + 3600)
+        video, *others = east.query(request)[1]["itemIds"]
+        end = int(time.time()) + 15
+        east.run("takedown lease", "--until", end)
+        everything = east.nodes()
+        east.kill(*everything)
+        program.wait_until(lambda: time.time() > end, "the lease's end")
+
+        east.restart(*everything)
+        program.wait_until(lease_has_ended, "a refusal that names the lease")
+        east.wait_for_status("the cause", lambda status: "takedown list was good until" in json.dumps(status))
+        gateways = east.nodes("gateway")
+        assert not any(gateway.ready() for gateway in gateways)
+        east.takedown("add", [int(video)])
+        assert lease_has_ended()
+        assert east.total("gateway", "genpin_takedown_lease_timestamp_seconds") == end * len(gateways)
+
+        east.run("takedown lease", "--until", int(time.time()) + 3600)
+        assert east.query(request)[1]["itemIds"][:10] == others[:10]

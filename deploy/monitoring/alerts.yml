@@ -70,6 +70,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot confirm the serving generation, and refuses requests"
+      - alert: GenpinTakedownLeaseEnding
+        expr: max(genpin_takedown_lease_timestamp_seconds > 0) - time() < 300
+        labels: {severity: page}
+        annotations:
+          summary: The takedown list's lease is not being renewed, and gateways refuse requests when it ends
 
   - name: genpin-rollouts
     rules:

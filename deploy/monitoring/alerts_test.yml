@@ -185,3 +185,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "A replica is 4m 0s behind the item log"}
+
+  - name: a lease that is not renewed pages before it ends, and no lease never does
+    interval: 1m
+    input_series:
+      - {series: 'genpin_takedown_lease_timestamp_seconds{instance="a"}', values: 900x20}
+      - {series: 'genpin_takedown_lease_timestamp_seconds{instance="new"}', values: 0x20}
+    alert_rule_test:
+      - {alertname: GenpinTakedownLeaseEnding, eval_time: 9m, exp_alerts: []}
+      - alertname: GenpinTakedownLeaseEnding
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The takedown list's lease is not being renewed, and gateways refuse requests when it ends

@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "absl/strings/str_join.h"
+#include "absl/time/clock.h"
 #include "commands/cli/catalog_lookup.h"
 #include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
@@ -152,6 +153,23 @@ absl::Status List(Operator& cluster, bool newest_whole) {
   return absl::OkStatus();
 }
 
+// A lease keeps a region that was away from serving what was taken down meanwhile. A cluster has none at
+// first, since it stops if nobody renews it. Give one to each of several regions. See journal/two-regions.md.
+void DefineLease(CLI::App& command) {
+  const auto lease = std::make_shared<TakedownLease>();
+  CLI::Option* until =
+      command.add_option("--until", lease->until, "The Unix time from which gateways refuse requests");
+  const CLI::Option* off = command.add_flag("--off", "Serve with no lease, as at first")->excludes(until);
+  OnCluster(command, [=](Operator& cluster) -> absl::Status {
+    if (until->empty() && off->empty()) return absl::InvalidArgumentError("give --until or --off");
+    if (off->empty()) RETURN_IF_ERROR(Annotate(lease->CheckPlausible(absl::Now()), "--until"));
+    RETURN_IF_ERROR(
+        Await(cluster, [&](const WaitCallback& show) { return cluster.LeaseTakedowns(*lease, show); }));
+    std::cerr << "It is good " << lease->Text() << ".\n";
+    return absl::OkStatus();
+  });
+}
+
 const Command kTakedown(40, [](CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("takedown", "Keep items out of every answer")->require_subcommand(1);
@@ -159,6 +177,7 @@ const Command kTakedown(40, [](CLI::App& app) {
   AddChange(*command.add_subcommand("remove", "Allow items again"), Remove);
   AddChange(*command.add_subcommand("replace", "Make these items the whole list, and allow all others"),
             Replace);
+  DefineLease(*command.add_subcommand("lease", "Say how long this region may serve on the list that it has"));
   CLI::App& list = *command.add_subcommand("list", "Print the items that are taken down");
   const CLI::Option* whole = list.add_flag(
       "--newest-whole", "If the store lacks part of the list in force, print the last one that it has whole");

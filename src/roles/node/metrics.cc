@@ -27,6 +27,10 @@ NodeMetrics::NodeMetrics(prometheus::Registry& registry, bool gateway)
       etcd_reachable(Gauge(registry, "genpin_etcd_reachable", "1 if the last heartbeat reached etcd")),
       permit_held(gateway ? &Gauge(registry, "genpin_permit_held", "1 while this gateway may answer")
                           : nullptr),
+      takedown_lease(gateway
+                         ? &Gauge(registry, "genpin_takedown_lease_timestamp_seconds",
+                                  "When this gateway stops answering; 0 if the takedown list has no lease")
+                         : nullptr),
       bytes_from_store(Fetched(registry, "store")),
       bytes_from_peers(Fetched(registry, "peer")),
       loads(Loads(registry, "ready")),

@@ -15,7 +15,8 @@ struct NodeMetrics {
   prometheus::Gauge& memory;
   prometheus::Gauge& memory_limit;
   prometheus::Gauge& etcd_reachable;
-  prometheus::Gauge* permit_held;  // null on a replica
+  prometheus::Gauge* permit_held;     // null on a replica
+  prometheus::Gauge* takedown_lease;  // likewise
   prometheus::Counter& bytes_from_store;
   prometheus::Counter& bytes_from_peers;
   prometheus::Counter& loads;

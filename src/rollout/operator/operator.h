@@ -21,6 +21,7 @@
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/objections.h"
 #include "rollout/record/store/store_layout.h"
+#include "rollout/record/takedowns/takedown_lease.h"
 
 namespace genpin {
 
@@ -122,6 +123,8 @@ class Operator {
   // The same for a version that changes no id, and names a position of the item log.
   absl::StatusOr<TakedownOutcome> RequireItemPosition(uint64_t position,
                                                       const WaitCallback& on_wait = nullptr);
+  // And for one that gives the list a new lease.
+  absl::StatusOr<TakedownOutcome> LeaseTakedowns(TakedownLease lease, const WaitCallback& on_wait = nullptr);
   // Returns once no gateway can answer with an older list. DEADLINE_EXCEEDED if two minutes do not show that,
   // and UNKNOWN if etcd has forgotten the change.
   absl::Status AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status = nullptr);

@@ -45,6 +45,8 @@ absl::Status StillPending(std::string_view waiting_for) {
 std::string SummaryOf(const pb::TakedownEntry& change) {
   if (change.item_position() > 0)
     return absl::StrCat("go by the attributes at position ", change.item_position(), " of the item log");
+  if (change.has_lease_until())
+    return absl::StrCat("make the list good ", TakedownLease{change.lease_until()}.Text());
   const bool removes = !change.removed().empty();
   const std::span<const int64_t> ids = removes ? change.removed() : change.added();
   const char* const verb = removes ? "remove " : "add ";
@@ -159,6 +161,14 @@ absl::StatusOr<TakedownOutcome> Operator::RequireItemPosition(uint64_t position,
                                                               const WaitCallback& on_wait) {
   pb::TakedownEntry change = TakedownEntryOf(kTakedownChange, {});
   change.set_item_position(position);
+  return QueueTakedowns(std::move(change), on_wait);
+}
+
+absl::StatusOr<TakedownOutcome> Operator::LeaseTakedowns(TakedownLease lease, const WaitCallback& on_wait) {
+  ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
+  RETURN_IF_ERROR(CheckUpgraded(record, "a lease"));
+  pb::TakedownEntry change = TakedownEntryOf(kTakedownChange, {});
+  change.set_lease_until(lease.until);
   return QueueTakedowns(std::move(change), on_wait);
 }
 

@@ -66,6 +66,7 @@ absl::Status TakedownBatch::Add(std::string change) {
     RETURN_IF_ERROR(CheckFits(state_.nodes, size, named_ + added.size()));
   ids_ = before.With(step.changes);
   item_position_ = std::max(item_position_, step.item_position);
+  lease_ = step.lease.value_or(lease_);
   whole_ = whole_ || step.whole;
   named_ += added.size() + step.changes.removed.size();
   return absl::OkStatus();
@@ -96,6 +97,7 @@ absl::StatusOr<std::string> TakedownBatch::Finish(uint64_t version) {
   const uint32_t format = passes_over ? kTakedownChangeToEarlier : kTakedownChange;
   pb::TakedownEntry entry = TakedownEntryOf(whole_ ? kWholeTakedownList : format, changes);
   entry.set_item_position(item_position_);
+  if (lease_.until != 0) entry.set_lease_until(lease_.until);
   entry.set_cluster(record.config().cluster_id());
   return entry.SerializeAsString();
 }

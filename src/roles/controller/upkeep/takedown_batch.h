@@ -29,6 +29,7 @@ class TakedownBatch final : public LogComposer {
   IdSet ids_;           // with the changes so far
   bool whole_ = false;  // one of those replaced the list
   uint64_t item_position_ = list_.ok() ? list_->item_position : 0;
+  TakedownLease lease_ = list_.ok() ? list_->lease : TakedownLease();
   size_t named_ = 0;  // ids, by all of those
 };
 

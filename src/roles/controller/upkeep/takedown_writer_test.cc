@@ -149,6 +149,26 @@ TEST_F(TakedownTest, AKilledChangeIsShownAndComesBeforeTheNext) {
   EXPECT_EQ(cluster.ReadStatus()->takedowns_pending(), 0);
 }
 
+TEST_F(TakedownTest, ALeaseOutlastsChangesLeadersAndTheCleanUp) {
+  const auto until = [&] { return TakedownLog(catalog).Read(TakedownsInForce(Record()))->lease.until; };
+  EXPECT_EQ(until(), 0);
+  ASSERT_TRUE(cluster.LeaseTakedowns({2000}).ok());
+  ASSERT_TRUE(cluster.ReplaceTakedowns({1, 7}).ok());
+  StartLeader(*store);
+  MoveOnAndCleanUp();
+  EXPECT_EQ(until(), 2000);
+  for (const int64_t next : {1000, 0}) {
+    ASSERT_TRUE(cluster.LeaseTakedowns({next}).ok());
+    EXPECT_EQ(until(), next);
+  }
+  EXPECT_THAT(List(), ElementsAre(1, 7));
+}
+
+TEST_F(TakedownTest, NoLeaseIsGivenWhileAGatewayMayIgnoreIt) {
+  BeginUpgrade();
+  EXPECT_THAT(cluster.LeaseTakedowns({2000}).status().message(), HasSubstr("finish the upgrade"));
+}
+
 TEST_F(TakedownTest, AStreamMakesAVersionASecond) {
   for (int64_t id = 2; id <= 101; ++id) {
     Queue({.added = {id}});

@@ -97,7 +97,11 @@ void Heartbeat::Measure() {
   node_.metrics.memory.Set(static_cast<double>(memory));
   node_.metrics.floor.Set(static_cast<double>(node_.serving.floor()));
   node_.metrics.resident.Set(static_cast<double>(node_.serving.resident_count()));
-  if (node_.gateway()) node_.metrics.permit_held->Set(node_.serving.permit_held() ? 1 : 0);
+  if (!node_.gateway()) return;
+  node_.metrics.permit_held->Set(node_.serving.permit_held() ? 1 : 0);
+  const TakedownLease lease = node_.serving.Get(&Serving::Terms::takedowns).lease;
+  node_.metrics.takedown_lease->Set(static_cast<double>(lease.until));
+  node_.status.SetProblem(OwnStatus::Concern::kTakedownLease, lease.CheckHolds());
 }
 
 absl::Status Heartbeat::Beat() {

@@ -32,6 +32,7 @@ class OwnStatus {
     kName,
     kTakedowns,
     kTakedownLog,
+    kTakedownLease,
     kStall
   };
 
@@ -72,7 +73,7 @@ class OwnStatus {
   std::map<CopyId, pb::GenerationStatus> generations_ ABSL_GUARDED_BY(mutex_);
   std::map<uint64_t, pb::TrialReport> trials_ ABSL_GUARDED_BY(mutex_);  // by generation
   std::map<ModelName, ModelLoad> loads_ ABSL_GUARDED_BY(mutex_);
-  std::array<std::string, 8> problems_ ABSL_GUARDED_BY(mutex_);
+  std::array<std::string, static_cast<size_t>(Concern::kStall) + 1> problems_ ABSL_GUARDED_BY(mutex_);
   std::string damage_ ABSL_GUARDED_BY(mutex_);
   Instant damage_shown_until_ ABSL_GUARDED_BY(mutex_) = Instant::min();
 };

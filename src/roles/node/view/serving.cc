@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "base/status.h"
 
 namespace genpin {
 namespace {
@@ -75,7 +76,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
   if (!model.is_default() && !terms_.others.contains(model))
     return absl::NotFoundError(absl::StrCat("the model ", model.text(), " has been deleted"));
   const ModelTerms& own = model.is_default() ? terms_ : terms_.others.at(model);
-  const auto& [version, ids, subsets, digest, restored, item_position] = terms_.takedowns;
+  const auto& [version, ids, subsets, digest, restored, item_position, its_lease] = terms_.takedowns;
   // The takedowns are behind the fence of `default`.
   const Instant expiry = std::min(own.permit_expiry, terms_.permit_expiry);
   Pin pin{FindLocked(own.floor.id, 0),
@@ -99,11 +100,13 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
   const bool loaded = pin.generation && pin.generation->key == own.floor;
   const uint64_t floor = own.floor.id;
   const bool lacks_takedowns = terms_.lacks_takedowns;
+  const TakedownLease lease = its_lease;
   lock.unlock();
 
   if (lacks_takedowns)
     return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
   if (Now() >= pin.permit_expiry) return NoPermit();
+  RETURN_IF_ERROR(lease.CheckHolds());
   if (floor == 0 && !model.is_default())
     return absl::UnavailableError(
         absl::StrCat("nothing has been published to the model ", model.text(), " yet"));

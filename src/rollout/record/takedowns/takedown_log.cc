@@ -93,7 +93,8 @@ TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry) {
   return {std::move(key),
           entry.format() == kWholeTakedownList,
           {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}},
-          entry.item_position()};
+          entry.item_position(),
+          entry.has_lease_until() ? std::optional(TakedownLease{entry.lease_until()}) : std::nullopt};
 }
 
 absl::StatusOr<TakedownStep> ParseTakedownStep(std::string message, const TakedownKey& key,
@@ -135,7 +136,8 @@ Takedowns Takedowns::After(std::span<const TakedownStep> steps) const {
           static_cast<uint32_t>(last.version - grown_since),
           last.digest,
           RestoredAfter(*this, steps),
-          steps.back().item_position};
+          steps.back().item_position,
+          steps.back().lease.value_or(TakedownLease())};
 }
 
 struct TakedownLog::Listing {
@@ -350,6 +352,7 @@ absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
   const std::string sealed = [&] {
     pb::TakedownEntry whole = TakedownEntryOf(kWholeTakedownList, {.added = list.ids->Sorted()});
     whole.set_item_position(list.item_position);
+    if (list.lease.until != 0) whole.set_lease_until(list.lease.until);
     whole.set_checkpoint_of(list.digest);
     whole.set_cluster(cluster_id_);
     return StoreLayout::Seal(whole);

@@ -14,6 +14,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,6 +23,7 @@
 #include "base/id_set.h"
 #include "genpin/internal/takedowns.pb.h"
 #include "rollout/record/store/store_layout.h"
+#include "rollout/record/takedowns/takedown_lease.h"
 
 namespace genpin {
 
@@ -51,6 +53,7 @@ struct TakedownStep {
   bool whole = false;  // `changes` apply to the empty list
   IdChanges changes;
   uint64_t item_position = 0;
+  std::optional<TakedownLease> lease;
 };
 
 TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry);
@@ -77,6 +80,7 @@ struct Takedowns {
   std::string digest;
   std::shared_ptr<const Restored> restored;  // null if it would reach no further back than `subsets`
   uint64_t item_position = 0;                // see rollout/items/attribute_fence.h
+  TakedownLease lease;
 
   TakedownKey key() const { return {version, digest}; }
   // Stands for the digest in frames. 0 if there is none.
@@ -141,7 +145,6 @@ class TakedownLog {
   absl::StatusOr<uint64_t> DropOldCheckpoints(uint64_t aged) const;
   // Sets `parent` to the version that the first step builds on.
   absl::StatusOr<std::vector<TakedownStep>> Replay(const TakedownKey& from, TakedownKey to,
-
                                                    TakedownKey* parent = nullptr) const;
   absl::StatusOr<std::vector<TakedownStep>> ReplayFromCheckpoint(uint64_t checkpoint,
                                                                  const TakedownKey& to) const;
