@@ -72,6 +72,14 @@ def test_an_upload_reaches_a_run_that_is_staged_meanwhile(controllers, writer):
     ]
 
 
+def test_an_upload_reaches_the_runs_of_every_model(controllers, writer):
+    own = controllers[0]
+    own.runs += [pb.TrainingRun(name=name, staged=True) for name in ("newer", "wider")]
+    own.runs += [pb.TrainingRun(name="wide", serving=True), pb.TrainingRun(name="retired")]
+    writer.upload([7], embed)
+    assert [each.training_run for each in own.added] == ["old", "wide", "newer", "wider"]
+
+
 @pytest.mark.parametrize("wrong", [np.ones((1, 2)), np.ones((2, 2)), (iter([]), None), None])
 def test_an_upload_without_sealed_rows_says_how_to_make_them(writer, wrong):
     with pytest.raises(TypeError, match=r"next\(seal.embed_rows"):

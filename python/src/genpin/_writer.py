@@ -37,25 +37,29 @@ Embed = Callable[[str, np.ndarray], Rows | tuple[Rows, Attributes | None]]
 @dataclass(frozen=True)
 class LogState:
     position: int
-    runs: list[str]  # that take items: the next two, and the rollback targets
-    serving: str | None
+    runs: list[str]  # that take items: the live ones, and the rollback targets
+    live_runs: list[str]  # that need each upload: those that serve or are staged, in any model
+    serving: str | None  # These two are of the first model that has one.
     staged: str | None
     cluster_id: str  # whose position it is
     # After an addition with attributes: the ids that keep those that they had, and those that may.
     ignored: tuple[int, ...] = ()
     unchecked: tuple[int, ...] = ()
 
-    @property
-    def live_runs(self) -> list[str]:
-        """Those that need each upload."""
-        return list(dict.fromkeys(run for run in (self.serving, self.staged) if run))
-
 
 def _decode(state: pb.ItemLogState) -> LogState:
-    serving = next((run.name for run in state.runs if run.serving), None)
-    staged = next((run.name for run in state.runs if run.staged), None)
-    runs, repeats = [run.name for run in state.runs], (tuple(state.ignored_ids), tuple(state.unchecked_ids))
-    return LogState(state.position, runs, serving, staged, state.cluster_id, *repeats)
+    serving = [run.name for run in state.runs if run.serving]
+    staged = [run.name for run in state.runs if run.staged]
+    return LogState(
+        position=state.position,
+        runs=[run.name for run in state.runs],
+        live_runs=list(dict.fromkeys(serving + staged)),
+        serving=next(iter(serving), None),
+        staged=next(iter(staged), None),
+        cluster_id=state.cluster_id,
+        ignored=tuple(state.ignored_ids),
+        unchecked=tuple(state.unchecked_ids),
+    )
 
 
 def _pieces(request_for: Callable[[slice], Any], first: int, end: int) -> Iterator[Any]:
@@ -101,7 +105,7 @@ class Writer:
         return self._call("GetState", pb.GetStateRequest(), PATIENCE)
 
     def upload(self, item_ids: ArrayLike, embed: Embed) -> int:
-        """Adds items to the serving run and to a staged one, even one that comes meanwhile.
+        """Adds items to every model's serving and staged run, even one that comes meanwhile.
 
         Returns a position of the log by which all of that is durable.
         """
@@ -114,7 +118,7 @@ class Writer:
         return state.position
 
     def fill_gaps(self, embed: Embed) -> int:
-        """Gives the serving and the staged run what was added to any other run, and returns how many items.
+        """Gives each serving or staged run what was added to any other run, and returns how many items.
 
         Call it every few seconds. That ends a hold for `fresh-gap`, and makes up for a rollback.
         """
