@@ -54,3 +54,29 @@ Its row parser does, and that laxity no longer matters, because a swallowed row 
 
 Of three samples saved in 131 other ways, 113 read alike, 13 were refused with the cause, 5 had no ids, and none was misread.
 What no reader can see is a column that is called `item_id` and holds something else.
+
+## Attributes in other formats
+
+We saved two tables of attributes, one with lists, as 60 files with pandas, Polars, PyArrow, DuckDB and NumPy, and compared the indexes' digests.
+Before, 9 were read. Now 44 are, and none differently. The other 16 are refused with the remedy: JSON Lines, pickles, `.npy`, Arrow streams, columns between spaces, and CSV with lists in Python's or DuckDB's own notation.
+
+| Form | How it is read | What went wrong first |
+|---|---|---|
+| Feather | One more kind of part behind `Table`, so vectors and histories gain it too | Polars saves categories as a dictionary of string views, which Arrow 24 cannot cast. |
+| A range index of pandas | From the metadata, as a column, if it has a name and counts the part's rows | |
+| fastparquet's lists | Arrow's JSON parser, with each possible type in turn | |
+
+A named range index is now a column like a stored one. So it is an attribute, and a rival of an id column that is not named for the items.
+
+CSV has no types. These were weighed, and only the last was built:
+
+| Option | Verdict |
+|---|---|
+| Go on refusing it | A spreadsheet of new age ratings is the plainest input to `items set`. |
+| Arrow's inference | It takes `NA`, which is Namibia, for a null if it takes empty cells so, `007` for 7, and `['DE']` for a string that passes `none_of: ["DE"]`. |
+| A flag with each column's type | Nobody would need it in `items add` or `items set`, where the cluster knows them. A pipeline that can state types can write Parquet. |
+| **The cluster's type, or else the one that all cells have, and a refusal for any doubt** | Chosen. A column is text only if no cell looks like a number or a list. |
+
+Of 77 variants of one CSV file, 26 read alike, 24 were refused with their cause, and 17 had a value changed on purpose. Of the other ten, seven changed a string's bytes or the columns.
+One added `.0` to an integer of 19 digits, which then lost some in silence, and is now refused. A date with its month's name is still text, and a spreadsheet's serial date an integer. The build prints each type.
+No reader can tell that a CSV file was cut off in its last cell or at the end of a line.

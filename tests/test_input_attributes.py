@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyarrow import feather
 
 from harness import program
 
@@ -135,7 +136,8 @@ def test_one_table_may_hold_the_vectors_too(tmp_path):
         ({"item_id": IDS}, "no attribute"),
         ({"creator": IDS}, "item_id is not among its columns (creator)"),
         ({"item_id": IDS, "a": [[0.5]] * 4}, "column a is list<element: double>"),
-        ({"item_id": IDS, "a": pa.array(['["DE"]'] * 4, pa.json_())}, "column a is JSON"),
+        ({"item_id": IDS, "a": pa.array(['{"DE": 1}'] * 4, pa.json_())}, "column a is JSON"),
+        ({"item_id": IDS, "a": pa.array(["[1],[2]", "[3", "4]", "[]"], pa.json_())}, "column a is JSON"),
         ({"item_id": IDS, "a": [{"b": 1}] * 4}, "column a is struct"),
         ({"item_id": IDS, "a": [b"\xff"] * 4}, "column a cannot be read as a string"),
         ({"item_id": IDS, "a": [Decimal(2**70)] * 4}, "column a cannot be read as an int64"),
@@ -164,6 +166,79 @@ def test_parts_that_disagree_are_refused(tmp_path, name, columns, message):
     assert message in build(tmp_path, tmp_path / "parts").stderr
 
 
-def test_another_format_is_refused(tmp_path):
-    (tmp_path / "a.csv").write_text("item_id,a\n0,1\n")
-    assert "a.csv is not Parquet" in build(tmp_path, tmp_path / "a.csv").stderr
+def test_feather_reads_as_parquet_does(tmp_path):
+    categories = pa.DictionaryArray.from_arrays([0, None, 1, 0], pa.array(["de", "é"], pa.string_view()))
+    vectors, lists = np.eye(4).tolist(), [[1, 2], [], None, [3]]
+    path = tmp_path / "items.feather"
+    table = pa.table({"lang": categories, "embedding": vectors, "item_id": IDS, "tags": lists})
+    feather.write_feather(table, path, chunksize=3)
+    assert stored(tmp_path, build(tmp_path, path, "--vectors", path)) == {
+        "lang": ("STRING", [text("de"), [], text("é"), text("de")]),
+        "tags": ("INT64S", [[1, 2], [], [], [3]]),
+    }
+    path.write_bytes(path.read_bytes()[:-20])
+    assert "cannot read it as Feather" in build(tmp_path, path).stderr
+
+
+def test_fastparquets_json_lists_are_lists(tmp_path):
+    lists = {"regions": ["[]", None, '["DE", "]\\""]', "null"], "tags": [None, "[]", "[1, null]", "[-2]"]}
+    table = pa.table({"item_id": IDS} | {name: pa.array(cells, pa.json_()) for name, cells in lists.items()})
+    pq.write_table(table, tmp_path / "a.parquet", row_group_size=2)
+    assert stored(tmp_path, build(tmp_path, tmp_path / "a.parquet")) == {
+        "regions": ("STRINGS", [[], [], text("DE", ']"'), []]),
+        "tags": ("INT64S", [[], [], [1], [-2]]),
+    }
+
+
+@pytest.mark.parametrize("write", [pq.write_table, feather.write_feather])
+def test_a_range_index_of_pandas_is_the_ids_only_while_it_fits_the_rows(tmp_path, write):
+    ids, path = [2**60 + 9, 2**60 + 6, 2**60 + 3], tmp_path / "table"
+    index = {"kind": "range", "name": "item_id", "start": ids[0], "stop": 2**60 + 1, "step": -3}
+    table = pa.table({"a": [5, 6, 7]}, metadata={"pandas": json.dumps({"index_columns": [index]})})
+    write(table, path, **{"row_group_size" if write is pq.write_table else "chunksize": 2})
+    assert stored(tmp_path, build(tmp_path, path, ids=ids), ids) == {"a": ("INT64", [[5], [6], [7]])}
+    write(table.slice(1), path)
+    assert "save it after reset_index()" in build(tmp_path, path, ids=ids).stderr
+
+
+def test_csv_has_the_types_that_its_cells_leave_no_doubt_of(tmp_path):
+    (tmp_path / "a.csv").write_text(
+        "\ufeff;item_id;region;creator;score;ok;at;tags\r\n"
+        f'0;77;NA;{2**60 + 1};0.5;True;2027-01-08 13:00:00.5+01:00;"[""a"", ""b""]"\r\n'
+        '1;-1;"D;E";;3;false;;\r\n'
+        ";;;;;;;\r\n"
+    )
+    assert stored(tmp_path, build(tmp_path, tmp_path / "a.csv"), [77, -1]) == {
+        "region": ("STRING", [text("NA"), text("D;E")]),
+        "creator": ("INT64", [[2**60 + 1], []]),
+        "score": ("FLOAT", [[0.5], [3]]),
+        "ok": ("INT64", [[1], [0]]),
+        "at": ("FLOAT", [[NOON.timestamp()], []]),
+        "tags": ("STRINGS", [text("a", "b"), []]),
+    }
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (b"item_id,a\n0,[]\n77,['DE']", "line 3: \"['DE']\" in column a is no list"),
+        (b"item_id,a\n0,12\n\n77,PG", 'line 4: "PG" in column a should be a number'),
+        (b"item_id;a\n0;0,5", 'line 2: "0,5" in column a should be a number'),
+        (b"item_id,a\n0,01/02/2027", "should be a number or a time"),
+        (b"item_id,a\n0,007", "would lose digits"),
+        (b"item_id,a\n0,9007199254740993.0", "would lose digits"),
+        (b"item_id,a\n0,DE\n77,NULL", "could be text or no value"),
+        (b"item_id,a\n0,\xe9", "is not UTF-8"),
+        (b"item_id,a\n0,DE,FR", "line 2 has 3 cells"),
+        (b'item_id,a\n0,"DE\n77,FR"', "could hide a row"),
+        (b"item_id,a\n1.2E+18,DE", "may have lost digits"),
+        (b"Report,\nitem_id,a\n0,1", "line 1 has no cell item_id"),
+        (b"item_id,a\n", "holds no rows"),
+        (b'{"item_id": 0, "a": 1}', "it is JSON"),
+        (b"\x93NUMPY\x01\x00", "attributes are Parquet, Feather or CSV"),
+    ],
+)
+def test_text_that_could_be_misread_is_refused(tmp_path, content, message):
+    (tmp_path / "a.csv").write_bytes(content)
+    result = build(tmp_path, tmp_path / "a.csv")
+    assert (result.returncode, message in result.stderr) == (1, True), result.stderr

@@ -11,7 +11,7 @@
 
 **Test.** `AttributeFile.*`, which all failed before.
 
-**Left as it is.** CSV, Feather and fastparquet's JSON lists are refused with their cause, and so are ids that pandas keeps only as a range.
+**Left for later.** CSV, Feather, fastparquet's JSON lists and ids that pandas keeps only as a range were refused with their cause. They are [read now](../input-files.md#attributes-in-other-formats).
 pandas saves integers with gaps as floats, which made five long creator ids one. `items add` and `items set` refuse that. `index build` cannot tell them from real floats, so it prints the type, and a request that lists or caps them is refused.
 
 122 variants of the seals, the holdout, filtered requests and `explain`'s request showed no misreading. Neither did those requests as four libraries save them.

@@ -135,7 +135,7 @@ const Command kIndex(20, [](CLI::App& app) {
   const auto local = [](const std::string& value) { return IsS3Url(value) ? "must be local" : ""; };
   build
       .add_option("--vectors", arguments->files.vectors,
-                  "A .npy file, or a Parquet file or directory, local or at s3://bucket/key")
+                  "A .npy file, or a Parquet or Feather file or directory, local or at s3://bucket/key")
       ->required()
       ->check(input);
   build
@@ -144,7 +144,8 @@ const Command kIndex(20, [](CLI::App& app) {
       ->check(input);
   build
       .add_option("--attributes", arguments->attributes,
-                  "Parquet with item_id, and a column for each attribute that requests filter or cap by")
+                  "Parquet, Feather or CSV with item_id, and a column for each attribute that requests "
+                  "filter or cap by")
       ->check(input);
   build.add_option("--vector-column", arguments->files.vector_column, "In Parquet, if several could be it");
   build.add_option("--id-column", arguments->files.id_column, "In Parquet, if several could be it");

@@ -62,7 +62,7 @@ std::string CheckInput(const std::string& value) { return IsS3Url(value) ? "" : 
 void DefineSet(CLI::App& set) {
   const auto options = std::make_shared<SetItemsOptions>();
   set.add_option("--attributes", options->attributes,
-                 "Parquet with item_id and the columns to change; a null clears a value")
+                 "Parquet, Feather or CSV with item_id and the columns to change; a null clears a value")
       ->required()
       ->check(CheckInput);
   set.add_option("--id-column", options->id_column, "If the ids' column has another name");
@@ -80,14 +80,15 @@ void DefineSet(CLI::App& set) {
 void DefineAdd(CLI::App& add) {
   const auto options = std::make_shared<AddItemsOptions>();
   add.add_option("--vectors", options->files.vectors,
-                 "A .npy file, or a Parquet file or directory, local or at s3://bucket/key")
+                 "A .npy file, or a Parquet or Feather file or directory, local or at s3://bucket/key")
       ->required()
       ->check(CheckInput);
   add.add_option("--ids", options->files.ids, "The same for the ids, unless they are in the vectors' Parquet")
       ->check(CheckInput);
   add.add_option("--vector-column", options->files.vector_column, "In Parquet, if several could be it");
   add.add_option("--id-column", options->files.id_column, "In Parquet, if several could be it");
-  add.add_option("--attributes", options->attributes, "Parquet with item_id and a column for each attribute")
+  add.add_option("--attributes", options->attributes,
+                 "Parquet, Feather or CSV with item_id and a column for each attribute")
       ->check(CheckInput);
   add.add_option("--training-run", options->training_run,
                  "The run that made the vectors: staged, serving or a rollback target")

@@ -3,8 +3,10 @@
 #include <arrow/array.h>
 #include <arrow/compute/cast.h>
 #include <arrow/extension_type.h>
+#include <arrow/json/from_string.h>
 #include <arrow/type.h>
 #include <arrow/type_traits.h>
+#include <re2/re2.h>
 
 #include <array>
 #include <cmath>
@@ -13,7 +15,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_format.h"
 #include "commands/input/ids.h"
-#include "commands/input/parquet_table.h"
+#include "commands/input/table.h"
 
 namespace genpin {
 namespace {
@@ -55,8 +57,7 @@ ArrayPtr Cast(const ArrayPtr& array, const std::shared_ptr<arrow::DataType>& to,
 ArrayPtr Plain(const ArrayPtr& array) {
   if (array->type_id() == arrow::Type::EXTENSION)
     return static_cast<const arrow::ExtensionArray&>(*array).storage();
-  if (array->type_id() != arrow::Type::DICTIONARY) return array;
-  return Cast(array, static_cast<const arrow::DictionaryType&>(*array->type()).value_type());
+  return WithoutDictionary(array);
 }
 
 template <typename Array, typename Convert>
@@ -124,14 +125,26 @@ Cells Scalars(const ArrayPtr& stored, pb::Attribute::Type type) {
 
 }  // namespace
 
-absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field) {
-  // As a string, ["DE"] would pass a none_of for DE.
-  if (const auto* extension = dynamic_cast<const arrow::ExtensionType*>(field.type().get());
-      extension != nullptr && extension->extension_name() == "arrow.json") {
-    return absl::InvalidArgumentError(
-        absl::StrCat("column ", field.name(),
-                     " is JSON, as fastparquet saves lists; save it with engine=\"pyarrow\", or drop it"));
+ArrayPtr ParseJsonLists(const ArrayPtr& cells) {
+  const auto texts =
+      std::static_pointer_cast<arrow::LargeStringArray>(Cast(Plain(cells), arrow::large_utf8()));
+  // Also keeps a cell from ending its neighbour's list, and from nesting too deep for the parser.
+  static const LazyRE2 kFlat = {R"(\s*(null|\[("(\\.|[^"\\])*"|[^][{"])*\])\s*)"};
+  std::string all = "[";
+  for (const std::optional<std::string_view> text : *texts) {
+    if (text && !RE2::FullMatch(*text, *kFlat)) return nullptr;
+    absl::StrAppend(&all, all.size() > 1 ? "," : "", text.value_or("null"));
   }
+  all += ']';
+  for (const auto& member : {arrow::null(), arrow::int64(), arrow::uint64(), arrow::large_utf8()}) {
+    if (const auto lists = arrow::json::ArrayFromJSONString(arrow::large_list(member), all); lists.ok())
+      return *lists;
+  }
+  return nullptr;
+}
+
+absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field) {
+  if (IsJson(*field.type())) return std::nullopt;
   const arrow::DataType& outer = Plain(*field.type());
   const arrow::DataType& inner = IsList(outer) ? Plain(*outer.field(0)->type()) : outer;
   if (inner.id() == arrow::Type::NA) return std::nullopt;
@@ -164,7 +177,8 @@ bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted) {
 }
 
 std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, std::span<uint32_t> counts) {
-  ArrayPtr members = Plain(cells);
+  ArrayPtr members = IsJson(*cells->type()) ? ParseJsonLists(cells) : Plain(cells);
+  if (members == nullptr) throw std::invalid_argument("its JSON is not lists");
   std::shared_ptr<arrow::LargeListArray> lists;
   if (IsList(*members->type())) {
     lists = std::static_pointer_cast<arrow::LargeListArray>(

@@ -13,8 +13,12 @@
 
 namespace genpin {
 
+// Null unless the texts are all lists of strings, or all lists of integers.
+std::shared_ptr<arrow::Array> ParseJsonLists(const std::shared_ptr<arrow::Array>& cells);
+
 // Booleans, and decimals without a fraction, are int64s. Times, dates and durations are floats, in seconds.
-// Null for a column of no type, as writers save one that has only nulls or empty lists.
+// Null for a column of no type, as writers save one that has only nulls or empty lists, and for JSON, whose
+// type only its cells tell.
 absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field);
 
 // The one of that name, or else the only one that differs from it in case and separators, as a warehouse's

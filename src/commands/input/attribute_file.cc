@@ -17,12 +17,14 @@
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/input/attribute_cells.h"
+#include "commands/input/csv_attributes.h"
 #include "commands/input/file_stamp.h"
 #include "commands/input/ids.h"
 #include "commands/input/item_columns.h"
-#include "commands/input/parquet_items.h"
-#include "commands/input/parquet_parts.h"
 #include "commands/input/partition_columns.h"
+#include "commands/input/table_files.h"
+#include "commands/input/table_items.h"
+#include "commands/input/text_file.h"
 #include "hwy/contrib/sort/vqsort.h"
 #include "search/format/limits.h"
 
@@ -44,6 +46,7 @@ class Layout {
       if (!names.insert(field->name()).second)
         return absl::InvalidArgumentError(
             absl::StrCat("two columns are named ", field->name(), "; drop one"));
+      if (IsJson(*field->type())) json_.insert(field->name());
       RETURN_IF_ERROR(Add(*field));
     }
     names.insert(id_column_);
@@ -62,6 +65,23 @@ class Layout {
     return absl::InvalidArgumentError(
         absl::StrFormat("column %s is %s, but %s it is %s; cast it", field.name(), TypeName(*stored),
                         known ? "in the cluster" : "in an earlier part", TypeName(*type)));
+  }
+
+  absl::Status AddJsonCells(const Table& table) {
+    absl::Mutex mutex;
+    for (const std::string& name : json_) {
+      RETURN_IF_ERROR(table.Only(name).VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
+        if (!IsJson(*batch.column(0)->type())) return absl::OkStatus();
+        const std::shared_ptr<arrow::Array> lists = ParseJsonLists(batch.column(0));
+        const absl::MutexLock lock(mutex);
+        if (lists != nullptr) return Add(arrow::Field(name, lists->type()));
+        return absl::InvalidArgumentError(
+            absl::StrFormat("column %s is JSON, and rows %d to %d are not all lists of strings or of "
+                            "integers; convert or drop it",
+                            name, first, first + batch.num_rows() - 1));
+      }));
+    }
+    return absl::OkStatus();
   }
 
   const std::string& id_column() const { return id_column_; }
@@ -88,6 +108,7 @@ class Layout {
 
   const AttributeFile::Options& options_;
   std::string id_column_;
+  std::set<std::string> json_;  // columns
   std::map<std::string, std::optional<pb::Attribute>> types_;
 };
 
@@ -138,8 +159,8 @@ class ColumnReader {
   std::map<size_t, std::vector<Value>> batches_ ABSL_GUARDED_BY(mutex_);
 };
 
-absl::StatusOr<std::vector<Column>> ReadColumns(const ParquetTable& table,
-                                                const arrow::RecordBatch& partitions, const Schema& schema) {
+absl::StatusOr<std::vector<Column>> ReadColumns(const Table& table, const arrow::RecordBatch& partitions,
+                                                const Schema& schema) {
   std::vector<std::unique_ptr<ColumnReader>> readers;
   for (const pb::Attribute& attribute : schema)
     readers.push_back(std::make_unique<ColumnReader>(attribute, table.rows()));
@@ -163,6 +184,16 @@ absl::StatusOr<std::vector<Column>> ReadColumns(const ParquetTable& table,
     return absl::OkStatus();
   }));
   return columns;
+}
+
+absl::StatusOr<Table> OpenAnyFormat(const Path& path, const AttributeFile::Options& options,
+                                    Table::Choose choose) {
+  if (IsTable(path)) return Table::Open(path, choose);
+  absl::StatusOr<std::string> text = ReadText(path);
+  RETURN_IF_ERROR(Annotate(text.status(), "attributes are Parquet, Feather or CSV"));
+  const auto rows = ParseCsvAttributes(*std::move(text), options.id_column, options.known);
+  RETURN_IF_ERROR(Annotate(rows.status(), path.string()));
+  return Table::Of(path, *rows, choose);
 }
 
 // Each id in `hi` with its row in `lo`, in the order of the ids' bits.
@@ -190,17 +221,12 @@ absl::StatusOr<std::vector<uint32_t>> RowsById(std::span<const int64_t> ids) {
 }  // namespace
 
 absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Options& options) {
-  if (!IsParquet(path)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat(path.string(),
-                     " is not Parquet; save the attributes as Parquet, with item_id and a column for each"));
-  }
   if (!options.holds_vectors) RETURN_IF_ERROR(CheckLooksFinished(path));
   AttributeFile file;
   file.path_ = path;
   RETURN_IF_ERROR(ReadUnchanged({&path, 1}, [&]() -> absl::Status {
     Layout layout(options);
-    ASSIGN_OR_RETURN(const ParquetTable table, ParquetTable::Open(path, [&](const arrow::Schema& part) {
+    ASSIGN_OR_RETURN(const Table table, OpenAnyFormat(path, options, [&](const arrow::Schema& part) {
                        return layout.AddPart(part);
                      }));
     ASSIGN_OR_RETURN(const auto partitions, PartitionColumns(path, table.part_files(), options.known));
@@ -208,6 +234,7 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
       if (std::ranges::find(table.columns(), field->name()) == table.columns().end())
         RETURN_IF_ERROR(Annotate(layout.Add(*field), path.string()));
     }
+    RETURN_IF_ERROR(layout.AddJsonCells(table));
     Schema& schema = file.attributes_.schema;
     for (const auto& [name, type] : layout.types()) {
       if (!type) file.untyped_.push_back(name);
@@ -219,8 +246,7 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
           absl::StrCat(path.string(), schema.empty() ? " has no attribute with a value, but only ids"
                                                      : " has too many rows"));
     }
-    ASSIGN_OR_RETURN(const ParquetTable id_table, OpenParquetIds(path, layout.id_column()));
-    ASSIGN_OR_RETURN(ItemIds ids, ReadParquetIds(id_table));
+    ASSIGN_OR_RETURN(ItemIds ids, ReadTableIds(table.Only(layout.id_column())));
     file.ids_ = std::move(ids.values);
     absl::StatusOr<std::vector<uint32_t>> by_id = RowsById(file.ids_);
     RETURN_IF_ERROR(Annotate(by_id.status(), path.string()));

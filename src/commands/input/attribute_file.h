@@ -1,4 +1,4 @@
-// Items' attributes in a Parquet file or directory: `item_id`, and a column for each attribute.
+// Items' attributes in a table or in CSV: `item_id`, and a column for each attribute.
 #pragma once
 
 #include <cstdint>

@@ -8,6 +8,8 @@
 #include <parquet/arrow/writer.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "absl/log/check.h"
 #include "absl/strings/str_cat.h"
 
@@ -65,6 +67,24 @@ TEST(AttributeFile, AColumnInOtherLettersIsTheClustersAttribute) {
   EXPECT_THAT(ValuesOf("age_rating", Read("", "age_rating", pb::Attribute::FLOAT)),
               ElementsAre(FloatValue(12)));
   EXPECT_THAT(Read("age_rating=6", "age_rating").status().message(), HasSubstr("two attributes are named"));
+}
+
+TEST(AttributeFile, CsvTakesTheClustersType) {
+  const auto read = [](std::string_view cell, pb::Attribute::Type type, bool list = false) {
+    const Path path = absl::StrCat(testing::TempDir(), "attributes", getpid(), ".csv");
+    std::ofstream(path) << "item_id,A\n1," << cell;
+    AttributeFile::Options options;
+    options.known.Add()->set_name("a");
+    options.known[0].set_type(type);
+    options.known[0].set_list(list);
+    auto file = AttributeFile::Read(path, options);
+    std::filesystem::remove(path);
+    return file;
+  };
+  EXPECT_THAT(ValuesOf("a", read("007", pb::Attribute::STRING)), ElementsAre(StringValue("007")));
+  EXPECT_THAT(ValuesOf("a", read("18.0", pb::Attribute::INT64)), ElementsAre(18));
+  EXPECT_THAT(ValuesOf("a", read("", pb::Attribute::STRING, true)), IsEmpty());
+  EXPECT_THAT(read("DE FR", pb::Attribute::STRING, true).status().message(), HasSubstr("is no list"));
 }
 
 }  // namespace

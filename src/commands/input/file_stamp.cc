@@ -8,7 +8,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
-#include "commands/input/parquet_parts.h"
+#include "commands/input/table_files.h"
 
 namespace genpin {
 
@@ -23,7 +23,7 @@ namespace {
 absl::StatusOr<std::map<Path, FileStamp>> StampsOf(std::span<const Path> paths) {
   std::map<Path, FileStamp> stamps;
   for (const Path& path : paths) {
-    ASSIGN_OR_RETURN(const std::vector<Path> parts, ListParquetParts(path));
+    ASSIGN_OR_RETURN(const std::vector<Path> parts, ListParts(path));
     for (const Path& part : parts) {
       ASSIGN_OR_RETURN(const File file, File::Open(part, O_RDONLY));
       ASSIGN_OR_RETURN(stamps[part], StampOf(file));

@@ -3,7 +3,6 @@
 #include <arrow/extension/fixed_shape_tensor.h>
 #include <arrow/type.h>
 #include <arrow/type_traits.h>
-#include <arrow/util/key_value_metadata.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -12,7 +11,7 @@
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "commands/input/ids.h"
-#include "commands/input/parquet_table.h"
+#include "commands/input/table.h"
 
 namespace genpin {
 namespace {
@@ -53,14 +52,6 @@ bool MayBeVectors(const arrow::Field& field) {
   return IsListOfFloats(*field.type()) || RE2::FullMatch(PlainName(field.name()), *kUsual);
 }
 
-// pandas stores no column for an index of evenly spaced numbers. Returns the name of such an index, if any.
-std::string UnstoredIndex(const arrow::Schema& schema) {
-  static const LazyRE2 kRange = {R"re("kind":\s*"range",\s*"name":\s*"([^"]+)")re"};
-  std::string name;
-  if (schema.HasMetadata()) RE2::PartialMatch(schema.metadata()->Get("pandas").ValueOr(""), *kRange, &name);
-  return name;
-}
-
 std::vector<size_t> Where(const arrow::Schema& schema, absl::FunctionRef<bool(const arrow::Field&)> matches) {
   std::vector<size_t> found;
   for (size_t i = 0; i < schema.fields().size(); ++i) {
@@ -91,7 +82,7 @@ absl::StatusOr<std::string> TheOnly(const std::vector<size_t>& found, const arro
 absl::StatusOr<std::string> ChooseIdColumn(const arrow::Schema& schema, const std::string& wanted) {
   constexpr Role kRole{"ids", "--id-column", "whole numbers", HoldsIds};
   std::vector<std::string> names = schema.field_names();
-  const std::string index = UnstoredIndex(schema);
+  const std::string index = RangeIndex::Of(schema).value_or(RangeIndex()).name;  // one that does not fit
   if (!index.empty()) names.push_back(index);
   std::vector<size_t> found = FindIdColumns(names, wanted);
   if (!index.empty() && (found.empty() ? wanted.empty() : found.back() == names.size() - 1)) {

@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "commands/input/ids.h"
 #include "commands/input/item_columns.h"
-#include "commands/input/parquet_parts.h"
+#include "commands/input/table_files.h"
 #include "search/format/limits.h"
 
 namespace genpin {
@@ -19,22 +19,22 @@ namespace {
 struct ItemColumn {
   Path path;
   std::optional<NpyFile> npy;
-  std::optional<ParquetTable> parquet;
+  std::optional<Table> table;
   size_t dim = 1;
 
-  size_t rows() const { return npy ? npy->header().rows : parquet->rows(); }
+  size_t rows() const { return npy ? npy->header().rows : table->rows(); }
   std::string Name() const {
     if (npy) return path.string();
-    const size_t parts = parquet->part_rows().size();
-    return absl::StrCat("column ", parquet->columns()[0], " of ", path.string(),
+    const size_t parts = table->part_rows().size();
+    return absl::StrCat("column ", table->columns()[0], " of ", path.string(),
                         parts > 1 ? absl::StrCat(" (", parts, " parts)") : "");
   }
 };
 
 absl::StatusOr<ItemColumn> OpenIds(const Path& path, const std::string& name) {
   ItemColumn ids{path};
-  if (IsParquet(path)) {
-    ASSIGN_OR_RETURN(ids.parquet, OpenParquetIds(path, name));
+  if (IsTable(path)) {
+    ASSIGN_OR_RETURN(ids.table, OpenTableIds(path, name));
     return ids;
   }
   ASSIGN_OR_RETURN(ids.npy, NpyFile::Open(path));
@@ -50,9 +50,9 @@ absl::StatusOr<ItemColumn> OpenIds(const Path& path, const std::string& name) {
 
 absl::StatusOr<ItemColumn> OpenVectors(const Path& path, const std::string& name) {
   ItemColumn vectors{path};
-  if (IsParquet(path)) {
-    ASSIGN_OR_RETURN(vectors.parquet, OpenParquetVectors(path, name));
-    ASSIGN_OR_RETURN(vectors.dim, FirstVectorLength(*vectors.parquet));
+  if (IsTable(path)) {
+    ASSIGN_OR_RETURN(vectors.table, OpenTableVectors(path, name));
+    ASSIGN_OR_RETURN(vectors.dim, FirstVectorLength(*vectors.table));
     return vectors;
   }
   ASSIGN_OR_RETURN(vectors.npy, NpyFile::Open(path));
@@ -80,12 +80,12 @@ absl::Status CheckPairing(const ItemColumn& vectors, const ItemColumn& ids) {
         vectors.path.string(), vectors.rows(), ids.path.string(), ids.rows(),
         std::min(vectors.rows(), ids.rows()), vectors.rows() > ids.rows() ? "id" : "vector"));
   }
-  if (vectors.parquet && ids.parquet && vectors.parquet->part_rows() == ids.parquet->part_rows() &&
-      vectors.parquet->PartsByNumber() == ids.parquet->PartsByNumber()) {
+  if (vectors.table && ids.table && vectors.table->part_rows() == ids.table->part_rows() &&
+      vectors.table->PartsByNumber() == ids.table->PartsByNumber()) {
     return absl::OkStatus();
   }
   for (const ItemColumn* column : {&vectors, &ids}) {
-    if (!column->parquet || std::ranges::is_sorted(column->parquet->PartsByNumber())) continue;
+    if (!column->table || std::ranges::is_sorted(column->table->PartsByNumber())) continue;
     return absl::InvalidArgumentError(absl::StrCat(
         column->path.string(),
         " has parts that readers put in different orders, such as 10 before or after 2, so its rows cannot "
@@ -95,7 +95,7 @@ absl::Status CheckPairing(const ItemColumn& vectors, const ItemColumn& ids) {
 }
 
 absl::StatusOr<ItemIds> ReadIds(const ItemColumn& column) {
-  if (column.parquet) return ReadParquetIds(*column.parquet);
+  if (column.table) return ReadTableIds(*column.table);
   ItemIds ids{std::vector<int64_t>(column.rows())};
   RETURN_IF_ERROR(column.npy->Read(0, column.rows(), ids.values.data()));
   if (column.npy->header().kind == 'u') {
@@ -120,9 +120,9 @@ std::vector<std::string> ColumnsThatMayBeIds(const ItemColumn& vectors) {
   std::vector<std::string> names;
   const auto note = [&](const arrow::Schema& schema) {
     names = PossibleIdColumns(schema);
-    return vectors.parquet->columns();
+    return vectors.table->columns();
   };
-  ParquetTable::Open(vectors.path, note).IgnoreError();  // it has been opened so before
+  Table::Open(vectors.path, note).IgnoreError();  // it has been opened so before
   return names;
 }
 
@@ -140,7 +140,7 @@ absl::Status CheckOwnIds(const ItemColumn& vectors, const std::string& name, con
       absl::StrFormat("row %d has the id %d in %s, but %d in %s; leave out --ids, or drop that column if it "
                       "is not the items' id",
                       other - ids.begin(), *mine, column->Name(), *other, given.Name()));
-  if (NamesItems(column->parquet->columns()[0])) return differs;
+  if (NamesItems(column->table->columns()[0])) return differs;
   std::vector<int64_t> sorted = ids;
   std::ranges::sort(sorted);
   std::ranges::sort(own->values);
@@ -155,13 +155,13 @@ absl::StatusOr<std::unique_ptr<FileItems>> ReadItems(const ItemFiles& files, con
   RETURN_IF_ERROR(CheckPairing(vectors, id_column));
   ASSIGN_OR_RETURN(ItemIds ids, ReadIds(id_column));
   RETURN_IF_ERROR(CheckDistinct(id_column.path, ids.values));
-  if (vectors.parquet && vectors.path != id_column.path) {
+  if (vectors.table && vectors.path != id_column.path) {
     for (const std::string& name : ColumnsThatMayBeIds(vectors))
       RETURN_IF_ERROR(CheckOwnIds(vectors, name, id_column, ids.values));
   }
   std::string origin = absl::StrCat("ids from ", id_column.Name(), ", and vectors from ", vectors.Name());
-  if (vectors.parquet) {
-    ASSIGN_OR_RETURN(vectors.npy, SpillParquetVectors(*vectors.parquet, vectors.dim, spill));
+  if (vectors.table) {
+    ASSIGN_OR_RETURN(vectors.npy, SpillTableVectors(*vectors.table, vectors.dim, spill));
   }
   ASSIGN_OR_RETURN(const FileStamp stamp, StampOf(vectors.npy->file()));
   return std::make_unique<FileItems>(files.vectors, std::move(origin), *std::move(vectors.npy), stamp,
@@ -171,9 +171,9 @@ absl::StatusOr<std::unique_ptr<FileItems>> ReadItems(const ItemFiles& files, con
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<FileItems>> FileItems::Open(const ItemFiles& files, const Path& spill) {
-  if (files.ids.empty() && !IsParquet(files.vectors)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat(files.vectors.string(), " is not Parquet, so give the items' ids with --ids"));
+  if (files.ids.empty() && !IsTable(files.vectors)) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        files.vectors.string(), " is not Parquet or Feather, so give the items' ids with --ids"));
   }
   const std::array paths = {files.ids.empty() ? files.vectors : files.ids, files.vectors};
   std::unique_ptr<FileItems> items;

@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "commands/input/file_stamp.h"
 #include "commands/input/npy.h"
-#include "commands/input/parquet_items.h"
+#include "commands/input/table_items.h"
 #include "search/build/build.h"
 
 namespace genpin {

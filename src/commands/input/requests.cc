@@ -10,8 +10,8 @@
 #include "absl/strings/str_split.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
-#include "commands/input/parquet_parts.h"
-#include "commands/input/parquet_requests.h"
+#include "commands/input/table_files.h"
+#include "commands/input/table_requests.h"
 #include "commands/input/text_file.h"
 #include "io/json/read.h"
 
@@ -72,8 +72,8 @@ absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, const 
     if (kept.size() > most) kept.erase(std::prev(kept.end()));
     return absl::OkStatus();
   };
-  if (IsParquet(path)) {
-    RETURN_IF_ERROR(VisitParquetRequests(path, std::bind_front(take, "row")));
+  if (IsTable(path)) {
+    RETURN_IF_ERROR(VisitTableRequests(path, std::bind_front(take, "row")));
   } else {
     const std::string unit = NameOfText(path) + " line";
     RETURN_IF_ERROR(ReadTextInPieces(path, [&](std::string_view piece, size_t lines_before) {

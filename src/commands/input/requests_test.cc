@@ -1,5 +1,6 @@
 #include "commands/input/requests.h"
 
+#include <arrow/extension/json.h>
 #include <arrow/io/compressed.h>
 #include <arrow/io/memory.h>
 #include <arrow/json/from_string.h>
@@ -56,12 +57,15 @@ std::string Gzip(std::string_view text) {
 }
 
 // `rows` is a JSON array of objects.
+std::string Parquet(const arrow::Table& table) {
+  const auto sink = *arrow::io::BufferOutputStream::Create();
+  CHECK(parquet::arrow::WriteTable(table, arrow::default_memory_pool(), sink).ok());
+  return (*sink->Finish())->ToString();
+}
+
 std::string Parquet(const arrow::FieldVector& columns, std::string_view rows) {
   const auto array = *arrow::json::ArrayFromJSONString(arrow::struct_(columns), rows);
-  const auto table = *arrow::Table::FromRecordBatches({*arrow::RecordBatch::FromStructArray(array)});
-  const auto sink = *arrow::io::BufferOutputStream::Create();
-  CHECK(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), sink).ok());
-  return (*sink->Finish())->ToString();
+  return Parquet(**arrow::Table::FromRecordBatches({*arrow::RecordBatch::FromStructArray(array)}));
 }
 
 TEST(DrawRequests, DrawsFromAllOfALongFileAndChecksEveryLine) {
@@ -113,6 +117,16 @@ TEST(ReadRequests, TakesParquetWithTheSameFields) {
   EXPECT_THAT((*requests)[1].exclude_item_ids(), ElementsAre(9007199254740991));
   EXPECT_THAT((*requests)[1].features().at("hour").floats(), ElementsAre(3));
   EXPECT_THAT((*requests)[1].features().at("now").doubles(), ElementsAre(1790000000.1));
+}
+
+TEST(ReadRequests, TakesListsThatFastparquetHasSavedAsJson) {
+  const auto cells = arrow::ExtensionType::WrapArray(
+      arrow::extension::json(),
+      *arrow::json::ArrayFromJSONString(arrow::utf8(), R"(["[9007199254740993, -2]"])"));
+  const auto requests =
+      Read(Parquet(*arrow::Table::Make(arrow::schema({{"item_ids", cells->type()}}), {cells})));
+  ASSERT_TRUE(requests.ok()) << requests.status();
+  EXPECT_THAT(requests->at(0).item_ids(), ElementsAre(9007199254740993, -2));
 }
 
 TEST(ReadRequests, KeepsAFeatureOfParquetThatIsNotFinite) {

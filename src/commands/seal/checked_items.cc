@@ -5,7 +5,7 @@
 #include "absl/strings/str_join.h"
 #include "base/parallel_try.h"
 #include "commands/input/item_columns.h"
-#include "commands/input/parquet_parts.h"
+#include "commands/input/table_files.h"
 #include "commands/seal/seal_file.h"
 #include "genpin/internal/seal.pb.h"
 #include "rollout/manifest/row_tags.h"
@@ -41,7 +41,7 @@ absl::StatusOr<std::unique_ptr<CheckedItems>> CheckedItems::Open(const ItemFiles
   const Path path = std::filesystem::is_directory(files.vectors, ignored) ? files.vectors / "_seal.json"
                                                                           : SealBeside(files.vectors);
   ASSIGN_OR_RETURN(const std::optional<pb::ItemsSeal> seal, ReadSealFile<pb::ItemsSeal>(path));
-  const bool parquet = IsParquet(files.vectors);
+  const bool parquet = IsTable(files.vectors);
   const Path tags = parquet ? files.vectors : TagsBeside(files.vectors);
   const std::string place =
       absl::StrCat(parquet ? absl::StrCat("column ", kTagColumn, " of ") : "", tags.string());

@@ -1,4 +1,4 @@
-#include "commands/input/parquet_requests.h"
+#include "commands/input/table_requests.h"
 
 #include <arrow/array.h>
 #include <arrow/record_batch.h>
@@ -17,7 +17,7 @@
 #include "base/status.h"
 #include "base/text.h"
 #include "commands/input/ids.h"
-#include "commands/input/parquet_table.h"
+#include "commands/input/table.h"
 #include "genpin/v1/candidates.pb.h"
 #include "google/protobuf/wrappers.pb.h"
 
@@ -83,8 +83,10 @@ std::string Json(const arrow::Scalar& value, bool in_list) {
     PARQUET_ASSIGN_OR_THROW(const auto decoded, code->GetEncodedValue());
     return Json(*decoded);
   }
-  if (const auto* extension = dynamic_cast<const arrow::ExtensionScalar*>(&value))
-    return Json(*extension->value);
+  if (const auto* extension = dynamic_cast<const arrow::ExtensionScalar*>(&value)) {
+    if (!IsJson(*value.type)) return Json(*extension->value);
+    return std::string(static_cast<const arrow::BaseBinaryScalar&>(*extension->value).view());
+  }
   if (const auto* text = dynamic_cast<const arrow::BaseBinaryScalar*>(&value)) {
     return Quoted(ValidUtf8(text->view()));
   }
@@ -129,9 +131,9 @@ absl::StatusOr<std::vector<std::string>> RequestColumns(const arrow::Schema& sch
 
 }  // namespace
 
-absl::Status VisitParquetRequests(const Path& path,
-                                  absl::FunctionRef<absl::Status(size_t, std::string_view)> visit) {
-  ASSIGN_OR_RETURN(const ParquetTable table, ParquetTable::Open(path, RequestColumns));
+absl::Status VisitTableRequests(const Path& path,
+                                absl::FunctionRef<absl::Status(size_t, std::string_view)> visit) {
+  ASSIGN_OR_RETURN(const Table table, Table::Open(path, RequestColumns));
   return table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
     PARQUET_ASSIGN_OR_THROW(const auto objects, batch.ToStructArray());
     for (int64_t i = 0; i < objects->length(); ++i) RETURN_IF_ERROR(visit(first + i, Json(*At(*objects, i))));

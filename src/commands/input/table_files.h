@@ -1,4 +1,4 @@
-// The files of a Parquet directory.
+// The files of a table.
 #pragma once
 
 #include <vector>
@@ -8,11 +8,12 @@
 
 namespace genpin {
 
-// True for a directory, too.
-bool IsParquet(const Path& path);
+bool IsFeather(const Path& path);
+// Parquet, Feather or a directory.
+bool IsTable(const Path& path);
 
 // The data files at or under `path`, each once, in the order of their paths. Follows links.
-absl::StatusOr<std::vector<Path>> ListParquetParts(const Path& path);
+absl::StatusOr<std::vector<Path>> ListParts(const Path& path);
 
 // Refuses a directory whose names suggest that its writer has not finished, or that its rows depend on who
 // reads it. Any other path passes. This guess is only for rows without a seal, and misses a lost last part.

@@ -1,4 +1,4 @@
-#include "commands/input/parquet_parts.h"
+#include "commands/input/table_files.h"
 
 #include <fcntl.h>
 #include <re2/re2.h>
@@ -20,13 +20,15 @@ namespace fs = std::filesystem;
 // Of a table without partitions. The others have a dot before c000, and may be finished with no _SUCCESS.
 const LazyRE2 kSparkPart = {R"(part-\d+-[[:xdigit:]]{8}-[-[:xdigit:]]{27}-c\d+\..*)"};
 
-bool StartsAsParquet(const Path& path) {
+bool StartsWith(const Path& path, std::string_view magic) {
   std::error_code ignored;
   if (!fs::is_regular_file(path, ignored)) return false;  // a pipe can be opened only once
   const absl::StatusOr<File> file = File::Open(path, O_RDONLY);
-  std::string magic(4, '\0');
-  return file.ok() && file->Read(0, magic.data(), magic.size()).ok() && magic == "PAR1";
+  std::string start(magic.size(), '\0');
+  return file.ok() && file->Read(0, start.data(), start.size()).ok() && start == magic;
 }
+
+bool StartsAsTable(const Path& path) { return StartsWith(path, "PAR1") || IsFeather(path); }
 
 absl::Status CannotList(const fs::filesystem_error& error) {
   return absl::ErrnoToStatus(error.code().value(), absl::StrCat("cannot list ", error.path1().string()));
@@ -119,7 +121,7 @@ absl::Status CheckHidden(const Path& path, Listing& listing) {
     return absl::OkStatus();
   }
   const bool summary = path.filename() == "_metadata" || path.filename() == "_common_metadata";
-  if (summary || !StartsAsParquet(path)) return absl::OkStatus();
+  if (summary || !StartsAsTable(path)) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       path.string(),
       " is Parquet under a name that starts with _ or a dot, so its rows would be left out; if a job is "
@@ -185,16 +187,18 @@ absl::Status CheckNumbers(const Path& folder, const std::vector<Path>& parts) {
 
 }  // namespace
 
-bool IsParquet(const Path& path) {
+bool IsFeather(const Path& path) { return StartsWith(path, "ARROW1"); }
+
+bool IsTable(const Path& path) {
   std::error_code ignored;
-  return fs::is_directory(path, ignored) || StartsAsParquet(path);
+  return fs::is_directory(path, ignored) || StartsAsTable(path);
 }
 
-absl::StatusOr<std::vector<Path>> ListParquetParts(const Path& path) try {
+absl::StatusOr<std::vector<Path>> ListParts(const Path& path) try {
   Listing listing;
   RETURN_IF_ERROR(listing.Add(path));
   for (const Path& part : listing.parts) {
-    if (part == path || part.extension() != ".npy" || StartsAsParquet(part)) continue;
+    if (part == path || part.extension() != ".npy" || StartsAsTable(part)) continue;
     return absl::InvalidArgumentError(absl::StrCat("a directory is read as Parquet parts, and ",
                                                    part.string(),
                                                    " is none; give the path of each .npy file itself"));

@@ -1,4 +1,4 @@
-// The rows of a Parquet file, or of a directory of them.
+// The rows of a Parquet or Feather file, or of a directory of them.
 #pragma once
 
 #include <arrow/type_fwd.h>
@@ -11,11 +11,13 @@
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/file.h"
+#include "commands/input/range_index.h"
+#include "commands/input/table_part.h"
 
 namespace genpin {
 
 // An error in reading a part, or from a callback, gets the name of that part.
-class ParquetTable {
+class Table {
  public:
   // The names of the columns to read from a part that has this schema.
   using Choose = absl::FunctionRef<absl::StatusOr<std::vector<std::string>>(const arrow::Schema&)>;
@@ -23,7 +25,13 @@ class ParquetTable {
   using Visit = absl::FunctionRef<absl::Status(size_t first, const arrow::RecordBatch&)>;
 
   // Reads the footers alone. Refuses a table with no rows, and parts for which `choose` differs.
-  static absl::StatusOr<ParquetTable> Open(const Path& path, Choose choose);
+  static absl::StatusOr<Table> Open(const Path& path, Choose choose);
+  // For `rows` that have been read from `file` in another way.
+  static absl::StatusOr<Table> Of(const Path& file, const std::shared_ptr<arrow::RecordBatch>& rows,
+                                  Choose choose);
+
+  // The same rows, in one of the chosen columns.
+  Table Only(const std::string& column) const;
 
   size_t rows() const { return rows_; }
   const std::vector<std::string>& columns() const { return columns_; }
@@ -38,14 +46,20 @@ class ParquetTable {
   absl::Status VisitAll(Visit visit) const;
 
  private:
-  struct Group {
+  struct Source {
     Path file;
+    TablePart part;
+    std::optional<RangeIndex> index;  // which is read as a column
+    size_t first_row;
+  };
+  struct Group {
+    std::shared_ptr<const Source> source;
     int number;
     size_t first_row;
     size_t rows;
   };
 
-  absl::Status AddPart(const Path& file, Choose choose);
+  absl::Status AddPart(const Path& file, const TablePart& part, Choose choose);
   absl::Status CheckSummary(const Path& file) const;
   // Visits the group's first `rows` rows.
   absl::Status VisitGroup(const Group& group, size_t rows, Visit visit) const;
@@ -56,6 +70,12 @@ class ParquetTable {
   std::vector<Path> part_files_;
   size_t rows_ = 0;
 };
+
+// As fastparquet saves lists. Read as a string, ["DE"] would pass a none_of for DE.
+bool IsJson(const arrow::DataType& type);
+
+// The values of a categorical array. Any other is returned as it is. Throws if Arrow cannot do that.
+std::shared_ptr<arrow::Array> WithoutDictionary(const std::shared_ptr<arrow::Array>& array);
 
 // What an extension type, such as a tensor, is stored as. Any other array is returned as it is.
 const arrow::Array& StorageOf(const arrow::Array& array ABSL_ATTRIBUTE_LIFETIME_BOUND);

@@ -1,4 +1,4 @@
-#include "commands/input/parquet_items.h"
+#include "commands/input/table_items.h"
 
 #include <arrow/array.h>
 #include <arrow/compute/cast.h>
@@ -45,9 +45,7 @@ std::shared_ptr<arrow::Array> Widen(const std::shared_ptr<arrow::Array>& array) 
     PARQUET_ASSIGN_OR_THROW(auto result, arrow::compute::Cast(*array, to));
     return result;
   };
-  if (type.id() == arrow::Type::DICTIONARY) {
-    return Widen(cast(static_cast<const arrow::DictionaryType&>(type).value_type()));
-  }
+  if (type.id() == arrow::Type::DICTIONARY) return Widen(WithoutDictionary(array));
   if (arrow::is_decimal(type.id())) {
     return cast(arrow::decimal256(arrow::Decimal256Type::kMaxPrecision,
                                   static_cast<const arrow::DecimalType&>(type).scale()));
@@ -147,19 +145,18 @@ absl::Status DecodeVectors(const arrow::Array& array, size_t first, size_t dim, 
   });
 }
 
-absl::StatusOr<ParquetTable> OpenColumn(const Path& path, const std::string& wanted,
-                                        decltype(ChooseIdColumn) choose) {
-  return ParquetTable::Open(path,
-                            [&](const arrow::Schema& schema) -> absl::StatusOr<std::vector<std::string>> {
-                              ASSIGN_OR_RETURN(std::string name, choose(schema, wanted));
-                              return std::vector{std::move(name)};
-                            });
+absl::StatusOr<Table> OpenColumn(const Path& path, const std::string& wanted,
+                                 decltype(ChooseIdColumn) choose) {
+  return Table::Open(path, [&](const arrow::Schema& schema) -> absl::StatusOr<std::vector<std::string>> {
+    ASSIGN_OR_RETURN(std::string name, choose(schema, wanted));
+    return std::vector{std::move(name)};
+  });
 }
 
 // Titles and scores have types that ids can have too, so the first row decides.
 absl::Status CheckNoRival(const Path& path) {
   std::vector<std::string> possible;
-  ASSIGN_OR_RETURN(const ParquetTable table, ParquetTable::Open(path, [&](const arrow::Schema& schema) {
+  ASSIGN_OR_RETURN(const Table table, Table::Open(path, [&](const arrow::Schema& schema) {
                      if (possible.empty()) possible = PossibleIdColumns(schema);
                      return possible;
                    }));
@@ -187,17 +184,17 @@ absl::StatusOr<std::string> FindTagColumn(const Path& path) {
     }
     return std::vector<std::string>();
   };
-  RETURN_IF_ERROR(ParquetTable::Open(path, look).status());
+  RETURN_IF_ERROR(Table::Open(path, look).status());
   return found;
 }
 
-absl::StatusOr<ParquetTable> OpenParquetIds(const Path& path, const std::string& column) {
-  ASSIGN_OR_RETURN(ParquetTable table, OpenColumn(path, column, ChooseIdColumn));
+absl::StatusOr<Table> OpenTableIds(const Path& path, const std::string& column) {
+  ASSIGN_OR_RETURN(Table table, OpenColumn(path, column, ChooseIdColumn));
   if (column.empty() && !NamesItems(table.columns()[0])) RETURN_IF_ERROR(CheckNoRival(path));
   return table;
 }
 
-absl::StatusOr<ItemIds> ReadParquetIds(const ParquetTable& table) {
+absl::StatusOr<ItemIds> ReadTableIds(const Table& table) {
   std::vector<int64_t> ids(table.rows());
   std::atomic<size_t> wrapped = 0;
   RETURN_IF_ERROR(table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
@@ -206,11 +203,11 @@ absl::StatusOr<ItemIds> ReadParquetIds(const ParquetTable& table) {
   return ItemIds{std::move(ids), wrapped};
 }
 
-absl::StatusOr<ParquetTable> OpenParquetVectors(const Path& path, const std::string& column) {
+absl::StatusOr<Table> OpenTableVectors(const Path& path, const std::string& column) {
   return OpenColumn(path, column, ChooseVectorColumn);
 }
 
-absl::StatusOr<size_t> FirstVectorLength(const ParquetTable& table) {
+absl::StatusOr<size_t> FirstVectorLength(const Table& table) {
   size_t dim = 0;
   RETURN_IF_ERROR(table.VisitFirstRow([&](size_t, const arrow::RecordBatch& batch) {
     return AsLists(*batch.column(0), 0, [&](const auto& lists) {
@@ -221,7 +218,7 @@ absl::StatusOr<size_t> FirstVectorLength(const ParquetTable& table) {
   return dim;
 }
 
-absl::StatusOr<NpyFile> SpillParquetVectors(const ParquetTable& table, size_t dim, const Path& spill) {
+absl::StatusOr<NpyFile> SpillTableVectors(const Table& table, size_t dim, const Path& spill) {
   ASSIGN_OR_RETURN(File file, File::Open(spill, O_RDWR | O_CREAT | O_TRUNC));
   RETURN_IF_ERROR(table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
     std::vector<float> rows(batch.num_rows() * dim);

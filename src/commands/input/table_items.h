@@ -1,4 +1,4 @@
-// Item ids and vectors in Parquet, as Spark and pandas write them. An empty `column` means the obvious one.
+// Item ids and vectors in a table, as Spark and pandas write them. An empty `column` means the obvious one.
 #pragma once
 
 #include <cstdint>
@@ -8,7 +8,7 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "commands/input/npy.h"
-#include "commands/input/parquet_table.h"
+#include "commands/input/table.h"
 
 namespace genpin {
 
@@ -20,12 +20,12 @@ struct ItemIds {
 // The name of the tags' column as a part spells it, or "" if no part has one.
 absl::StatusOr<std::string> FindTagColumn(const Path& path);
 
-absl::StatusOr<ParquetTable> OpenParquetIds(const Path& path, const std::string& column);
-absl::StatusOr<ItemIds> ReadParquetIds(const ParquetTable& table);
+absl::StatusOr<Table> OpenTableIds(const Path& path, const std::string& column);
+absl::StatusOr<ItemIds> ReadTableIds(const Table& table);
 
-absl::StatusOr<ParquetTable> OpenParquetVectors(const Path& path, const std::string& column);
-absl::StatusOr<size_t> FirstVectorLength(const ParquetTable& table);
+absl::StatusOr<Table> OpenTableVectors(const Path& path, const std::string& column);
+absl::StatusOr<size_t> FirstVectorLength(const Table& table);
 // Decodes the vectors once into the file `spill`, since a build reads them often and in any order.
-absl::StatusOr<NpyFile> SpillParquetVectors(const ParquetTable& table, size_t dim, const Path& spill);
+absl::StatusOr<NpyFile> SpillTableVectors(const Table& table, size_t dim, const Path& spill);
 
 }  // namespace genpin
