@@ -179,3 +179,35 @@ It does not. These are trials of 12 s at 99187d37's S3 client on 0dacae38, with 
 
 The client did gain, though on other machines than before. The tower's upload took 3.5 s where it had taken 18, and the idle quarter had every shard ready in 52 s, where it had needed about 80.
 We ask for the ten preparing machines again a little later, and go on to the whole only if they are Zen 5.
+
+### The whole cluster, seed 5573109, at 0112fb60
+
+They were Zen 5, as were the other 276, and we replaced none. From empty disks the cluster was ready in 104 s. A trial of 8 s had a p99 of 37.0 ms and 0.62% late.
+
+**The run was sustained.** All 50,002,034 answers were complete, p99 was 33.0 ms and p99.9 was 56. The median window had 0.32% late, and the worst 0.71%. Of 10,780 answers that were checked by brute force, the worst had a recall of 0.99.
+[The manual](../docs/performance-hosts.md) has its row.
+
+- **Serving was no faster than in the run that missed,** which had 0.30% in its median window. What changed is that a load machine carried a 28th of the traffic, not a tenth. The most stolen one lost 21% of its time. With a margin of 0.29 points, another run could miss.
+- **The generators began 13 to 16 s later than planned.** We suppose that is because our script fetched the requests again. So `publish` began 7 s before the counted load, while it only read its own files. It staged at 43 s, the replica was killed at 88 s, and the acknowledgement came at 139 s. The full rate was offered for 246 s.
+- **The second generation was served faster.** 0.52% were late before staging, 0.44% during the loading, 0.53% in the 10 s after the kill, and 0.26% after the cutover. We do not know why.
+
+| Step of `publish` | Seconds | On the quarter, with one request in flight |
+|---|---|---|
+| Trying the tower, and checksums | 17 | 11 |
+| Checking the pair, reading the serving index, and the fit | 27 | 38 |
+| Uploading the tower | 6 | 18 |
+| From staging until every shard was ready somewhere | 61 | 83, and 125 on the whole |
+| Until every copy was ready | 22 | |
+| The trial and the fence | 13 | |
+
+The store gave 370 MB/s where its cap is 1,000, so the aim of 90 s would need a look at the rests between a reader's shards.
+
+What limits the tail is still the wait for a hedge. These are the ms of a gateway's slowest 1%.
+
+| Run | Gather | Plan and join | Until the hedge | Network | Replica | Merge |
+|---|---|---|---|---|---|---|
+| 40M, 0112fb60 | 2.6 | 2.8 | 11.7 | 6.4 | 4.4 | 0.2 |
+| 40M, 62285e4 | 2.2 | 3.5 | 12.6 | 5.2 | 5.6 | 0.3 |
+| 2M, e230597 | 0.7 | 1.6 | 5.8 | 4.9 | 3.7 | 0.2 |
+
+We did not try 768 cores at the full rate. At half of it they already had a p99 of 35 to 40 ms.

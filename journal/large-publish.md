@@ -38,3 +38,17 @@ The listed items follow the sample of that generation's own publish, where a who
 
 `publish` reads its own index three times: for checksums, for a sketch, and for the excerpt. On a machine with about 17 GB of cache for 21 GB, that took 26 s and then 36 s for the other two, since each pass
 evicted what it was about to need. The second now runs backward. They then took 8 and 19 s, but on a faster machine, so we do not know what that gains alone.
+
+## One request at a time
+
+The S3 client asked for 8 MiB, hashed and wrote it, and only then asked again. A reader so got 37 MB/s, and the tower's upload took 18 s.
+
+| Option | Outcome |
+|---|---|
+| More `--store-readers` | Not tried. It would help neither the tower's one reader nor `publish`. |
+| One request for the whole object, read as it comes | Not built. A reader that pauses for the rate cap would hold it open. |
+| The SDK's transfer manager | Not built. It knows nothing of our deadlines, nor of replies that a proxy made up. |
+| **Four requests in flight** | The upload took 3.5 to 6.5 s, and [the whole publish](forty-million.md) 147 s in place of 240. The store's turns and fronts had changed too. |
+
+Pieces are now 4 MiB, so that a reader holds about as much as before. Uploads that run at once share the four parts, since 16 of them already fill a link.
+We first copied objects in those pieces too, and S3 refused them: a part needs 5 MiB.
