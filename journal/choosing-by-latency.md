@@ -41,7 +41,7 @@ Latencies end up near each other, and not equal. A reader with a third of the ot
 
 ## On a cluster
 
-[performance-faults.md](../docs/performance-faults.md) has three runs. No earlier release was run beside them. In the third, the host began to steal time after the rate had been found, and 80% of that rate was then too much without any fault.
+[earlier-fault-figures.md](earlier-fault-figures.md) begins with three runs. No earlier release was run beside them. In the third, the host began to steal time after the rate had been found, and 80% of that rate was then too much without any fault.
 
 One run before [the hedges' budget](hedge-storms.md), on another machine at 13,400/s, had 94.3, 95.1 and 96.2% for a killed, paused and sick replica, and 99.77% or more for gateways, zones and towers.
 Its restarts failed altogether. We put that down to HAProxy's 100 calls at a time on one connection. They passed with 1,000 on each of three, on a later commit.

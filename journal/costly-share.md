@@ -8,7 +8,7 @@ The first, at d9bc4c2 and 20,500/s, missed eight of eleven rows with at most 1.2
 Its speed also drifted: p50 was 25 ms at 15,300/s, and 21 ms at 20,500/s two minutes later. Five replicas of six at 80% have 4% to spare, so that decides their rows.
 A paused and a sick replica had 86 and 95%, a killed and a paused gateway 98.4 and 0%, a paused zone 97% and a killed tower 90%. We suspected the window of overload control, and changed nothing.
 
-So each row now tells how long the machine stood still, and the median before the fault. In the second run it never stood for over 5 ms, and [every row that was played](../docs/performance-faults.md) held but one.
+So each row now tells how long the machine stood still, and the median before the fault. In the second run it never stood for over 5 ms, and [every row that was played](earlier-fault-figures.md) held but one.
 Beside 5% of the largest requests, 98.91% of the others were on time. That row had 97.3% in the first run, and 98.4% in the one quiet run before.
 
 ## The cause

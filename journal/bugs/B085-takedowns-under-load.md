@@ -50,6 +50,8 @@ The gain in latency is within the noise: in turn with d9bc4c2 on a busy machine,
 So it is open only where etcd shares cores that requests fill. They fill them because a user's next best items lie in the bulk of the catalog, and take a replica 3.7 ms in place of 1.
 Skipping tiles that are wholly taken down saved no visit. We also suspected that scanning threads yield too much to etcd. Taking turns each second, 3.3% were late as built, 2.0% if every yield was made up for, and 2.9% with no yields, which is noise.
 
+Three more runs with etcd on the serving cores had no refusal. In them 7, 20 and 18% took over 40 ms, and 0, 1 and 4% over 100 ms.
+
 **What remains.** With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). On c38bc63 it was 148 against 84, and 0.5%. A profile shows the cost in looking each hit up in the long list,
 which exactness needs. In a run at 7,000 requests/s, all 34 misses were in the first 50 ms of traffic, and the next 5 s had none. A count of work would show neither fault, so neither has an expected failure.
 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
