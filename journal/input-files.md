@@ -80,3 +80,17 @@ CSV has no types. These were weighed, and only the last was built:
 Of 77 variants of one CSV file, 26 read alike, 24 were refused with their cause, and 17 had a value changed on purpose. Of the other ten, seven changed a string's bytes or the columns.
 One added `.0` to an integer of 19 digits, which then lost some in silence, and is now refused. A date with its month's name is still text, and a spreadsheet's serial date an integer. The build prints each type.
 No reader can tell that a CSV file was cut off in its last cell or at the end of a line.
+
+A million rows of three attributes took 1.0 s as Parquet, 0.5 s as Feather, and 4.5 s as CSV, or 5.8 s with quoted strings. Each is one run on two busy cores. None of 300 Feather and fastparquet files with a changed byte crashed the build, but 132 were accepted: they have no checksums.
+
+The other inputs of 0.6.0 were saved in other ways too:
+
+| Input | Alike | Refused with the cause | Different, since a value was changed |
+|---|---|---|---|
+| `items set`, as CSV | 36 | 20 | 4 |
+| Sealed items for `items add`, by eight writers | 6 | 2: fastparquet's vectors, and CSV, whose error asks for a file of tags | |
+| The two seals | 26 | 14 | |
+| `--holdout` with filters, as JSON Lines | 23 | 8 | |
+| A request with a filter | 9 | 8 | 4 |
+
+Of twelve writers' files for `--holdout`, ten were accepted, and CSV and a JSON array were refused. `items set` refuses an extra column on purpose, since it may be a misspelt one. Routes have no file.

@@ -63,3 +63,4 @@ Only the last was built. `takedown lease --until T` is a change to the takedown 
 
 It is off until the first such command, since a lone cluster is better off serving through an outage of its controllers. With it, a source that is down for a whole lease stops both regions, so an alert comes five minutes before.
 A request costs one more comparison without a lease, and a call of `time` with one. Neither was measured.
+While a lease has run out, `takedown`, `items add`, `items set` and `route set` work, so a queue can catch up. `publish` waits for its live trial until the lease is renewed.

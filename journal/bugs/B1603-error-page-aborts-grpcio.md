@@ -16,5 +16,6 @@
 grpcio 1.60 did not abort in four runs, nor `get_many` in six.
 
 **What failed.** We guessed that gRPC's own retries were at fault. Without them it aborts too.
+We then meant to see whether `get` is safe as a streaming call, which is the same on the wire. But on two cores none of 78 runs aborted, the 26 of unary calls included, against HAProxy or a mock of it. So nothing was changed.
 
 **Until it is fixed there,** give a proxy's errors no body. A gateway sends no such page to a gRPC call.

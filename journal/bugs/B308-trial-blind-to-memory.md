@@ -1,6 +1,6 @@
 # B308: the trial passed a tower that the gateway had no memory to run
 
-**Found by** a model testing this round's fixes.
+**Found by** a model testing earlier fixes.
 
 **How it showed.** After the cutover every long history got `RESOURCE_EXHAUSTED`, on an idle gateway.
 

@@ -1,6 +1,6 @@
 # B309: a generation that did not fit took the serving one's memory
 
-**Found by** a model testing this round's fixes.
+**Found by** a model testing earlier fixes.
 
 **How it showed.** While a generation was held for memory, the serving tower refused histories that it had answered before.
 

@@ -1,6 +1,6 @@
 # B310: a lost serving tower was not loaded again behind a staged one
 
-**Found by** a model testing this round's fixes.
+**Found by** a model testing earlier fixes.
 
 **How it showed.** With a held generation loaded, one SIGKILL to the serving host made the gateway refuse everything until the hold ended.
 
