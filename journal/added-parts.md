@@ -32,6 +32,9 @@ The first column has lists of 1,024 in its last two rows, and all else lists of 
 
 A later build dealt the same 1.6M items at random, so the choice is on an edge there. The search alone then cost 1.26, 1.29, 1.34 and 1.41 times on 1, 4, 16 and 64 replicas. A second run gave 1.36 on 4, and 1.33 with merging at seven times.
 
+Two runs of 2,048 queries just before dbe737db, with merging at seven times, gave 1.25 and 1.24 on one replica, 1.28 and 1.27 on 4, 1.32 twice on 16, and 1.38 (one run) on 64.
+The parts had not changed. On 4 replicas, lists of 1,024 gave 1.29 against that 1.28, and merging all frozen parts into one 1.27, so neither was taken. Four fifths of the items already cost 0.93, and the added fifth 0.32 to 0.36.
+
 **Whole requests** also run the tower and cross the network. `bench/uploads.py` has two clusters of four replicas take 6,000 requests a second in turn, and counts all servers' CPU. The machine was crowded, and one cluster's figure varied from 810 to 1,480 µs.
 
 | Run | Times the cost of one index, in four turns | Over all four |
@@ -40,6 +43,8 @@ A later build dealt the same 1.6M items at random, so the choice is on an edge t
 | 2, on another export | 1.21, 1.05, 0.98, 0.90 | 1.01 |
 | 3 | 1.15, 1.20, 1.05, 1.06 | 1.10 |
 | 4, later, at 3,500 a second on three cores | 1.16, 1.08, 1.07, 1.08 | 1.10 |
+
+A run at a load average of 110 to 210 says little: both clusters answered only 640 to 1,820 a second, and twelve pairs had ratios from 1.01 to 2.26, with a median of 1.25.
 
 Replicas fill their spare time with shorter passes, so at a fixed rate these ratios may be too low. The search alone is the stricter figure.
 
@@ -54,4 +59,4 @@ Replicas fill their spare time with shorter passes, so at a fixed rate these rat
 
 ## What is left
 
-Parts could be dealt at random as the catalog is, which would save up to half of their cost.
+Parts could be dealt at random as the catalog is, which would save up to half of their cost. The proof would have to cover them, since a home shard follows from the id and not from the shuffle.
