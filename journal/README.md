@@ -53,6 +53,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [load-control](load-control.md) | When does a request start, wait, get hedged or get refused? |
 | [choosing-by-latency](choosing-by-latency.md) | How are replicas and gateways chosen? |
 | [hedge-storms](hedge-storms.md) | Why did hedges prolong a hiccup? |
+| [earlier-fault-figures](earlier-fault-figures.md) | What did faults near the peak cost at earlier commits? |
 | [fair-queue](fair-queue.md) | Who waits, and who is refused, under overload? |
 | [costly-share](costly-share.md) | How much of a replica do costly frames get? |
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
@@ -121,7 +122,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [sanitizers](sanitizers.md) | How do ASan and TSan work beside prebuilt libraries? |
 | [ci-time](ci-time.md) | Where does the time of the tests go? |
 | [layout](layout.md) | How are the sources and the manual divided? |
-| [manual](manual.md) | How was the manual made short again, and what stopped a newcomer? |
+| [manual](manual.md) | How was the manual shortened, why is it still longer than 0.5.0's, and what stopped a newcomer? |
 
 | Designs that are gone, last in 5724c97 | The question |
 |---|---|

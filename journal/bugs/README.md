@@ -47,9 +47,9 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
 | [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
 | [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller (open) (open) |
-| [B1624](B1624-an-old-disk-without-etcd-lacks-the-canary.md) | A gateway that returned with an old disk and without etcd refused a canary's callers (open) |
-| [B1627](B1627-a-cut-off-gateway-misses-the-opening.md) | A gateway that is cut off from etcd does not hear that a canary has opened (open) (open) |
-| [B1660](B1660-a-repeated-addition-dropped-attributes-in-silence.md) | A repeated addition dropped its attributes in silence (open for the gRPC service) |
+| [B1760](B1760-least-window.md) | An overloaded cluster that slowed down answered nearly everything late, fixed in part (open) (open in part) |
+| [B1761](B1761-costly-on-shared-cores.md) | On shared cores, 1% of costly requests make others late (open) (open) |
+| [B1824](B1824-a-relaying-gateway-lost-the-store.md) | A gateway that passed takedowns on, and then lost the store, refused all requests (open) (open) |
 
 ## Fixed
 
@@ -490,5 +490,14 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1621](B1621-route-set-returned-early.md) | `route set` returned while a gateway still went by the old shares |
 | [B1622](B1622-an-idle-model-seemed-to-refuse.md) | The status of an idle model said that every request was refused |
 | [B1623](B1623-look-up-takes-a-lagging-shard-for-an-empty-one.md) | A look-up took a lagging shard for one that lacks the item |
+| [B1624](B1624-an-old-disk-without-etcd-lacks-the-canary.md) | A gateway that returned with an old disk and without etcd refused a canary's callers |
 | [B1625](B1625-two-staged-models-waited-for-each-other.md) | A node fetched neither of two staged generations |
 | [B1626](B1626-cut-off-relays-delayed-the-log.md) | Replicas that were cut off from the store delayed the item log for the others |
+| [B1627](B1627-a-cut-off-gateway-misses-the-opening.md) | A gateway that was cut off from etcd did not hear that a canary had opened |
+| [B1660](B1660-a-repeated-addition-dropped-attributes-in-silence.md) | A repeated addition dropped its attributes in silence |
+| [B1780](B1780-a-restored-log-used-a-position-again.md) | An index from before a restore hid later additions |
+| [B1781](B1781-a-canary-after-recover-asked-for-an-upgrade.md) | Just after `recover`, `publish --canary` asked for an upgrade |
+| [B1820](B1820-a-change-that-a-shard-could-not-read-stopped-filters.md) | A change of attributes that one shard could not read stopped all filtered requests |
+| [B1821](B1821-a-route-passed-the-holds-for-filters.md) | `route set` passed the holds for attributes and required filters |
+| [B1822](B1822-uploads-reached-one-model.md) | The Python writer gave uploads to one model only |
+| [B1823](B1823-an-explanation-was-behind-its-position.md) | An explanation called an item unknown that the response's position covered |
