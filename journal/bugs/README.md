@@ -46,10 +46,10 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open without a canary) |
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
 | [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
-| [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller (open) (open) |
-| [B1760](B1760-least-window.md) | An overloaded cluster that slowed down answered nearly everything late, fixed in part (open) (open in part) |
-| [B1761](B1761-costly-on-shared-cores.md) | On shared cores, 1% of costly requests make others late (open) (open) |
-| [B1824](B1824-a-relaying-gateway-lost-the-store.md) | A gateway that passed takedowns on, and then lost the store, refused all requests (open) (open) |
+| [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller (open) |
+| [B1760](B1760-least-window.md) | An overloaded cluster that slowed down answered nearly everything late, fixed in part (open) |
+| [B1761](B1761-costly-on-shared-cores.md) | On shared cores, 1% of costly requests make others late (open) |
+| [B1824](B1824-a-relaying-gateway-lost-the-store.md) | A gateway that passed takedowns on, and then lost the store, refused all requests (open) |
 
 ## Fixed
 
