@@ -80,7 +80,7 @@ That cluster scans plain requests in passes of about 70, and seen lists in passe
 | At random | 133,370 | 19,837 | 0.995 | 50,393 | 1,167 |
 
 The independent record once saw a strict answer with a cap and two vectors lack its 200th item, which led the next by 1.8e-5 of its score. That keeps the floor, but strict bars should not lose one in 230,000 answers.
-In one process, 320,000 such searches with takedowns and exclusions were all exact. They had no added or changed items and no float16, and the cause is not known.
+In one process, 320,000 such searches with takedowns and exclusions were all exact. They had no added or changed items and no float16. The cause was in the record's judge ([B1720](bugs/B1720-the-judge-made-other-vectors.md)).
 
 ## Next
 

@@ -48,6 +48,5 @@ B1624 and B1627 were not fixed. The manual now excepts them, and so does the che
 - B1625 and B1626 broke no check. They were leads, refusals with no cause, and showed only once a failed replica no longer excused every refusal.
 - The checker took the documented retry under `--if-serving` for a reused id.
 - Additions stalled for about 15 s after a restart of SeaweedFS. The recorder now waits for a create-only write before it calls that fault over.
-- Unexplained: one answer of an index in runs lacked its 200th item, of score 0.7013638, and had one of 0.7013509 (seed 74, a cap of 1, two vectors, float16). That is within the promise.
-  39,072 such requests without takedowns or additions lacked nothing beyond rounding.
+- One answer of seed 74 seemed to lack its 200th item. The judge had made slightly other vectors than the player ([B1720](bugs/B1720-the-judge-made-other-vectors.md)).
 - On full cores, an `items set` can get filtered requests refused for a few seconds, since gateways learn of it before replicas have read it, and do not wait. This was not measured on idle cores.
