@@ -57,3 +57,6 @@ Faiss ran on the same data, set up as in [filters.md](filters.md), and tuned on 
 
 `bench/filters.py --check 100000 --items 200000 --rate 1000 --seed 6120931` passed all 131,770 answers with a recall of 1, through a rollout and lost shards. Of those, 29,903 were partial.
 Another 27,954 requests were refused as overload, and 878 timed out.
+
+In a profile of plain requests on that 2M cluster, the functions that set up masks, attributes and Bloom filters had 0.3% of the serving threads' samples. The whole kernel that gained steps for filters had 1.5% more.
+That leaves out inlined code, and no build without filters was timed.
