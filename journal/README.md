@@ -27,6 +27,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [filters](filters.md) | How do filters, caps and Bloom filters act inside the scan? |
 | [filter-costs](filter-costs.md) | Why do seen lists, long lists and caps cost so much, and what helped? |
 | [filter-memory](filter-memory.md) | Where did filters wait for memory, and why were their thresholds too low? |
+| [filter-passes](filter-passes.md) | Why do filters and seen lists cost more on a cluster? |
 | [several-vectors](several-vectors.md) | How does one search serve several vectors, liked items and explanations? |
 | [added-parts](added-parts.md) | What do added items cost a scan, and how are they grouped? |
 | [matrix-unit](matrix-unit.md) | What do sweeps gain on Intel's matrix unit? |

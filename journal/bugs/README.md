@@ -495,6 +495,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1626](B1626-cut-off-relays-delayed-the-log.md) | Replicas that were cut off from the store delayed the item log for the others |
 | [B1627](B1627-a-cut-off-gateway-misses-the-opening.md) | A gateway that was cut off from etcd did not hear that a canary had opened |
 | [B1660](B1660-a-repeated-addition-dropped-attributes-in-silence.md) | A repeated addition dropped its attributes in silence |
+| [B1720](B1720-the-judge-made-other-vectors.md) | The record's judge made other vectors than the cluster had |
 | [B1780](B1780-a-restored-log-used-a-position-again.md) | An index from before a restore hid later additions |
 | [B1781](B1781-a-canary-after-recover-asked-for-an-upgrade.md) | Just after `recover`, `publish --canary` asked for an upgrade |
 | [B1820](B1820-a-change-that-a-shard-could-not-read-stopped-filters.md) | A change of attributes that one shard could not read stopped all filtered requests |
