@@ -1,5 +1,6 @@
 """The Python writer against a controller whose answers the test decides."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, timedelta
 from decimal import Decimal
@@ -109,6 +110,47 @@ def test_a_large_call_is_split_and_goes_on_at_another_controller(controllers, wr
     sent = first.added + second.added
     assert (len(first.added), [item for each in sent for item in each.item_ids]) == (1, ids.tolist())
     assert [int(value.strings[0]) for each in sent for value in each.attributes[0].values] == ids.tolist()
+
+
+def test_a_writer_leaves_a_controller_on_which_a_call_ran_out_of_time(controllers):
+    stuck, sound = controllers
+    released = threading.Event()
+    stuck.on_add = lambda _: released.wait()
+    with Writer([stuck.address, sound.address], timeout=5) as writer:
+        try:
+            with pytest.raises(Refused, match="DEADLINE_EXCEEDED"):
+                writer.add("old", embed("old", [7]))
+            writer.add("old", embed("old", [7]))
+        finally:
+            released.set()
+    assert len(sound.added) == 1
+
+
+def test_an_aborted_attempt_is_made_anew_from_the_present_position(controllers, writer):
+    own = controllers[0]
+
+    def overtake(context):
+        if not own.added:
+            own.added.append("another writer's")
+            context.abort(grpc.StatusCode.ABORTED, "scripted")
+
+    own.on_add = overtake
+    writer.upload([7], embed)
+    assert own.added[1].attempt.position == 1
+
+
+def test_a_run_that_is_aborted_meanwhile_has_no_gap_to_fill(controllers, writer, monkeypatch):
+    own = controllers[0]
+    own.runs.append(pb.TrainingRun(name="newer", staged=True))
+    with pytest.raises(Refused, match="UNIMPLEMENTED"):
+        writer.fill_gaps(embed)
+
+    def abort(*_, **__):
+        del own.runs[1:]
+        raise Refused(grpc.StatusCode.FAILED_PRECONDITION, "scripted")
+
+    monkeypatch.setattr(writer, "missing", abort)
+    assert writer.fill_gaps(embed) == 0
 
 
 @pytest.mark.parametrize(

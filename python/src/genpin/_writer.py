@@ -7,6 +7,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from typing import Any
@@ -92,6 +93,7 @@ class Writer:
         self._timeout = timeout
         self._lock, self._channels = threading.Lock(), dict[str, Any]()
         self._turn, self._refreshed, self._closed = 0, 0.0, False
+        self._position: int | None = None  # of the last reply
 
     @classmethod
     def local(cls, directory: str | PathLike[str], *, timeout: float = 60) -> "Writer":
@@ -102,7 +104,7 @@ class Writer:
         return cls(controllers, tls_dir=tls_dir, timeout=timeout)
 
     def state(self) -> LogState:
-        return self._call("GetState", pb.GetStateRequest(), PATIENCE)
+        return _decode(self._retry(partial(self._send, "GetState", pb.GetStateRequest()), PATIENCE))
 
     def upload(self, item_ids: ArrayLike, embed: Embed) -> int:
         """Adds items to every model's serving and staged run, even one that comes meanwhile.
@@ -124,7 +126,12 @@ class Writer:
         """
         state, filled = self.state(), 0
         for run, other in itertools.product(state.live_runs, state.runs):
-            ids = self.missing(run, from_run=other) if run != other else as_ids([])
+            try:
+                ids = self.missing(run, from_run=other) if run != other else as_ids([])
+            except Refused:
+                if {run, other} <= set(self.state().runs):
+                    raise
+                continue  # One of them has been aborted or forgotten meanwhile.
             for first in range(0, len(ids), GAP_BATCH):
                 self._add_embedded(run, ids[first : first + GAP_BATCH], embed)
             filled += len(ids)
@@ -233,19 +240,28 @@ class Writer:
         ignored, unchecked = list[int](), list[int]()
         for first in range(0, rows, step):
             for request in _pieces(request_for, first, min(first + step, rows)):
-                state = self._call(method, request, patience)
+                state = _decode(self._retry(partial(self._attempt, method, request), patience))
                 ignored += state.ignored
                 unchecked += state.unchecked
         return replace(state or self.state(), ignored=tuple(ignored), unchecked=tuple(unchecked))
 
-    def _call(self, method: str, request: Any, patience: float) -> LogState:
-        sent = request.SerializeToString()
+    def _attempt(self, method: str, request: Any, channel: Any, seconds: float) -> Any:
+        """Names a position of the log, so that the write undoes no later one if it arrives late."""
+        deadline, position = time.monotonic() + seconds, self._position
+        if position is None or method == "SetAttributes":  # which others are likelier to have overtaken
+            position = self._send("GetState", pb.GetStateRequest(), channel, min(seconds, PATIENCE)).position
+        request.attempt.position, request.attempt.unix_micros = position, time.time_ns() // 1000
+        return self._send(method, request, channel, deadline - time.monotonic())
 
-        def call(channel: Any, seconds: float) -> Any:
-            send = channel.unary_unary(f"/genpin.v1.Items/{method}", bytes, pb.ItemLogState.FromString)
-            return send(sent, timeout=seconds)
-
-        return _decode(self._retry(call, patience))
+    def _send(self, method: str, request: Any, channel: Any, seconds: float) -> Any:
+        send = channel.unary_unary(f"/genpin.v1.Items/{method}", bytes, pb.ItemLogState.FromString)
+        try:
+            state = send(request.SerializeToString(), timeout=seconds)
+        except grpc.RpcError:
+            self._position = None
+            raise
+        self._position = state.position
+        return state
 
     def _retry(self, call: Callable[[Any, float], Any], patience: float) -> Any:
         """Stays with a controller for as long as it answers."""
@@ -255,9 +271,12 @@ class Writer:
             try:
                 return call(self._channel(turn), min(patience, deadline - time.monotonic()))
             except grpc.RpcError as error:
+                if error.code() == grpc.StatusCode.ABORTED:  # Past the deadline, the next attempt fails.
+                    continue
+                if error.code() in GATEWAY_FAULTS:
+                    self._turn = turn + 1
                 if error.code() not in GATEWAY_FAULTS or time.monotonic() + pause >= deadline:
                     raise decode_error(error) from None
-            self._turn = turn + 1
             time.sleep(pause)
             pause = min(2 * pause, LONGEST_PAUSE)
 

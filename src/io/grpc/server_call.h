@@ -34,6 +34,10 @@ class ServerCall {
   virtual void OnInputEnd() {}
   // The server is stopping: a call that could last should end soon. Pull follows.
   virtual void OnDrain() {}
+  // Asked after each Wake. If true, the client is pinged, and OnEcho follows unless the call ends first. So a
+  // client that had given the call up by then, however late its bytes arrive, causes no OnEcho.
+  virtual bool WantsEcho() { return false; }
+  virtual void OnEcho() {}
 
   // Appends to `out` the messages that are ready, with their prefixes. A status ends the call after
   // them. Called at the start and after Wake, and then whenever the transport has room, until it

@@ -1,5 +1,7 @@
 #include "io/grpc/server_connection.h"
 
+#include <algorithm>
+
 #include "absl/strings/ascii.h"
 #include "base/status.h"
 #include "base/text.h"
@@ -16,6 +18,8 @@ constexpr std::chrono::seconds kLivenessInterval(20);
 // Clients refuse long headers, and would lose the status code with them.
 constexpr size_t kMaxStatusMessage = 2000;
 constexpr std::string_view kEncodings = "identity,deflate,gzip";
+// Tells the pings for calls from those for liveness.
+constexpr uint8_t kEchoData[8] = {1};
 
 }  // namespace
 
@@ -132,6 +136,9 @@ void ServerConnection::OnHeader(int32_t id, std::string_view name, std::string_v
 }
 
 void ServerConnection::OnFrameReceived(const nghttp2_frame& frame) {
+  if (frame.hd.type == NGHTTP2_PING && (frame.hd.flags & NGHTTP2_FLAG_ACK) != 0 &&
+      std::ranges::equal(frame.ping.opaque_data, kEchoData))
+    return OnEcho();
   const int32_t id = frame.hd.stream_id;
   const bool is_request = frame.hd.type == NGHTTP2_HEADERS && frame.headers.cat == NGHTTP2_HCAT_REQUEST;
   Stream* stream = Find(id);
@@ -242,7 +249,24 @@ void ServerConnection::Wake(int32_t id) {
   if (stream == nullptr) return;
   Respond(id, *stream);
   Feed(id, *stream);
+  if (stream->call && stream->call->WantsEcho()) {
+    to_ping_.push_back(id);
+    Ping();
+  }
   Flush();
+}
+
+void ServerConnection::Ping() {
+  if (!pinged_.empty() || to_ping_.empty()) return;
+  pinged_.swap(to_ping_);
+  nghttp2_submit_ping(session(), NGHTTP2_FLAG_NONE, kEchoData);
+}
+
+void ServerConnection::OnEcho() {
+  for (const int32_t id : std::exchange(pinged_, {})) {
+    if (const Stream* stream = Find(id); stream && stream->call) stream->call->OnEcho();
+  }
+  Ping();
 }
 
 void ServerConnection::Respond(int32_t id, Stream& stream) {

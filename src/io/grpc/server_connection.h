@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "absl/container/node_hash_map.h"
 #include "io/grpc/connection.h"
@@ -72,6 +73,9 @@ class ServerConnection final : public Connection {
   void EndUpload(Stream& stream);
   void AskForTurn();
   void TakeTurn();
+  // One ping at a time serves all calls that had asked before it.
+  void Ping();
+  void OnEcho();
   // Starts or resumes the response.
   void Respond(int32_t id, Stream& stream);
   static void ChargeBuffers(Stream& stream);
@@ -86,6 +90,8 @@ class ServerConnection final : public Connection {
   const std::shared_ptr<Wakeups> wakeups_;
   net::Turns& turns_;
   std::deque<int32_t> awaiting_turn_;
+  std::vector<int32_t> pinged_;
+  std::vector<int32_t> to_ping_;
   const uint64_t id_;
   const std::function<void()> on_closed_;
   absl::node_hash_map<int32_t, Stream> streams_;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "absl/strings/str_format.h"
+#include "base/json.h"
 #include "base/status.h"
 #include "io/store/deadline.h"
 #include "search/format/limits.h"
@@ -36,6 +37,19 @@ absl::Status CheckVectors(const pb::IndexDescription& index, std::span<const int
         "the vector of item %d has a value that is not finite, or is too long to be scored", ids[i]));
   }
   return absl::OkStatus();
+}
+
+std::string ReasonFor(const pb::ItemChange& change, const pb::ItemRefusal& refusal) {
+  return change.seen().empty() ? refusal.reason() : ToJson(refusal);
+}
+
+pb::ItemRefusal RefusalIn(std::string_view reason, size_t batches) {
+  pb::ItemRefusal refusal;
+  if (FromJson(reason, refusal).ok() && !refusal.batches().empty()) return refusal;
+  refusal.Clear();
+  refusal.set_reason(reason);
+  for (size_t number = 0; number < batches; ++number) refusal.add_batches(number);
+  return refusal;
 }
 
 absl::StatusOr<uint64_t> ItemClient::Append(pb::ItemChange change, Instant deadline) const {

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
+#include <string_view>
 
 #include "absl/status/statusor.h"
 #include "genpin/internal/index.pb.h"
@@ -16,6 +18,11 @@ inline constexpr size_t kMostItemChangeBytes = 4 << 20;
 // INVALID_ARGUMENT unless these are vectors that an index like `index` could hold.
 absl::Status CheckVectors(const pb::IndexDescription& index, std::span<const int64_t> ids,
                           std::span<const float> vectors);
+
+// The message with which the leader refuses `change`. Only a client that sends `seen` is told the batches.
+std::string ReasonFor(const pb::ItemChange& change, const pb::ItemRefusal& refusal);
+// The reverse. Any other message refuses all batches.
+pb::ItemRefusal RefusalIn(std::string_view reason, size_t batches);
 
 // Thread-safe.
 class ItemClient {

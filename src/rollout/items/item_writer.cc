@@ -20,8 +20,9 @@ constexpr int kRecentSegments = 16;
 
 class EntryComposer final : public LogComposer {
  public:
-  EntryComposer(const ItemLog& log, const pb::ItemLogHead& head, uint64_t staged, ItemWriter::Admission admit)
-      : log_(log), admit_(admit), entry_(head.entry()) {
+  EntryComposer(const ItemLog& log, const pb::ItemLogHead& head, uint64_t staged, ItemWriter::Admission admit,
+                RecentWrites& recent)
+      : log_(log), admit_(admit), recent_(recent), entry_(head.entry()) {
     entry_.set_format(kItemLogFormat);
     if (entry_.staged() != staged) entry_.set_staged_after(head.position());
     entry_.set_staged(staged);
@@ -40,6 +41,10 @@ class EntryComposer final : public LogComposer {
         return absl::InvalidArgumentError("the change has the wrong number of vectors");
       RETURN_IF_ERROR(ColumnsOf(batch).status());
     }
+    const auto begun = segments_.find(change.training_run());
+    RETURN_IF_ERROR(recent_.Check(
+        known ? *known : pb::ItemStream::default_instance(),
+        begun == segments_.end() ? pb::ItemSegment::default_instance() : begun->second, change));
     RETURN_IF_ERROR(admit_(change));
     if (known == nullptr) {
       pb::ItemStream& stream = *entry_.add_streams();
@@ -88,17 +93,19 @@ class EntryComposer final : public LogComposer {
     segment.set_position(position);
     if (!stream.recent().empty()) segment.set_previous(*stream.recent().rbegin());
     const std::string bytes = segment.SerializeAsString();
-    const std::string name = SegmentName::After(LastSegmentOf(stream), position, Sha256Of(bytes)).ToString();
+    const SegmentName name = SegmentName::After(LastSegmentOf(stream), position, Sha256Of(bytes));
     const absl::Status created =
-        log_.catalog().store().Create(ItemLog::SegmentPrefix(stream.training_run()) + name, bytes);
+        log_.catalog().store().Create(ItemLog::SegmentPrefix(stream.training_run()) + name.ToString(), bytes);
     if (!absl::IsAlreadyExists(created)) RETURN_IF_ERROR(created);
-    stream.add_recent(name);
+    recent_.Note(name, segment);
+    stream.add_recent(name.ToString());
     if (stream.recent_size() > kRecentSegments) stream.mutable_recent()->DeleteSubrange(0, 1);
     return absl::OkStatus();
   }
 
   const ItemLog& log_;
   const ItemWriter::Admission admit_;
+  RecentWrites& recent_;
   pb::ItemLogEntry entry_;
   std::map<std::string, pb::ItemSegment> segments_;  // by run
   std::set<std::string> forgotten_;
@@ -123,7 +130,8 @@ absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
       return true;
     }
   }
-  EntryComposer composer(log_, head, staged, admit);
+  head_ = head;
+  EntryComposer composer(log_, head, staged, admit, recent_);
   ASSIGN_OR_RETURN(const std::optional<LogWriter::Entry> entry,
                    writer_.Append({head.position(), head.digest()}, source, composer));
   if (!entry) {

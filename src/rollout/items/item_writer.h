@@ -7,6 +7,7 @@
 
 #include "absl/status/status.h"
 #include "rollout/items/item_log.h"
+#include "rollout/items/recent_writes.h"
 
 namespace genpin {
 
@@ -22,11 +23,15 @@ class ItemWriter {
   // Commits one entry of the changes that wait, if any do, or brings etcd's head up to the store's. `staged`
   // is the id of the staged generation, or 0. Returns whether it found anything to do.
   absl::StatusOr<bool> Step(uint64_t staged, Admission admit, const std::vector<std::string>& relays = {});
+  // For an Admission: the head that its change is to follow.
+  const pb::ItemLogHead& head() const { return head_; }
 
  private:
   Etcd& etcd_;
   const ItemLog log_;
   LogWriter writer_;
+  RecentWrites recent_;
+  pb::ItemLogHead head_;
   std::optional<uint64_t> expected_;  // the head's position, unless etcd has gone back or another has written
 };
 

@@ -7,28 +7,40 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AddItemsRequest(_message.Message):
-    __slots__ = ("training_run", "item_ids", "vectors", "tags", "unsealed", "attributes")
+    __slots__ = ("training_run", "item_ids", "vectors", "tags", "unsealed", "attributes", "attempt")
     TRAINING_RUN_FIELD_NUMBER: _ClassVar[int]
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     VECTORS_FIELD_NUMBER: _ClassVar[int]
     TAGS_FIELD_NUMBER: _ClassVar[int]
     UNSEALED_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     training_run: str
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     vectors: _containers.RepeatedScalarFieldContainer[float]
     tags: _containers.RepeatedScalarFieldContainer[int]
     unsealed: bool
     attributes: _containers.RepeatedCompositeFieldContainer[AttributeColumn]
-    def __init__(self, training_run: _Optional[str] = ..., item_ids: _Optional[_Iterable[int]] = ..., vectors: _Optional[_Iterable[float]] = ..., tags: _Optional[_Iterable[int]] = ..., unsealed: _Optional[bool] = ..., attributes: _Optional[_Iterable[_Union[AttributeColumn, _Mapping]]] = ...) -> None: ...
+    attempt: Attempt
+    def __init__(self, training_run: _Optional[str] = ..., item_ids: _Optional[_Iterable[int]] = ..., vectors: _Optional[_Iterable[float]] = ..., tags: _Optional[_Iterable[int]] = ..., unsealed: _Optional[bool] = ..., attributes: _Optional[_Iterable[_Union[AttributeColumn, _Mapping]]] = ..., attempt: _Optional[_Union[Attempt, _Mapping]] = ...) -> None: ...
 
 class SetAttributesRequest(_message.Message):
-    __slots__ = ("item_ids", "attributes")
+    __slots__ = ("item_ids", "attributes", "attempt")
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     attributes: _containers.RepeatedCompositeFieldContainer[AttributeColumn]
-    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., attributes: _Optional[_Iterable[_Union[AttributeColumn, _Mapping]]] = ...) -> None: ...
+    attempt: Attempt
+    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., attributes: _Optional[_Iterable[_Union[AttributeColumn, _Mapping]]] = ..., attempt: _Optional[_Union[Attempt, _Mapping]] = ...) -> None: ...
+
+class Attempt(_message.Message):
+    __slots__ = ("position", "unix_micros")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    UNIX_MICROS_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    unix_micros: int
+    def __init__(self, position: _Optional[int] = ..., unix_micros: _Optional[int] = ...) -> None: ...
 
 class AttributeColumn(_message.Message):
     __slots__ = ("name", "values")
@@ -53,18 +65,20 @@ class GetStateRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ItemLogState(_message.Message):
-    __slots__ = ("position", "runs", "cluster_id", "ignored_ids", "unchecked_ids")
+    __slots__ = ("position", "runs", "cluster_id", "ignored_ids", "unchecked_ids", "warnings")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     IGNORED_IDS_FIELD_NUMBER: _ClassVar[int]
     UNCHECKED_IDS_FIELD_NUMBER: _ClassVar[int]
+    WARNINGS_FIELD_NUMBER: _ClassVar[int]
     position: int
     runs: _containers.RepeatedCompositeFieldContainer[TrainingRun]
     cluster_id: str
     ignored_ids: _containers.RepeatedScalarFieldContainer[int]
     unchecked_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, position: _Optional[int] = ..., runs: _Optional[_Iterable[_Union[TrainingRun, _Mapping]]] = ..., cluster_id: _Optional[str] = ..., ignored_ids: _Optional[_Iterable[int]] = ..., unchecked_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    warnings: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, position: _Optional[int] = ..., runs: _Optional[_Iterable[_Union[TrainingRun, _Mapping]]] = ..., cluster_id: _Optional[str] = ..., ignored_ids: _Optional[_Iterable[int]] = ..., unchecked_ids: _Optional[_Iterable[int]] = ..., warnings: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class TrainingRun(_message.Message):
     __slots__ = ("name", "serving", "staged", "dim", "checkpoint", "steps")

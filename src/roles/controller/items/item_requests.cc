@@ -110,9 +110,8 @@ absl::StatusOr<pb::ItemBatch> BatchOf(const v1::SetAttributesRequest& request, c
                  [&](std::string_view name) { return FindKnownAttribute(known, name); });
 }
 
-v1::ItemLogState StateOf(uint64_t position, const std::vector<KeptGeneration>& kept) {
+v1::ItemLogState StateOf(const std::vector<KeptGeneration>& kept) {
   v1::ItemLogState state;
-  state.set_position(position);
   for (const KeptGeneration& one : kept) {
     auto& runs = *state.mutable_runs();
     const auto found = std::ranges::find(runs, one.index.training_run(), &v1::TrainingRun::name);

@@ -13,6 +13,6 @@ absl::StatusOr<pb::ItemBatch> BatchOf(const v1::AddItemsRequest& request, const 
                                       const Schema& known);
 absl::StatusOr<pb::ItemBatch> BatchOf(const v1::SetAttributesRequest& request, const Schema& known);
 
-v1::ItemLogState StateOf(uint64_t position, const std::vector<KeptGeneration>& kept);
+v1::ItemLogState StateOf(const std::vector<KeptGeneration>& kept);
 
 }  // namespace genpin

@@ -21,7 +21,12 @@ using namespace std::chrono_literals;
 // Calls that arrive while all threads wait for the log share its next change. Each costs etcd two writes.
 constexpr size_t kAddingThreads = 2;
 // Each waits out a fence.
-constexpr size_t kSettingThreads = 4;
+constexpr size_t kFencingThreads = 4;
+// Each change of attributes has every replica index those attributes anew.
+constexpr Duration kChangeInterval = 1s;
+// For overtaken calls to come back, or else those that took their place would overtake them again.
+constexpr Duration kPauseAfterRefusal = 100ms;
+constexpr Duration kEtcdTimeout = 5s;
 constexpr Duration kPatience = 15s;
 // An operator's `keep` and `forget` do not show in the serving and staged generations.
 constexpr Duration kKeptLife = 10s;
@@ -62,6 +67,11 @@ void EndAll(const CallQueue::Calls& calls, const absl::Status& why) {
   for (const auto& call : calls) call->End(why);
 }
 
+template <class Request>
+std::optional<v1::Attempt> AttemptOf(const Request& request) {
+  return request.has_attempt() ? std::optional(request.attempt()) : std::nullopt;
+}
+
 }  // namespace
 
 ItemService::ItemService(Etcd& etcd, Store& store, LastState last_state)
@@ -70,20 +80,24 @@ ItemService::ItemService(Etcd& etcd, Store& store, LastState last_state)
       client_(etcd, catalog_, RealEnvironment()),
       last_state_(std::move(last_state)),
       additions_(kAddingThreads, kMostItemChangeBytes, std::bind_front(&ItemService::Add, this)),
-      changes_(kSettingThreads, kMostItemChangeBytes, std::bind_front(&ItemService::Set, this)),
+      changes_(1, kMostItemChangeBytes, std::bind_front(&ItemService::Set, this)),
+      new_additions_(1, SIZE_MAX, std::bind_front(&ItemService::Begin, this, std::ref(additions_))),
+      new_changes_(1, SIZE_MAX, std::bind_front(&ItemService::Begin, this, std::ref(changes_))),
+      fences_(kFencingThreads, SIZE_MAX, std::bind_front(&ItemService::Fence, this)),
       states_(1, SIZE_MAX, std::bind_front(&ItemService::GetState, this)),
       gaps_(1, 0, std::bind_front(&ItemService::ListMissing, this)) {}
 
 ItemService::~ItemService() {
   if (listener_) listener_->Drain();
+  for (CallQueue* queue : {&new_additions_, &new_changes_, &additions_, &changes_}) queue->Stop();
 }
 
 absl::Status ItemService::Listen(const std::string& address, const Security& security) {
   ASSIGN_OR_RETURN(TlsContext tls, TlsClientContext(security));
   repeat_finder_.emplace(std::move(tls));
   rpc::Methods methods;
-  methods["/genpin.v1.Items/AddItems"] = [this] { return additions_.NewCall(); };
-  methods["/genpin.v1.Items/SetAttributes"] = [this] { return changes_.NewCall(); };
+  methods["/genpin.v1.Items/AddItems"] = [this] { return new_additions_.NewCall(); };
+  methods["/genpin.v1.Items/SetAttributes"] = [this] { return new_changes_.NewCall(); };
   methods["/genpin.v1.Items/GetState"] = [this] { return states_.NewCall(); };
   methods["/genpin.v1.Items/ListMissing"] = [this] { return gaps_.NewCall(); };
   ASSIGN_OR_RETURN(listener_, rpc::Serve(address, security, 1, std::move(methods), Audience::kWriters));
@@ -113,47 +127,83 @@ absl::StatusOr<std::shared_ptr<const ItemService::Kept>> ItemService::ReadKept()
 }
 
 // The runs are read afterwards, so that a writer learns of each that was staged before its addition.
-void ItemService::Answer(const Calls& calls, const absl::StatusOr<uint64_t>& position,
-                         std::vector<v1::ItemLogState> own) {
-  // The leader refuses a well-formed change only for lack of memory, or if it has another store.
-  if (absl::IsFailedPrecondition(position.status()))
-    return EndAll(calls, absl::ResourceExhaustedError(position.status().message()));
-  if (!position.ok()) return EndAll(calls, AsOutage(position.status()));
+void ItemService::Answer(const Calls& calls, std::vector<v1::ItemLogState> own) {
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
-  v1::ItemLogState state = StateOf(*position, (*kept)->generations);
+  v1::ItemLogState state = StateOf((*kept)->generations);
   state.set_cluster_id((*kept)->record.config().cluster_id());
   own.resize(calls.size());
   for (size_t index = 0; index < calls.size(); ++index) {
     own[index].MergeFrom(state);
+    own[index].set_position(calls[index]->mark());
     calls[index]->Reply(own[index]);
   }
+}
+
+void ItemService::Begin(CallQueue& next, const Calls& calls) const {
+  const absl::StatusOr<Etcd::Result> found = etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout);
+  const absl::StatusOr<pb::ItemLogHead> head =
+      found.ok() ? ItemLog::ParseHead(found->Find(ItemLog::kHeadKey)) : found.status();
+  if (!head.ok()) return EndAll(calls, AsOutage(head.status()));
+  for (const auto& call : calls) {
+    call->set_mark(head->position());
+    call->PassIfAwaited(next);
+  }
+}
+
+std::optional<uint64_t> ItemService::Append(const JoinedCalls& joined, CallQueue& begin,
+                                            CallQueue& again) const {
+  const absl::StatusOr<uint64_t> position = client_.Append(joined.change, BootClock::now() + kPatience);
+  if (position.ok()) {
+    for (const auto& call : joined.calls) {
+      call->set_mark(*position);
+      call->DropRequest();
+    }
+    return *position;
+  }
+  if (!absl::IsFailedPrecondition(position.status())) {
+    EndAll(joined.calls, AsOutage(position.status()));
+    return std::nullopt;
+  }
+  const pb::ItemRefusal refusal = RefusalIn(position.status().message(), joined.calls.size());
+  for (uint32_t number = 0; const auto& call : joined.calls) {
+    if (!std::ranges::binary_search(refusal.batches(), number)) {
+      call->PassTo(again);
+    } else if (!refusal.overtaken()) {
+      call->End(absl::ResourceExhaustedError(refusal.reason()));
+    } else if (joined.has_attempt[number]) {
+      call->End(absl::AbortedError(refusal.reason()));
+    } else {
+      call->PassTo(begin);
+    }
+    ++number;
+  }
+  RealEnvironment().Sleep(kPauseAfterRefusal);
+  return std::nullopt;
 }
 
 void ItemService::Add(const Calls& calls) {
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
   const Schema known = AttributesOf((*kept)->generations);
-  std::map<std::string, std::pair<pb::ItemChange, Calls>> by_run;
+  std::map<const KeptGeneration*, std::vector<CheckedCall>> by_run;
   for (const auto& call : calls) {
-    const auto join = [&]() -> absl::Status {
+    const auto check = [&]() -> absl::Status {
       ASSIGN_OR_RETURN(const auto request, Parse<v1::AddItemsRequest>(*call));
       ASSIGN_OR_RETURN(const KeptGeneration* const run,
                        FindRun((*kept)->generations, request.training_run()));
       ASSIGN_OR_RETURN(pb::ItemBatch batch, BatchOf(request, run->index, known));
-      auto& [change, callers] = by_run[request.training_run()];
-      change.set_training_run(request.training_run());
-      change.set_dim(run->index.dim());
-      *change.add_batches() = std::move(batch);
-      callers.push_back(call);
+      by_run[run].emplace_back(call, AttemptOf(request), std::move(batch));
       return absl::OkStatus();
     };
-    if (absl::Status joined = join(); !joined.ok()) call->End(std::move(joined));
+    if (absl::Status checked = check(); !checked.ok()) call->End(std::move(checked));
   }
-  for (const auto& [change, callers] : std::views::values(by_run)) {
-    const absl::StatusOr<uint64_t> position = client_.Append(change, BootClock::now() + kPatience);
-    Answer(callers, position,
-           position.ok() ? FindRepeats(**kept, change, *position) : std::vector<v1::ItemLogState>());
+  for (auto& [run, checked] : by_run) {
+    JoinedCalls joined(std::move(checked));
+    joined.change.set_training_run(run->index.training_run());
+    joined.change.set_dim(run->index.dim());
+    if (const std::optional<uint64_t> position = Append(joined, new_additions_, additions_))
+      Answer(joined.calls, FindRepeats(**kept, joined.change, *position));
   }
 }
 
@@ -193,34 +243,37 @@ void ItemService::Set(const Calls& calls) {
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
   const Schema known = AttributesOf((*kept)->generations);
-  pb::ItemChange change;
-  Calls callers;
+  std::vector<CheckedCall> sound;
   for (const auto& call : calls) {
-    const auto join = [&]() -> absl::Status {
+    const auto check = [&]() -> absl::Status {
       ASSIGN_OR_RETURN(const auto request, Parse<v1::SetAttributesRequest>(*call));
       ASSIGN_OR_RETURN(pb::ItemBatch batch, BatchOf(request, known));
-      *change.add_batches() = std::move(batch);
-      callers.push_back(call);
+      sound.emplace_back(call, AttemptOf(request), std::move(batch));
       return absl::OkStatus();
     };
-    if (absl::Status joined = join(); !joined.ok()) call->End(std::move(joined));
+    if (absl::Status checked = check(); !checked.ok()) call->End(std::move(checked));
   }
-  if (callers.empty()) return;
-  const auto set = [&]() -> absl::StatusOr<uint64_t> {
-    ASSIGN_OR_RETURN(const uint64_t position,
-                     client_.Append(std::move(change), BootClock::now() + kPatience));
-    ImpatientEnvironment environment;
-    Operator cluster = NewOperator(environment);
-    RETURN_IF_ERROR(FenceAttributes(cluster, position));
-    return position;
-  };
-  Answer(callers, set());
+  if (sound.empty()) return;
+  const JoinedCalls joined(std::move(sound));
+  if (!Append(joined, new_changes_, changes_)) return;
+  fences_.Take(joined.calls);
+  ImpatientEnvironment().Sleep(kChangeInterval);
+}
+
+void ItemService::Fence(const Calls& calls) {
+  const uint64_t position = std::ranges::max(calls | std::views::transform(&QueuedCall::mark));
+  ImpatientEnvironment environment;
+  Operator cluster = NewOperator(environment);
+  if (const absl::Status fenced = FenceAttributes(cluster, position); !fenced.ok())
+    return EndAll(calls, AsOutage(fenced));
+  Answer(calls);
 }
 
 void ItemService::GetState(const Calls& calls) {
   const absl::StatusOr<pb::ItemLogHead> head = ItemLog(catalog_).ReadHead(etcd_);
   if (!head.ok()) return EndAll(calls, AsOutage(head.status()));
-  Answer(calls, head->position());
+  for (const auto& call : calls) call->set_mark(head->position());
+  Answer(calls);
 }
 
 void ItemService::ListMissing(const Calls& calls) {

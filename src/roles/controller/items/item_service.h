@@ -1,4 +1,8 @@
 // The gRPC service Items. It is a client of the item log like any command, so a standby serves it too.
+//
+// A write passes through several queues. The first marks it with the log's position, and passes it on once
+// its caller has shown that it still waits; see rollout/items/recent_writes.h. The second appends it. A
+// change of attributes then waits in a third for its fence, marked with its own position.
 #pragma once
 
 #include <functional>
@@ -10,6 +14,7 @@
 #include "genpin/v1/items.pb.h"
 #include "io/call_queue/call_queue.h"
 #include "io/net/listener.h"
+#include "roles/controller/items/joined_calls.h"
 #include "roles/controller/items/repeat_finder.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/kept_runs.h"
@@ -41,16 +46,20 @@ class ItemService {
   Operator NewOperator(Environment& environment = RealEnvironment()) const;
   // As of now.
   absl::StatusOr<std::shared_ptr<const Kept>> ReadKept();
+  void Begin(CallQueue& next, const Calls& calls) const;
+  // Appends them as one change, and returns its position. Or else it has ended or passed on each call: to
+  // `begin` if it needs a new position, and to `again` if only others were refused.
+  std::optional<uint64_t> Append(const JoinedCalls& joined, CallQueue& begin, CallQueue& again) const;
   void Add(const Calls& calls);
   // For each batch of `change`, which the log has at `position`: its ignored and unchecked ids.
   std::vector<v1::ItemLogState> FindRepeats(const Kept& kept, const pb::ItemChange& change,
                                             uint64_t position);
   void Set(const Calls& calls);
+  void Fence(const Calls& calls);
   void GetState(const Calls& calls);
   void ListMissing(const Calls& calls);
-  // `own` is what each call is told besides.
-  void Answer(const Calls& calls, const absl::StatusOr<uint64_t>& position,
-              std::vector<v1::ItemLogState> own = {});
+  // Each is told its mark as the position. `own` is what each is told besides.
+  void Answer(const Calls& calls, std::vector<v1::ItemLogState> own = {});
 
   Etcd& etcd_;
   const StoreLayout catalog_;
@@ -61,6 +70,9 @@ class ItemService {
   std::shared_ptr<const Kept> kept_ ABSL_GUARDED_BY(mutex_);
   CallQueue additions_;
   CallQueue changes_;
+  CallQueue new_additions_;
+  CallQueue new_changes_;
+  CallQueue fences_;
   CallQueue states_;
   CallQueue gaps_;
   std::unique_ptr<net::Listener> listener_;

@@ -1,0 +1,64 @@
+#include "rollout/items/recent_writes.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/sha256.h"
+#include "rollout/items/item_client.h"
+
+namespace genpin {
+namespace {
+
+using Cell = std::pair<int64_t, std::string>;
+
+// Random changes, of which some were delayed for many entries. `exact` leaves out new leaders and lost races.
+void Simulate(uint64_t seed, size_t most_ids, bool exact) {
+  std::mt19937_64 random(seed);
+  RecentWrites leader(most_ids);
+  pb::ItemStream stream;
+  std::map<Cell, uint64_t> written;
+  for (uint64_t position = 1; position <= 200;) {
+    if (!exact && random() % 20 == 0) leader = RecentWrites(most_ids);
+    pb::ItemSegment segment;
+    std::map<Cell, uint64_t> with_entry = written;
+    for (int changes = 0; changes < 3; ++changes) {
+      pb::ItemChange change;
+      std::vector<uint32_t> overtaken;
+      for (uint32_t number = 0; number < 2; ++number) {
+        const Cell cell(random() % 12, random() % 2 == 0 ? "rating" : "region");
+        pb::ItemBatch& batch = *change.add_batches();
+        batch.add_ids(cell.first);
+        batch.add_columns()->mutable_attribute()->set_name(cell.second);
+        change.add_seen(position - 1 - (random() % std::min<uint64_t>(position, 8)));
+        if (with_entry[cell] > *change.seen().rbegin()) overtaken.push_back(number);
+      }
+      const absl::Status status = leader.Check(stream, segment, change);
+      const pb::ItemRefusal refusal = status.ok() ? pb::ItemRefusal() : RefusalIn(status.message(), 2);
+      ASSERT_TRUE(std::ranges::includes(refusal.batches(), overtaken)) << "seed " << seed;
+      ASSERT_TRUE(!exact || std::ranges::equal(refusal.batches(), overtaken)) << "seed " << seed;
+      if (!status.ok()) continue;
+      segment.mutable_batches()->MergeFrom(change.batches());
+      for (const pb::ItemBatch& batch : change.batches())
+        with_entry[{batch.ids(0), batch.columns(0).attribute().name()}] = position;
+    }
+    const SegmentName name =
+        SegmentName::After(LastSegmentOf(stream), position, Sha256Of(segment.SerializeAsString()));
+    leader.Note(name, segment);
+    if (!exact && random() % 5 == 0) continue;
+    stream.add_recent(name.ToString());
+    written = with_entry;
+    ++position;
+  }
+}
+
+TEST(RecentWrites, RefusesJustTheBatchesThatWereOvertaken) {
+  for (uint64_t seed = 0; seed < 20; ++seed) Simulate(seed, 1000, /*exact=*/true);
+}
+
+TEST(RecentWrites, LetsNoneOfThoseInWhateverItHasMissedOrForgotten) {
+  for (uint64_t seed = 0; seed < 20; ++seed) Simulate(seed, seed, /*exact=*/false);
+}
+
+}  // namespace
+}  // namespace genpin
