@@ -162,15 +162,6 @@ absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& fie
   return attribute;
 }
 
-const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column) {
-  std::vector<const pb::Attribute*> similar;
-  for (const pb::Attribute& attribute : known) {
-    if (attribute.name() == column) return &attribute;
-    if (PlainName(attribute.name()) == PlainName(column)) similar.push_back(&attribute);
-  }
-  return similar.size() == 1 ? similar[0] : nullptr;
-}
-
 bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted) {
   return (stored.type() == pb::Attribute::STRING) == (wanted.type() == pb::Attribute::STRING) &&
          (wanted.list() || !stored.list());

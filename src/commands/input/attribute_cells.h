@@ -10,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "search/filter/attributes.h"
+#include "search/filter/spelling.h"
 
 namespace genpin {
 
@@ -20,10 +21,6 @@ std::shared_ptr<arrow::Array> ParseJsonLists(const std::shared_ptr<arrow::Array>
 // Null for a column of no type, as writers save one that has only nulls or empty lists, and for JSON, whose
 // type only its cells tell.
 absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field);
-
-// The one of that name, or else the only one that differs from it in case and separators, as a warehouse's
-// AGE_RATING does. Null if there is none.
-const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column);
 
 // Whether DecodeCells can try to read the one as the other. Numbers are converted where that is exact, and a
 // single value is a list of one.

@@ -35,10 +35,6 @@ absl::StatusOr<Id> ParseId(std::string_view text) {
                           : "an id is a whole number of 64 bits, without separators"));
 }
 
-std::string PlainName(std::string_view name) {
-  return absl::AsciiStrToLower(absl::StrReplaceAll(name, {{"_", ""}, {" ", ""}, {"-", ""}}));
-}
-
 std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const std::string& wanted) {
   const auto where = [&](auto matches) {
     std::vector<size_t> found;

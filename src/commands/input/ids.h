@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "search/filter/spelling.h"
 
 namespace genpin {
 
@@ -17,9 +18,6 @@ struct Id {
 
 // A whole number of 64 bits, signed or not. "12.0" is 12, as far as doubles hold every integer.
 absl::StatusOr<Id> ParseId(std::string_view text);
-
-// `name` in lower case and without separators: ITEM_ID, itemId and "Item ID" are one name.
-std::string PlainName(std::string_view name);
 
 // Where `columns` has the name `wanted` or, if that is empty, item_id. Failing that, and if it has id or
 // video_id, all that are named as ids of something. More than one is ambiguous.
