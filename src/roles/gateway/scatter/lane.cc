@@ -20,7 +20,7 @@ Lane::Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& met
     : options_(std::move(options)),
       cores_(CoreCount()),
       metrics_(metrics),
-      context_{io, options_.tls, std::make_shared<ByteBudget>(kLaneBytes)},
+      context_{io, options_.tls, std::make_shared<ByteBudget>(kLaneBytes), *options_.sightings},
       standpoint_(options_.standpoint()) {
   RunEvery(io, ReplicaLink::kUpkeepPeriod, [this] { Upkeep(); });
 }

@@ -25,6 +25,7 @@ struct LaneOptions {
   boost::asio::ssl::context* tls = nullptr;                            // must outlive the lane
   std::function<void(const std::vector<uint64_t>&)> report_unreached;  // as Node's; may be null
   std::function<Standpoint()> standpoint = [] { return Standpoint(); };
+  std::shared_ptr<Sightings> sightings = std::make_shared<Sightings>();  // of all lanes with these options
 };
 
 // Use only on the one thread that runs `io`.

@@ -31,7 +31,7 @@ bool IsOrdinaryScan(const FrameHeader& header) {
 }  // namespace
 
 ReplicaLink::ReplicaLink(LinkContext& context, std::shared_ptr<const ReplicaEntry> entry)
-    : context_(context), entry_(std::move(entry)) {
+    : context_(context), entry_(std::move(entry)), last_seen_(context.sightings.Of(entry_->frame_address)) {
   Connect();
 }
 
@@ -94,6 +94,7 @@ void ReplicaLink::Probe() {
 
 void ReplicaLink::Disconnect(bool redial) {
   if (channel_) std::exchange(channel_, nullptr)->Close();
+  closed_at_ = BootClock::now();
   greeted_ = draining_ = suspected_ = silent_ = false;
   quiet_upkeeps_ = 0;
   account_.Forgive();
@@ -173,6 +174,7 @@ Instant ReplicaLink::Holdings::FreshFrom(Instant since) const {
 
 void ReplicaLink::Inquire(uint64_t generation, Instant since) {
   needed_ = true;
+  if (!channel_ && SeenSinceClosed()) Connect();
   const auto known = holdings_.find(generation);
   if (known == holdings_.end()) return;
   Holdings& holdings = known->second;
@@ -184,7 +186,7 @@ void ReplicaLink::Inquire(uint64_t generation, Instant since) {
 }
 
 bool ReplicaLink::Unproven(uint64_t generation, Instant since) const {
-  if (!greeted_) return dialling();
+  if (!greeted_) return dialling() || (channel_ && SeenSinceClosed());
   const auto known = holdings_.find(generation);
   if (known == holdings_.end() || silent_) return false;
   const Holdings& holdings = known->second;
@@ -248,6 +250,7 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   quiet_upkeeps_ = failures_ = 0;
   upkeeps_until_ping_ = kUpkeepsBetweenPings;
   reached_ = true;
+  last_seen_->store(BootClock::now(), std::memory_order_relaxed);
   suspected_ = false;
   if (std::exchange(silent_, false)) ++context_.changes;
   if (!std::exchange(greeted_, true)) {

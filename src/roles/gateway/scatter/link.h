@@ -13,6 +13,7 @@
 #include "io/frames/channel.h"
 #include "roles/gateway/scatter/account.h"
 #include "roles/gateway/scatter/log_front.h"
+#include "roles/gateway/scatter/sightings.h"
 #include "roles/node/node.h"
 
 namespace genpin {
@@ -22,6 +23,7 @@ struct LinkContext {
   boost::asio::io_context& io;
   boost::asio::ssl::context* tls;
   std::shared_ptr<ByteBudget> budget;
+  Sightings& sightings;
   std::string cluster_id;
   Patience patience;
   UsualLatency usual;
@@ -123,6 +125,8 @@ class ReplicaLink {
   Duration LeastArrears() const;
   void Connect();
   int UpkeepsBetweenDials() const;
+  // Whether another lane has heard from it since our last connection ended.
+  bool SeenSinceClosed() const { return last_seen_->load() > closed_at_; }
   void OnClose(const absl::Status& status);
   void OnFrame(const Frame& reply);
   void LearnHoldings(const Sent& sent, const Frame& reply);
@@ -131,6 +135,8 @@ class ReplicaLink {
 
   LinkContext& context_;
   std::shared_ptr<const ReplicaEntry> entry_;
+  const std::shared_ptr<Sightings::Last> last_seen_;
+  Instant closed_at_;
 
   std::shared_ptr<Channel> channel_;
   uint64_t connection_ = 0;

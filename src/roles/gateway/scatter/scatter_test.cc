@@ -116,7 +116,7 @@ class ScatterTest : public testing::Test {
                                  .cluster_id = [] { return "ours"; },
                                  .report_unreached = note,
                                  .standpoint = [this] { return standpoint_; }},
-                     1, metrics_);
+                     lanes_, metrics_);
   }
 
   void List(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
@@ -177,6 +177,7 @@ class ScatterTest : public testing::Test {
     ASSERT_GT(replica.scans(), 0);
   }
 
+  size_t lanes_ = 1;
   uint32_t shards_ = 1;
   std::string host_;                                // of all replicas
   std::map<uint32_t, std::vector<uint32_t>> held_;  // by all, as the directory has it
@@ -202,6 +203,30 @@ TEST_F(ScatterTest, ALinkThatAnswersOutranksTheDirectory) {
   EXPECT_TRUE(Complete());
   List({});
   EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, AReplicaThatIsBackForOneLaneIsBackForAll) {
+  std::atomic<bool> up = false;
+  const FakeReplica replica([&](Frame&, Channel& channel) {
+    if (up) return true;
+    channel.Close();
+    return false;
+  });
+  lanes_ = 2;
+  Start({&replica});
+  const auto complete_on = [&](size_t lane) {
+    return !Submit(seconds(30), 0, std::make_shared<BatchToken>(lane)).get().answers.empty();
+  };
+  // The idle lane dials ever more seldom.
+  const Instant limit = BootClock::now() + seconds(60);
+  while (!complete_on(0) && replica.connections() < 16) ASSERT_LT(BootClock::now(), limit);
+  up = true;
+  // A round that asks for nothing lets it learn of its last failure.
+  skipped_ = {0};
+  complete_on(1);
+  skipped_ = {};
+  while (!complete_on(0)) ASSERT_LT(BootClock::now(), limit);
+  EXPECT_TRUE(complete_on(1));
 }
 
 FakeReplica::Script FollowLog(const std::atomic<uint64_t>& position) {
