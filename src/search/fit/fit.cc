@@ -94,11 +94,11 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
   constexpr std::string_view kStep = "Fitting the search";
   progress(kStep, 0);
   ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory));
-  const MatrixView users = ViewOf(user_vectors, index.dim());
+  const MatrixView users = ViewOf(user_vectors, options.vectors * index.dim());
   pb::Calibration calibration;
   {
     ASSIGN_OR_RETURN(const Items sample, LoadSampleItems(index, directory / index.routing().name()));
-    *calibration.mutable_settings() = FitSettings(sample, users);
+    *calibration.mutable_settings() = FitSettings(sample, ViewOf(user_vectors, index.dim()));
   }
   pb::SearchSettings& settings = *calibration.mutable_settings();
   settings.set_exact(options.exact);
@@ -122,7 +122,7 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
     if (options.mean_recall > 0 &&
         !FitScannedShare(search, held, users, std::exchange(too_little, end), settings))
       continue;
-    Time(search, held, ViewOf(user_vectors, options.vectors * index.dim()), calibration);
+    Time(search, held, users, calibration);
     progress(kStep, 1);
     return calibration;
   }

@@ -45,6 +45,7 @@ void LocalSearch::RunRound(SearchBatch& batch, absl::FunctionRef<void(size_t, co
   const std::string reply = Scan(request, cost.scanned, batch.sections(), &replied);
   std::vector<uint32_t> numbers(shards.size());
   std::ranges::transform(shards, numbers.begin(), &LoadedShard::number);
+  std::erase(numbers, Items::kNoShard);  // Added items lie in parts that span shards.
 
   const double scanned = ThreadCpuSeconds();
   batch.Merge(std::array{ScanReply{numbers, reply, replied}}, on_answer);

@@ -38,6 +38,22 @@ Sample::Cut CutFor(const Searcher& searcher, const Query& query, Sample::Goal go
   return searcher.sample().CutAt(goal, share, unit, searcher.sample().Prepare(ViewOf(unit, unit.size()))[0]);
 }
 
+// The user's vector that gives one of its best items, as the sample tells. `turn` picks the item. So over
+// many users, vectors count by their part in the answers, and an unused one not at all.
+std::span<const float> TellingVector(const Searcher& searcher, std::span<const float> user, size_t turn) {
+  const MatrixView vectors = ViewOf(user, searcher.dim());
+  std::vector<std::pair<float, Eigen::Index>> finds;  // a score, and the vector that gives it
+  size_t best = 0;
+  for (Eigen::Index row = 0; vectors.rows() > 1 && row < vectors.rows(); ++row) {
+    const Sample::Cut cut = CutFor(searcher, {RowOf(vectors, row)}, {SearchBatch::kLeastCount, 0}, 1);
+    const float length = vectors.row(row).stableNorm();
+    for (const Sample::Find& find : cut.best) finds.emplace_back(find.score * length, row);
+    best = std::max(best, cut.best.size());
+  }
+  std::ranges::sort(finds, std::greater());
+  return RowOf(vectors, best == 0 ? 0 : finds[turn % best].second);
+}
+
 // Leaves of each query's `hits` those that are among the best of the whole catalog, as its sample tells. A
 // fixed number of them would often reach down to the threshold, where far more are missed.
 void KeepCatalogsBest(const Searcher& searcher, std::span<const Query> queries,
@@ -67,7 +83,7 @@ bool FitScannedShare(LocalSearch& search, double held, MatrixView users, float t
                      pb::SearchSettings& settings) {
   std::vector<Query> queries(std::min<size_t>(users.rows(), kMostUsers));
   for (size_t i = 0; i < queries.size(); ++i)
-    queries[i].vector = RowOf(users, i * users.rows() / queries.size());
+    queries[i].vector = TellingVector(*search.searcher, RowOf(users, i * users.rows() / queries.size()), i);
   const size_t count = SearchBatch::kLeastCount;
   auto exact = BestHits(search, queries, count, SearchBatch::Mode::kExact);
   if (held < 1) KeepCatalogsBest(*search.searcher, queries, exact);

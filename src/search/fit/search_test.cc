@@ -180,7 +180,8 @@ TEST_F(SearchTest, TheBarsKeepOneInAMillionAtAnyDepthThatIsAccepted) {
     for (size_t i = 0; i < queries.size(); ++i) {
       for (size_t look = 0; look < kLooks.size(); ++look) {
         for (int level = 0; plan.bars(look) && level < kBarLevels; ++level)
-          tighter += job->prepared(i).coded->starts[look][level] > allowed[i].coded->starts[look][level];
+          tighter += job->prepared(shard.codebook(), i).coded->starts[look][level] >
+                     allowed[i].coded->starts[look][level];
       }
     }
     EXPECT_EQ(tighter, 0) << chance;

@@ -23,7 +23,8 @@ class TestIndex final : public ItemSource {
     uint64_t seed = 1;
     uint64_t sample_seed = ~seed;
     double miss_chance = kGuaranteedMissChance;
-    Matrix users;  // to fit the search to, if there are any
+    Matrix users;        // to fit the search to, if there are any
+    size_t vectors = 1;  // rows for each of them
     float mean_recall = 0;
     float scanned_share = 0;  // in place of the fitted one
     Attributes attributes;
@@ -54,7 +55,8 @@ class TestIndex final : public ItemSource {
                           directory, quiet)
                    .value();
     if (options.users.rows() > 0)
-      settings = FitSearch(directory, Flat(options.users), {.mean_recall = options.mean_recall}, quiet)
+      settings = FitSearch(directory, Flat(options.users),
+                           {.mean_recall = options.mean_recall, .vectors = options.vectors}, quiet)
                      .value()
                      .settings();
     if (options.scanned_share > 0) settings.set_scanned_share(options.scanned_share);

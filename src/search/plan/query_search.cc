@@ -14,6 +14,9 @@ constexpr uint32_t kGrowth = 4;
 // If exclusions leave a threshold this margin, a second round is still rare.
 constexpr double kDeviationsAfterExclusions = 2;
 
+// Without this share of its best items, a query still has the recall that --mean-recall was fitted to.
+constexpr double kMostIneligibleOfFitted = 0.1;
+
 // The spare hits of a cap's values make a tally about so much longer.
 constexpr double kCrowdingOfSpares = 1.25;
 
@@ -51,10 +54,22 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, bool after_exclusions) {
   const Sample& sample = catalog_.searcher.sample();
   if (selection_)
     return selection_->CutAt(sample, goal, directions_, check, catalog_.in_sample.get(), after_exclusions);
-  // A further round also looks at more tiles, and in the end at all.
-  const float share =
-      caution_ == Caution::kExact ? 1 : static_cast<float>(surplus_) * catalog_.searcher.scanned_share();
-  return directions_.CutAt(sample, goal, share, check, catalog_.in_sample.get());
+  return directions_.CutAt(sample, goal, 1, check, catalog_.in_sample.get());
+}
+
+// The share of the tiles was fitted to the best items of the whole catalog. Items further down may lie
+// anywhere.
+std::optional<Sample::Cut> QuerySearch::FittedCut(Sample::Goal goal) {
+  const Searcher& searcher = catalog_.searcher;
+  const Sample::Cut cut =
+      directions_.CutAt(searcher.sample(), goal, searcher.scanned_share(), std::nullopt, nullptr);
+  double all = 0;
+  double ineligible = 0;
+  for (const Sample::Find& find : cut.best) {
+    all += find.weight;
+    if (Excludes(find.id) || catalog_.TakenDown(find.id)) ineligible += find.weight;
+  }
+  return ineligible <= kMostIneligibleOfFitted * all ? std::optional(cut) : std::nullopt;
 }
 
 ItemsAhead QuerySearch::EstimateAhead(float score) {
@@ -113,6 +128,10 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
   if (reached_) return header({.threshold = *std::exchange(reached_, {})}, 0);
 
   const Sample::Goal goal = searcher.GoalFor(surplus_ * wanted() * searcher.shards() / shards);
+  if (searcher.lossy() && !selection_ && caution_ == Caution::kFirstRound) {
+    if (const std::optional<Sample::Cut> cut = FittedCut(goal)) return header(*cut, 0);
+    caution_ = Caution::kAnyLook;
+  }
   if (caution_ == Caution::kFirstRound || caution_ == Caution::kLoose) {
     const Sample::Cut cut = CutAt(goal, false);
     const bool bears = Bears(cut, goal);

@@ -80,6 +80,8 @@ class QuerySearch {
   bool excludes_any() const { return !excluded_.empty() || (selection_ && selection_->any_seen()); }
 
   Sample::Cut CutAt(Sample::Goal goal, bool after_exclusions);
+  // Under --mean-recall, if the query is like those that it was fitted to.
+  std::optional<Sample::Cut> FittedCut(Sample::Goal goal);
   std::optional<uint8_t> ExtraDepth(const Sample::Cut& cut, uint32_t shards) const;
   // Whether the cut, which took no notice of the exclusions, will do in spite of them.
   bool Bears(const Sample::Cut& cut, Sample::Goal goal) const;

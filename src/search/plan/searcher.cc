@@ -29,16 +29,15 @@ Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& 
     : shards_(index.shards_size()),
       groups_(index.groups()),
       loss_table_(std::move(loss_table)),
-      scanned_share_(settings.mean_recall() > 0 ? std::max(0.F, settings.scanned_share()) : 1),
+      lossy_(settings.mean_recall() > 0),
+      scanned_share_(lossy_ ? std::max(0.F, settings.scanned_share()) : 1),
       usual_end_level_(settings.has_usual_end_level() ? std::optional(settings.usual_end_level())
                                                       : std::nullopt),
-      surplus_(settings.mean_recall() > 0
-                   ? 1 + (kSurplusForMisses * (1 - std::min(1.F, settings.mean_recall())))
-                   : 1),
+      surplus_(lossy_ ? 1 + (kSurplusForMisses * (1 - std::min(1.F, settings.mean_recall()))) : 1),
       sample_(std::move(sample)),
       sampled_share_(static_cast<double>(sample_.size()) /
                      static_cast<double>(std::max<uint64_t>(1, index.items()))) {
-  if (loss_table_ != nullptr && settings.mean_recall() <= 0) first_caution_ = Caution::kLoose;
+  if (loss_table_ != nullptr && !lossy_) first_caution_ = Caution::kLoose;
   if (settings.exact()) first_caution_ = Caution::kExact;
 }
 

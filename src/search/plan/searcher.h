@@ -31,7 +31,9 @@ class Searcher {
   // If that is kLoose.
   const LossTable& loss_table() const { return *loss_table_; }
   uint32_t GroupsIn(uint32_t shards) const { return groups_ / shards_ * shards; }
-  // Of the tiles. It is 1 unless the generation was published with --mean-recall.
+  // Whether the generation was published with --mean-recall.
+  bool lossy() const { return lossy_; }
+  // Of the tiles. It is 1 unless so.
   float scanned_share() const { return scanned_share_; }
   // For a query whose share of the tiles ends at `own`.
   int16_t EndLevelFor(int16_t own) const;
@@ -56,6 +58,7 @@ class Searcher {
   uint32_t groups_;
   std::unique_ptr<const LossTable> loss_table_;
   Caution first_caution_ = Caution::kFirstRound;
+  bool lossy_;
   float scanned_share_;
   std::optional<float> usual_end_level_;
   float surplus_;

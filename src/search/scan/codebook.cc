@@ -35,6 +35,13 @@ absl::StatusOr<std::shared_ptr<const Codebook>> Codebook::For(size_t dim, uint64
                           });
 }
 
+absl::StatusOr<std::shared_ptr<const Codebook>> Codebook::Guaranteed(size_t dim, uint64_t seed,
+                                                                     pb::SearchSettings settings) {
+  settings.clear_mean_recall();
+  settings.clear_usual_end_level();
+  return For(dim, seed, settings, kGuaranteedMissChance);
+}
+
 Codebook::Codebook(Rotation rotation, const pb::SearchSettings& settings, double miss_chance)
     : rotation_(std::move(rotation)),
       plan_(rotation_.dim(), settings.mean_recall() > 0 ? MissChanceFor(settings.mean_recall()) : miss_chance,

@@ -17,6 +17,9 @@ class Codebook {
   static absl::StatusOr<std::shared_ptr<const Codebook>> For(size_t dim, uint64_t seed,
                                                              const pb::SearchSettings& settings,
                                                              double miss_chance);
+  // For items that --mean-recall was not fitted to. It is never lossy.
+  static absl::StatusOr<std::shared_ptr<const Codebook>> Guaranteed(size_t dim, uint64_t seed,
+                                                                    pb::SearchSettings settings);
   Codebook(Rotation rotation, const pb::SearchSettings& settings, double miss_chance);
 
   const Rotation& rotation() const { return rotation_; }

@@ -6,9 +6,9 @@
 
 namespace genpin {
 
-void PassQueries::Add(uint32_t job_number, const ScanJob& job, uint32_t query) {
+void PassQueries::Add(uint32_t job_number, const ScanJob& job, uint32_t query, const Codebook& codebook) {
   const bool exact = job.header(query).caution == Caution::kExact;
-  const PreparedQueries::Query& prepared = job.prepared(query);
+  const PreparedQueries::Query& prepared = job.prepared(codebook, query);
   const size_t i = size++;
   sources[i] = {job_number, query};
   vectors[i] = job.vector(query);
@@ -17,7 +17,7 @@ void PassQueries::Add(uint32_t job_number, const ScanJob& job, uint32_t query) {
   first_thresholds[i] = exact ? kNoThreshold : job.header(query).threshold;
   thresholds[i] = job.threshold(query);
   inverse_lengths[i] = prepared.inverse_length;
-  end_levels[i] = job.header(query).end_level;
+  end_levels[i] = codebook.lossy() ? job.header(query).end_level : kLevels;
   inverse_scales[i] = prepared.inverse_scale;
   errors[i] = prepared.rounding.error;
   sums[i] = prepared.rounding.sum;

@@ -15,7 +15,7 @@ using ByQuery = std::array<T, kMostQueries + kPadding>;
 
 // The queries of one pass over the runs, from any jobs, laid out for the kernels.
 struct PassQueries {
-  void Add(uint32_t job_number, const ScanJob& job, uint32_t query);
+  void Add(uint32_t job_number, const ScanJob& job, uint32_t query, const Codebook& codebook);
 
   struct Source {
     uint32_t job;

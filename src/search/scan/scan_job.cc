@@ -86,10 +86,11 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
 }
 
 void ScanJob::Prepare(const Codebook& codebook) {
-  std::call_once(preparing_, [&] {
-    prepared_ = PreparedQueries(ViewOf(vectors_, dim_), codebook.rotation(), codebook.plan(), [&](size_t i) {
-      return headers_[i].caution == Caution::kFirstRound ? 1 : kAnyLookShare;
-    });
+  Preparation& preparation = codebook.lossy() ? lossy_ : guaranteed_;
+  std::call_once(preparation.once, [&] {
+    preparation.queries = PreparedQueries(
+        ViewOf(vectors_, dim_), codebook.rotation(), codebook.plan(),
+        [&](size_t i) { return headers_[i].caution == Caution::kFirstRound ? 1 : kAnyLookShare; });
   });
 }
 

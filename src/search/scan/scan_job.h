@@ -38,7 +38,8 @@ class ScanJob {
   // Adds to that, before the job is shared.
   void CountForEach(size_t bytes) { most_bytes_ += size() * bytes; }
 
-  // Rotates and rounds the queries for all shards of a generation. Only the first call does anything.
+  // Rotates and rounds the queries for all shards of a generation. Only the first call for a codebook does
+  // anything. A generation has at most two: a lossy one, and one that is not.
   void Prepare(const Codebook& codebook);
 
   // What a back end derives from the request for all shards of a generation. Only the first call makes it,
@@ -51,7 +52,9 @@ class ScanJob {
 
   const QueryHeader& header(size_t i) const { return headers_[i]; }
   const float* vector(size_t i) const { return &vectors_[i * dim_]; }
-  const PreparedQueries::Query& prepared(size_t i) const { return prepared_[i]; }
+  const PreparedQueries::Query& prepared(const Codebook& codebook, size_t i) const {
+    return (codebook.lossy() ? lossy_ : guaranteed_).queries[i];
+  }
   // The conditions that a back end must test, before it adds a hit. Add tests the others.
   const Filter& masked(size_t i) const {
     if (i >= asked_) return parts_[i - asked_].masked;
@@ -104,8 +107,12 @@ class ScanJob {
   size_t most_bytes_;
   hwy::AlignedVector<float> vectors_;
   const Filter no_filter_;
-  std::once_flag preparing_;
-  PreparedQueries prepared_;
+  struct Preparation {
+    std::once_flag once;
+    PreparedQueries queries;
+  };
+  Preparation guaranteed_;
+  Preparation lossy_;
   std::once_flag deriving_;
   std::shared_ptr<const void> derived_;
   std::vector<std::atomic<float>> thresholds_;

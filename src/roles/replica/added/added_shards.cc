@@ -270,8 +270,7 @@ absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns) {
 absl::StatusOr<std::shared_ptr<const AddedPart>> AddedShards::Build(AddedRows rows,
                                                                     const Takedowns& takedowns) const {
   ASSIGN_OR_RETURN(std::shared_ptr<const Codebook> codebook,
-                   Codebook::For(index().dim(), SeedOf(index()), manifest_->calibration().settings(),
-                                 kGuaranteedMissChance));
+                   Codebook::Guaranteed(index().dim(), SeedOf(index()), manifest_->calibration().settings()));
   ASSIGN_OR_RETURN(std::unique_ptr<Shard> part,
                    BuildPart(std::move(rows), index().attributes(), std::move(codebook)));
   return std::make_shared<const AddedPart>(std::move(part), held_.size(), takedowns);
