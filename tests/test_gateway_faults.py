@@ -150,3 +150,13 @@ def test_a_stopping_gateway_fails_its_readiness_and_serves_on(start_cluster, exp
 
         wait_until(is_renewed, "a client's connection to end with a reply")
     cluster.kill(gateway, number=signal.SIGINT)
+
+
+def test_a_gateway_waits_its_whole_stop_delay(start_cluster, exports):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(exports[0])
+    gateway = cluster.relaunch(cluster.nodes("gateway")[0], {"--stop-delay": 5})
+    gateway.wait_until_ready()
+    began = time.monotonic()
+    cluster.kill(gateway, number=signal.SIGTERM)
+    assert time.monotonic() - began >= 5
