@@ -1,0 +1,125 @@
+"""Open bugs of further models, and of routes."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from arms import RARE, asking, keyed, model, picky, wait_for_generations
+from open_bug import bucket_behind, shows, through_link
+
+from harness import faults
+from harness.cable import Cable
+from harness.program import wait_until
+
+
+def publish_models(cluster, export, *names):
+    cluster.publish(export)
+    for name in names:
+        cluster.run("model create", name)
+    for rollout in [cluster.start_publish(export, "--model", name) for name in names]:
+        rollout.generation()
+
+
+def arms_after(cluster, *steps):
+    for shares in steps:
+        cluster.route("feed", **dict(zip(["default", "deep", "wide"], shares)))
+    return [cluster.query(keyed(key, model="feed"))[1]["model"] for key in range(200)]
+
+
+@shows("B2084")
+def test_a_replica_that_cannot_load_a_model_gets_a_stand_in(start_cluster, exports, tmp_path):
+    cluster = start_cluster(2, 1, "--gateways", 1)
+    cluster.publish(model(tmp_path, 0))
+    for node in cluster.nodes("replica"):
+        cluster.relaunch(node, {"--host": node.name})
+    cluster.run("model create", "wide")
+    cluster.publish(exports[0], "--model", "wide")
+    faults.on_small_disk(cluster, cluster.nodes("replica")[0], 1)
+    whole = {"model": "wide", "require_complete": True}
+    wait_until(lambda: cluster.query(whole)[0] == 200, "a complete answer", 70)
+
+
+@shows("B2085", race=True)
+def test_a_model_that_is_staged_in_a_lull_gets_its_trial(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    publish_models(cluster, model(tmp_path, 0), "wide")
+    [gateway] = cluster.nodes("gateway")
+    with asking(gateway, lambda number: keyed(number, model="wide", **RARE)):
+        wait_until(lambda: gateway.total("genpin_requests_total") > 1500, "the day's peak")
+    cluster.wait_for_status("a lull", lambda status: not status["requests_per_second"])
+    cluster.publish(picky(tmp_path, 1), "--model", "wide", "--no-wait")
+    wait_until(lambda: "live requests" in cluster.run("status", "--model", "wide").stdout, "the trial", 15)
+
+
+@shows("B2086")
+def test_a_gateway_without_the_store_serves_a_new_model(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 2)
+    cluster.publish(model(tmp_path, 0))
+    [gateway] = through_link(cluster, cluster.nodes("gateway")[1:], tmp_path / "link")
+    with faults.away(tmp_path / "link"):
+        cluster.run("model create", "wide")
+        cluster.publish(model(tmp_path, 1), "--model", "wide")
+        wait_for_generations(gateway, {2}, 15, model="wide")
+
+
+@shows("B2087")
+def test_route_set_refuses_a_model_that_has_no_record_yet(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(model(tmp_path, 0))
+    controllers = cluster.nodes("controller")
+    cluster.kill(*controllers)
+    cluster.run("model create", "wide", check=False)
+    lineups = cluster.directory / "store/default/lineups"
+    before = set(lineups.iterdir())
+    command = cluster.start("route set", "feed", "default=50", "wide=50")
+    wait_until(lambda: command.poll() is not None or set(lineups.iterdir()) != before, "its checks")
+    cluster.restart(*controllers)
+    assert "serves nothing" in command.communicate(timeout=120)[1]
+
+
+@shows("B2088")
+def test_without_etcd_a_slow_store_serves_many_models(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1, "--store", "s3")
+    cluster.publish(export := model(tmp_path, 0))
+    with ThreadPoolExecutor(7) as pool:
+        list(pool.map(lambda number: cluster.run("model create", f"arm{number}"), range(7)))
+    with Cable() as cable:
+        [gateway] = bucket_behind(cable, cluster, cluster.nodes("gateway"))
+        cluster.kill(*cluster.nodes("etcd"))
+        cable.reply_delay_s = 0.6
+        assert cluster.start_load(export, 20, 40, gateway=gateway.grpc).summary()["refused"] == 0
+
+
+@shows("B2102")
+def test_deleting_a_model_leaves_the_others_rollback_files(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(first := model(tmp_path, 0))
+    cluster.run("model create", "wide")
+    cluster.publish(model(tmp_path, 1))
+    shard = next(cluster.index(first).glob("shard-*")).read_bytes()
+    [replica] = cluster.nodes("replica")
+    kept = [path for path in replica.data_dir.rglob("*") if path.is_file() and path.read_bytes() == shard]
+    assert kept
+    cluster.run("model delete", "wide")
+    cluster.run("model create", "deep")  # Its fence gives the replica time.
+    assert all(path.exists() for path in kept)
+
+
+@shows("B1580")
+def test_undoing_two_changes_of_a_route_gives_each_arm_its_users(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    publish_models(cluster, model(tmp_path, 0), "deep", "wide")
+    first = arms_after(cluster, (50, 50, 0))
+    assert arms_after(cluster, (40, 40, 20), (40, 50, 10), (40, 40, 20), (50, 50, 0)) == first
+
+
+@shows("B2104")
+def test_regions_with_equal_shares_give_users_the_same_arms(start_cluster, tmp_path):
+    regions = [start_cluster(1, 1, "--gateways", 1) for _ in range(2)]
+    regions[0].index(export := model(tmp_path, 0))
+
+    def arms_of(cluster, steps):
+        publish_models(cluster, export, "deep", "wide")
+        return arms_after(cluster, *steps)
+
+    with ThreadPoolExecutor() as pool:
+        east, west = pool.map(arms_of, regions, [[(90, 5, 5), (50, 25, 25)], [(50, 25, 25)]])
+    assert east == west
