@@ -14,6 +14,7 @@ class ScriptedGateway:
     def __init__(self, refuse=lambda request: None, host="127.0.0.1", port=0):
         self.refuse, self.seen, self.deadlines = refuse, [], []
         self.generation, self.takedown_version, self.current_ms = 7, 0, 4000  # None before 0.5
+        self.amend = lambda request, response: None
         methods = {
             "GetCandidates": grpc.unary_unary_rpc_method_handler(
                 self.unary, pb.CandidatesRequest.FromString, pb.CandidatesResponse.SerializeToString
@@ -43,6 +44,7 @@ class ScriptedGateway:
                 if request.return_currency and self.current_ms is not None:
                     response.currency.current_ms = self.current_ms
                     response.currency.takedown_version = self.takedown_version
+                self.amend(request, response)
         return batch
 
     def unary(self, request, context):

@@ -1,6 +1,7 @@
 """The Python client's retries and deadline rule, against scripted gateways."""
 
 import asyncio
+import random
 import subprocess
 import sys
 import threading
@@ -224,12 +225,37 @@ def test_a_takedown_outdates_no_answer_whose_permit_lasts(gateway, connect, paus
 
 
 def test_a_gateway_that_tells_no_currency_is_judged_by_its_generation(gateway, connect, pause):
-    old, new = gateway(), gateway()
-    old.current_ms, new.takedown_version = None, 5
-    for _ in range(2):  # They take turns.
-        outcomes = connect(old, new).get_many(long_list(pause))
-        assert [each.item_ids for each in outcomes] == [[n] for n in range(600)]
-    assert len(old.seen) + len(new.seen) <= 2 * 601
+    old = gateway()
+    old.current_ms = None
+    outcomes = connect(old).get_many(long_list(pause))
+    assert [each.item_ids for each in outcomes] == [[n] for n in range(600)]
+    assert len(old.seen) <= 601
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_answer_of_a_list_has_a_retired_basis(gateway, connect, pause, seed):
+    """Even and odd requests go to two models or clusters. Midway, something of one of them changes."""
+    server, rng = gateway(), random.Random(seed)
+    split, changed = ["model", "cluster_id"][seed % 2], rng.randrange(2)
+    change = ["generation", "takedown_version", "routes_version", "canary"][seed // 3]
+    sides = [pb.CandidatesResponse(generation=rng.randint(1, 3), **{split: name}) for name in "ab"]
+    server.amend = lambda request, response: response.MergeFrom(sides[request.item_ids[0] % 2])
+
+    def midway():
+        pause()
+        setattr(sides[changed] if change == "generation" else sides[changed].currency, change, 9)
+        sides[changed].training_run = "after"
+
+    outcomes = connect(server).get_many(long_list(midway))
+    assert [each.item_ids for each in outcomes] == [[n] for n in range(600)]
+    assert {each.training_run for each in outcomes[changed::2]} == {"after"}
+    assert len(server.seen) <= 600 + 128 + 6  # The other side needs no more than witnesses.
+
+
+def test_an_answer_is_kept_no_longer_than_its_gateway_allows(gateway, connect):
+    server = gateway()
+    server.current_ms = 0  # as at the end of a lease
+    assert connect(server).get_many([Request([1])])[0].code == StatusCode.DEADLINE_EXCEEDED
 
 
 def test_absent_lists_may_be_none(gateway, connect):

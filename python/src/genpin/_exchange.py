@@ -34,12 +34,33 @@ def now() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic()
 
 
-class Currency(NamedTuple):
-    """How current an answer is."""
+class Basis(NamedTuple):
+    """All that an answer went by, and that an operator's command can retire."""
 
+    cluster_id: str
+    model: str
     generation: int
-    takedown_version: int | None  # A gateway before 0.5 does not tell.
-    until: float  # No later cutover or takedown is acknowledged before this.
+    canary: int
+    routes_version: int
+    takedown_version: int
+
+
+class Currency(NamedTuple):
+    basis: Basis
+    until: float  # The basis is not retired before this.
+
+
+def _currency_of(response: pb.CandidatesResponse, sent: float) -> Currency:
+    told = response.currency
+    basis = Basis(
+        response.cluster_id,
+        response.model,
+        response.generation,
+        told.canary,
+        told.routes_version,
+        told.takedown_version,
+    )
+    return Currency(basis, sent + (told.current_ms / 1000 if response.HasField("currency") else MAX_TIMEOUT))
 
 
 # A request as it is sent, or why it cannot be.
@@ -112,11 +133,7 @@ class Exchange:
         # gRPC checked the deadline too, but this process may have been paused since.
         if now() <= self._deadline and self._pending.pop(response.tag, None) is not None:
             self.outcomes[response.tag] = answer
-            self.currencies[response.tag] = Currency(
-                response.generation,
-                response.currency.takedown_version if response.HasField("currency") else None,
-                self._began + max(MAX_TIMEOUT, response.currency.current_ms / 1000),
-            )
+            self.currencies[response.tag] = _currency_of(response, self._began)
             self._tried[-1].rest_until = 0
             self._has_answered = True
             if len(self.outcomes) == len(self._tried) == 1:

@@ -143,7 +143,12 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   if (!response.applied_fields().empty()) AppendList("appliedFields", response.applied_fields(), json);
   if (response.has_currency()) {
     absl::StrAppend(&json, R"(,"currency":{"currentMs":)", response.currency().current_ms(),
-                    R"(,"takedownVersion":")", response.currency().takedown_version(), "\"}");
+                    R"(,"takedownVersion":")", response.currency().takedown_version(), "\"");
+    if (const uint64_t version = response.currency().routes_version())
+      absl::StrAppend(&json, R"(,"routesVersion":")", version, "\"");
+    if (const uint64_t canary = response.currency().canary())
+      absl::StrAppend(&json, R"(,"canary":")", canary, "\"");
+    json += '}';
   }
   if (response.position() > 0) absl::StrAppend(&json, R"(,"position":")", response.position(), "\"");
   absl::StrAppend(&json, R"(,"tag":")", response.tag(), "\"}\n");

@@ -18,6 +18,8 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   response.set_position(4);
   response.mutable_currency()->set_current_ms(3);
   response.mutable_currency()->set_takedown_version(2);
+  response.mutable_currency()->set_routes_version(4);
+  response.mutable_currency()->set_canary(5);
   response.set_model("exp");
   response.set_cluster_id("00ab");
   response.set_training_run("\"ä\\\n");

@@ -76,6 +76,8 @@ struct Pin {
   std::shared_ptr<const Resident> canary;
   double canary_percent = 0;  // of routing keys
   std::string cluster_id;
+  uint64_t lineup_version = 0;
+  int64_t lease_until = 0;  // as in TakedownLease
 };
 
 struct ReplicaEntry {

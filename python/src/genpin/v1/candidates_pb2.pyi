@@ -201,12 +201,16 @@ class Explanation(_message.Message):
     def __init__(self, reason: _Optional[_Union[Explanation.Reason, str]] = ..., message: _Optional[str] = ..., failed_conditions: _Optional[_Iterable[int]] = ..., score: _Optional[float] = ..., vector_index: _Optional[int] = ..., shard: _Optional[int] = ..., rank: _Optional[int] = ..., rank_is: _Optional[_Union[Explanation.Precision, str]] = ...) -> None: ...
 
 class Currency(_message.Message):
-    __slots__ = ("current_ms", "takedown_version")
+    __slots__ = ("current_ms", "takedown_version", "routes_version", "canary")
     CURRENT_MS_FIELD_NUMBER: _ClassVar[int]
     TAKEDOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
+    ROUTES_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CANARY_FIELD_NUMBER: _ClassVar[int]
     current_ms: int
     takedown_version: int
-    def __init__(self, current_ms: _Optional[int] = ..., takedown_version: _Optional[int] = ...) -> None: ...
+    routes_version: int
+    canary: int
+    def __init__(self, current_ms: _Optional[int] = ..., takedown_version: _Optional[int] = ..., routes_version: _Optional[int] = ..., canary: _Optional[int] = ...) -> None: ...
 
 class Refusal(_message.Message):
     __slots__ = ("tag", "code", "message", "reason")

@@ -35,6 +35,7 @@ struct Ticket {
   bool foreign = false;  // once pinned: whether the request's `cluster_id` is another cluster's
   std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up
   ModelTally* model = nullptr;              // once a request that names a model or a route has been given one
+  uint64_t lineup_version = 0;              // by which it was; 0 if it names none
   ArmTally* arm = nullptr;                  // counts its outcome, while a canary is open
   absl::Status canary_refusal;              // after which the floor is tried
 };

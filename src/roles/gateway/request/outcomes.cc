@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/time/clock.h"
 #include "base/text.h"
 #include "io/grpc/applied_fields.h"
 #include "io/grpc/refusal.h"
@@ -27,6 +28,19 @@ const absl::Status& AgeUnknown() {
   return kStatus;
 }
 
+void TellCurrency(const Ticket& ticket, const Pin& pin, Instant arrived, v1::Currency& currency) {
+  // A fence waits for every request's deadline. A permit says nothing of routes that had changed before it.
+  const bool old_routes = ticket.lineup_version != 0 && ticket.lineup_version != pin.lineup_version;
+  Duration left = (old_routes ? ticket.deadline : std::max(ticket.deadline, pin.permit_expiry)) - arrived;
+  if (pin.lease_until != 0)
+    left = std::min<Duration>(
+        left, absl::ToChronoNanoseconds(absl::FromUnixSeconds(pin.lease_until) - absl::Now()));
+  currency.set_current_ms(std::max(Duration(), left) / std::chrono::milliseconds(1));
+  currency.set_takedown_version(pin.takedown_version);
+  currency.set_routes_version(ticket.lineup_version);
+  if (pin.canary != nullptr && pin.canary_percent > 0) currency.set_canary(pin.canary->key.id);
+}
+
 }  // namespace
 
 Outcomes::~Outcomes() {
@@ -49,11 +63,8 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   response.set_model(pin.generation->model.text());
   response.set_training_run(GatewayGeneration::Of(pin).training_run);
   for (const uint32_t field : FieldsToConfirm(*ticket.request)) response.add_applied_fields(field);
-  if (ticket.request->return_currency()) {
-    const Duration left = std::max(Duration(), pin.permit_expiry - call_->arrived);
-    response.mutable_currency()->set_current_ms(left / std::chrono::milliseconds(1));
-    response.mutable_currency()->set_takedown_version(pin.takedown_version);
-  }
+  if (ticket.request->return_currency())
+    TellCurrency(ticket, pin, call_->arrived, *response.mutable_currency());
   response.mutable_item_ids()->Add(answer.item_ids.begin(), answer.item_ids.end());
   response.mutable_scores()->Add(answer.scores.begin(), answer.scores.end());
   response.mutable_vector_index()->Add(answer.vector_index.begin(), answer.vector_index.end());

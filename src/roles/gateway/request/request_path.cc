@@ -119,6 +119,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       if (!lineup.ok() && !ticket.request->model().empty()) return lineup.status();
       const absl::StatusOr<ModelName> model = lineup.ok() ? ModelFor(*ticket.request, **lineup) : ModelName();
       if (model.ok()) ticket.model = &path.metrics.models.Of(*model);
+      if (NamesAModel(ticket)) ticket.lineup_version = (*lineup)->version();
       return model.status();
     });
     std::vector<Ticket> rest;

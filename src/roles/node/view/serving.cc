@@ -88,6 +88,8 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
           restored,
           item_position};
   pin.cluster_id = terms_.cluster_id;
+  pin.lineup_version = terms_.lineup->version();
+  pin.lease_until = its_lease.until;
   bool awaits_canary = false;
   if (own.canary.id != 0) {
     pin.canary = FindLocked(own.canary.id, 0);
