@@ -16,7 +16,7 @@ A tower passed every check with the items of an earlier checkpoint that was neve
 Only the last was built.
 
 **The checkpoint id ignores the tensors' names.** With names, `module.` from a distributed trainer would refuse a job that loaded the same
-weights without it. Repeats are dropped, since some formats store tied weights once. The price is that two tensors which trade places keep the id.
+weights without it. Repeats are dropped, since some formats store tied weights once. The price was that two tensors which traded places kept the id, until [B2024](bugs/B2024-seal-ignores-parts-of-the-model.md).
 
 **It may cover the item tower alone**, since a job often loads no more. The trainer's seal ties the user tower to it all the same. So the id does
 not identify a model, and rows of a frozen item tower stay valid. Passing only a frozen *user* tower would prove nothing, and the helpers cannot see that.

@@ -33,7 +33,7 @@ def test_a_checkpoint_and_its_rows_are_the_same_in_any_process(kind):
 
 def test_only_the_values_of_weights_count():
     table = NumpyModel()["items"]
-    forms = [table, [table, table], {"tied": np.asfortranarray(table), "note": "v2"}, table.astype(">f4")]
+    forms = [table, [table, table], {"tied": np.asfortranarray(table), "bias": None}, table.astype(">f4")]
     assert len(set(map(seal.checkpoint_id, forms))) == 1
 
 

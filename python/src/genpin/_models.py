@@ -1,25 +1,30 @@
 """Reads the weights and the outputs of a model, without importing its framework."""
 
 import copy
+import math
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import cache
 from hashlib import sha256
-from typing import Any
+from itertools import islice
+from typing import Any, NamedTuple
 
 import numpy as np
+
+_SCALARS = (str, bytes, int, float, np.generic, type(None))
+_SAMPLED = 4096  # values of a tensor, or members of a list
 
 
 def _is_torch(value: object, kind: str) -> bool:
     return "torch" in sys.modules and isinstance(value, getattr(sys.modules["torch"], kind))
 
 
-def _members(model: Any) -> Iterator[Any]:
-    """What lies at any depth in dictionaries, lists and tuples."""
+def _members(model: Any, most: int | None = None) -> Iterator[Any]:
+    """What lies at any depth in dictionaries, lists and tuples, or in the first `most` places of each."""
     if isinstance(model, Mapping | list | tuple):
-        for member in model.values() if isinstance(model, Mapping) else model:
-            yield from _members(member)
+        for member in islice(model.values() if isinstance(model, Mapping) else model, most):
+            yield from _members(member, most)
     else:
         yield model
 
@@ -78,21 +83,109 @@ def tensor_digests(model: Any) -> set[str]:
     return {sha256(array.data).hexdigest() for array in _arrays(model)}
 
 
-def checkpoint_id(model: Any) -> str:
-    """The digest of the weights that `model` holds now.
+class Part(NamedTuple):
+    """A tensor of a model, or a table of its strings and numbers, such as a vocabulary."""
 
-    `model` is a PyTorch module, an array, or any dictionaries and lists of those. Only the values' bytes
-    count, so names, devices and wrappers such as `DistributedDataParallel` do not, but a cast does.
-    """
-    digests = tensor_digests(model)
-    if not digests:
-        raise ValueError("the model has no weights: pass the loaded model, not its name or its path")
-    return sha256("".join(sorted(digests)).encode()).hexdigest()
+    name: str
+    value: Any
+    saved: bool  # unless a module keeps it outside its state_dict
+    text: str = ""  # all of a table
+
+    @property
+    def size(self) -> int:
+        return -1 if self.text else math.prod(np.shape(self.value))
 
 
-def check_unchanged(model: Any, checkpoint: str) -> None:
-    if checkpoint_id(model) != checkpoint:
-        raise RuntimeError("the weights changed during the export: load them first, and pause any training")
+def _entries(container: Any) -> Iterable[tuple[Any, Any]]:
+    return container.items() if isinstance(container, Mapping) else enumerate(container)
+
+
+def _is_table(value: Any) -> bool:
+    return all(isinstance(member, _SCALARS) for member in _members(value))
+
+
+def _text(table: Any) -> str:
+    if isinstance(table, Mapping):
+        entries = [f"{_text(key)}:{_text(value)}" for key, value in table.items()]
+        # Keys without values, as from dict.fromkeys, mean something only by their order.
+        has_values = any(value is not None for value in table.values())
+        return "{" + ",".join(sorted(entries) if has_values else entries) + "}"
+    if isinstance(table, list | tuple):
+        return "[" + ",".join(map(_text, table)) + "]"
+    return ascii(table.item() if isinstance(table, np.generic) else table)
+
+
+def _is_vocabulary(value: Any) -> bool:
+    if not isinstance(value, Mapping | list | tuple) or not value:
+        return False
+    kinds = (int, np.integer) if isinstance(value, Mapping) else (int, np.integer, str)
+    return all(isinstance(member, kinds) and not isinstance(member, bool) for member in _members(value))
+
+
+def _is_constant(value: Any) -> bool:
+    if _is_torch(value, "Tensor"):
+        return value.grad_fn is None and not isinstance(value, sys.modules["torch"].nn.Parameter)
+    return isinstance(value, np.ndarray)
+
+
+def _unsaved(module: Any) -> Iterator[tuple[str, Any]]:
+    """The buffers, tensors and vocabularies that a PyTorch module leaves out of its state_dict."""
+    nn = sys.modules["torch"].nn
+    for path, layer in module.named_modules():
+        kept = {name: getattr(layer, name, None) for name in layer._non_persistent_buffers_set}
+        # What PyTorch's own layers and wrappers keep follows from their parameters, or tells of devices.
+        is_bare = type(layer) in (nn.Module, nn.ModuleDict, nn.ModuleList, nn.Sequential)
+        if is_bare or not type(layer).__module__.startswith("torch."):
+            for name, value in vars(layer).items():
+                if name != "_buffers" and (_is_vocabulary(value) or all(map(_is_constant, _members(value)))):
+                    kept[name] = value
+        yield from ((f"{path}.{name}".lstrip("."), value) for name, value in kept.items())
+
+
+def parts_of(model: Any, name: str = "", saved: bool = True) -> Iterator[Part]:
+    if isinstance(model, str):
+        yield Part(name, model, saved, _text(model))
+    elif isinstance(model, Mapping | list | tuple):
+        if len(model) > 1 and _is_table(model):
+            yield Part(name, model, saved, _text(model))
+            return
+        if isinstance(model, Mapping):  # A key that is no name is data, such as an id.
+            if keys := sorted(_text(key) for key in model if not isinstance(key, str)):
+                yield Part(name, None, saved, _text(keys))
+        for key, member in _entries(model):
+            yield from parts_of(member, f"{name}.{key}", saved)
+    elif hasattr(model, "state_dict"):
+        yield from parts_of(model.state_dict(), name, saved)
+        for module in _modules(model):
+            for key, value in _unsaved(module):
+                yield from parts_of(value, f"{name}.{key}", saved=False)
+    elif not saved and isinstance(model, np.ndarray) and model.dtype.hasobject:
+        yield from parts_of(model.tolist(), name, saved)
+    elif model is not None and not _is_torch(model, "dtype"):
+        yield Part(name, model, saved)
+        if hasattr(model, "iloc"):  # pandas, whose labels say whose each row is
+            yield Part(name, None, saved, _text([axis.tolist() for axis in model.axes]))
+
+
+def sample_of(model: Any) -> list[object]:
+    """A few values from all over each tensor, and the number of changes that PyTorch has counted."""
+    sample: list[object] = []
+    for member in _members(model, _SAMPLED):
+        if hasattr(member, "state_dict"):
+            sample += sample_of(member.state_dict())
+        elif _is_torch(member, "Tensor"):
+            sample.append(0 if member.is_inference() else member._version)
+            if member.layout == sys.modules["torch"].strided and not member.is_quantized:
+                sample.append(tensor_digests(member[_spread(member.shape)]))
+        elif isinstance(member, np.ndarray):
+            sample.append(np.asarray(member[_spread(member.shape)]).tobytes())
+        else:
+            sample.append(ascii(member) if isinstance(member, _SCALARS) else id(member))
+    return sample
+
+
+def _spread(shape: tuple[int, ...]) -> tuple[slice, ...]:
+    return tuple(slice(None, None, 1 + int(side / _SAMPLED ** (1 / len(shape)))) for side in shape)
 
 
 def _modules(model: Any) -> Iterator[Any]:

@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from genpin._models import as_array, checkpoint_id
+from genpin._checkpoints import checkpoint_id, same_model, seal_fields
+from genpin._models import as_array
 
 FORMAT = 1
 _CHUNK_ROWS = 4096
@@ -54,7 +55,7 @@ def catalog_seal(checkpoint: str, item_ids: ArrayLike, steps: Sequence[str] = ()
     mixed = ids.view(np.uint64) + np.uint64(0x9E3779B97F4A7C15)  # SplitMix64
     for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1):
         mixed = (mixed ^ (mixed >> np.uint64(shift))) * np.uint64(factor)
-    seal = {"format": FORMAT, "checkpoint": checkpoint, "steps": list(steps), "items": len(ids)}
+    seal = {"format": FORMAT, **seal_fields(checkpoint), "steps": list(steps), "items": len(ids)}
     return json.dumps(seal | {"ids_digest": f"{int(mixed.sum()):016x}"}) + "\n"
 
 
@@ -118,6 +119,12 @@ class Rows:
                 f"not from checkpoint {self.checkpoint:.12} with the steps {list(self.steps)}: "
                 "embed them again"
             )
+
+
+def under_id(rows: Rows, checkpoint: str) -> Rows:
+    """Tags the rows by that id if it is their model's other one. Otherwise they stay as they are."""
+    is_other = checkpoint != rows.checkpoint and same_model(checkpoint, rows.checkpoint)
+    return rows.carry_over(checkpoint) if is_other else rows
 
 
 def tagged(checkpoint: str, steps: tuple[str, ...], ids: np.ndarray, output: ArrayLike) -> Rows:

@@ -10,8 +10,9 @@ import numpy as np
 import onnx
 from onnx import numpy_helper
 
+from genpin._checkpoints import Snapshot
 from genpin._graphs import constants
-from genpin._models import checkpoint_id, shifted, weights_of
+from genpin._models import shifted, weights_of
 
 # Tensors that are correlated so, over so many different values, have one origin. A mask has fewer values.
 _LEAST_CORRELATION = 0.9
@@ -58,14 +59,14 @@ def export_checked(model: Any, export: Callable[[Any, Path], object], path: Path
 
     It first has other weights saved. What is the same in both graphs does not come from the model.
     """
-    checkpoint, other = checkpoint_id(model), shifted(model, 1)
+    snapshot, other = Snapshot(model), shifted(model, 1)
     try:
         with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
             export(other, Path(scratch) / path.name)
             from_other = {digest for digest, _, _ in _tensors(Path(scratch) / path.name)}
     finally:
         # It may load what it is given into the live model, so its last call must have the true weights.
-        export(model if checkpoint_id(model) == checkpoint else shifted(other, -1), path)
+        export(model if snapshot.is_intact() else shifted(other, -1), path)
     del other
 
     tensors = list(_tensors(path))

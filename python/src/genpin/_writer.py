@@ -6,7 +6,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from os import PathLike
 from pathlib import Path
@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike
 
 from genpin import _forks
 from genpin._attribute_values import Attributes, encode_attributes
+from genpin._checkpoints import former_id
 from genpin._exchange import MESSAGE_BYTES
 from genpin._gateways import GATEWAY_FAULTS, REFRESH_SECONDS, open_channel, split_addresses
 from genpin._messages import Refused, decode_error
@@ -46,6 +47,7 @@ class LogState:
     # After an addition with attributes: the ids that keep those that they had, and those that may.
     ignored: tuple[int, ...] = ()
     unchecked: tuple[int, ...] = ()
+    checkpoints: dict[str, str] = field(default_factory=dict)  # of the sealed runs
 
 
 def _decode(state: pb.ItemLogState) -> LogState:
@@ -60,6 +62,7 @@ def _decode(state: pb.ItemLogState) -> LogState:
         cluster_id=state.cluster_id,
         ignored=tuple(state.ignored_ids),
         unchecked=tuple(state.unchecked_ids),
+        checkpoints={run.name: run.checkpoint for run in state.runs if run.checkpoint},
     )
 
 
@@ -139,7 +142,18 @@ class Writer:
 
     def add(self, training_run: str, rows: Rows, attributes: Attributes | None = None) -> LogState:
         """Adds sealed rows to one run, and returns once they are durable."""
-        return self._add(training_run, rows.ids, rows.vectors, rows.tags, attributes)
+        try:
+            return self._add(training_run, rows.ids, rows.vectors, rows.tags, attributes)
+        except Refused as refusal:
+            # A run that 0.6.0 sealed knows this model by its former id.
+            former, of_seal = former_id(rows.checkpoint), refusal.code == grpc.StatusCode.FAILED_PRECONDITION
+            if (
+                not of_seal
+                or former == rows.checkpoint
+                or self.state().checkpoints.get(training_run) != former
+            ):
+                raise
+        return self.add(training_run, rows.carry_over(former), attributes)
 
     def add_unsealed(
         self, training_run: str, item_ids: ArrayLike, vectors: ArrayLike, attributes: Attributes | None = None

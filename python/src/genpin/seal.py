@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from hashlib import sha256
 from itertools import chain
+from operator import length_hint
 from os import PathLike
 from pathlib import Path
 from typing import Any, TypeVar
@@ -22,16 +23,10 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from genpin import _export_files as files
+from genpin._checkpoints import Snapshot, checkpoint_id, checkpoint_in, seal_fields
 from genpin._messages import Request
-from genpin._models import (
-    as_array,
-    check_unchanged,
-    checkpoint_id,
-    evaluating,
-    only_weights_of,
-    tensor_digests,
-)
-from genpin._rows import FORMAT, Rows, as_ids, catalog_seal, tagged
+from genpin._models import as_array, evaluating, only_weights_of, tensor_digests
+from genpin._rows import FORMAT, Rows, as_ids, catalog_seal, tagged, under_id
 from genpin._stale_graphs import export_checked
 
 __all__ = [
@@ -116,8 +111,8 @@ def write_tower(
     files.check_stamps(training_run, ports)
     if item_model is not None and not tensor_digests(item_model) <= tensor_digests(model):
         raise ValueError("item_model has weights that are not in the model: pass a part of the model itself")
-    whole, guard = checkpoint_id(model), only_weights_of(model)
-    checkpoint = whole if item_model is None else checkpoint_id(item_model)
+    whole, guard = Snapshot(model), only_weights_of(model)
+    checkpoint = whole.checkpoint if item_model is None else checkpoint_id(item_model)
     with _replacing(Path(directory), "tower.seal.json") as out, evaluating(model):
         sent, known = files.read_histories(histories, embed_user)
         if not sent:
@@ -127,13 +122,13 @@ def write_tower(
         with tempfile.TemporaryDirectory(dir=out) as raw:
             export_checked(model, export, Path(raw) / "tower.onnx")
             files.write_stamped_tower(out, Path(raw) / "tower.onnx", training_run, ports or {})
-        check_unchanged(model, whole)
+        whole.check()
         files.write_histories(out, sent)
         files.write_user_vectors(out, known)
         (out / "training_run.txt").write_text(training_run + "\n", encoding="utf-8")
         seal = {
             "format": FORMAT,
-            "checkpoint": checkpoint,
+            **seal_fields(checkpoint),
             "graph_sha256": _sha256(out / "tower.onnx"),
             "data_sha256": {path.name: _sha256(path) for path in out.glob("tower.data")},
             "user_vectors_sha256": _sha256(out / "tower.vectors.json"),
@@ -169,15 +164,26 @@ def embed_rows(
     """Yields the tagged rows of each batch, whose vectors `embed(model, batch)` gives in the ids' order.
 
     A batch is an array of ids, or anything that has them in `batch[id_column]`, such as a data frame. The
-    weights are hashed before the first batch and after the last, so call this once for each task.
+    weights are hashed before the first batch, and compared before any rows are handed out. That takes longest
+    for the first and the last batch, so call this once for each task.
     """
-    checkpoint, guard = checkpoint_id(model), only_weights_of(model)
-    for batch in batches:
+    snapshot, guard = Snapshot(model), only_weights_of(model)
+    last, number = length_hint(batches), 0
+    for number, batch in enumerate(batches, 1):
+        rows = None
         if len(ids := as_ids(batch[id_column] if id_column else batch)):
             with evaluating(model), guard:
                 vectors = embed(model, batch)
-            yield tagged(checkpoint, (), ids, vectors)
-    check_unchanged(model, checkpoint)
+            rows = tagged(snapshot.checkpoint, (), ids, vectors)
+        # A caller that has its last rows need not ask for more.
+        if number == last:
+            snapshot.check()
+        else:
+            snapshot.check_briefly()
+        if rows:
+            yield rows
+    if number != last:
+        snapshot.check()
 
 
 def write_rows(directory: str | PathLike[str], rows: Rows | Iterable[Rows], *, item_ids: ArrayLike) -> None:
@@ -201,7 +207,7 @@ def write_rows(directory: str | PathLike[str], rows: Rows | Iterable[Rows], *, i
             shape = len(catalog), first.vectors.shape[1]
             header = {"descr": first.vectors.dtype.str, "fortran_order": False, "shape": shape}
             np.lib.format.write_array_header_1_0(file, header)
-            for batch in chain([first], batches):
+            for batch in chain([first], (under_id(each, first.checkpoint) for each in batches)):
                 if form(batch) != form(first):
                     raise ValueError(f"some rows are {form(first)}, and some {form(batch)}: treat all alike")
                 file.write(np.ascontiguousarray(batch.vectors).data)
@@ -235,7 +241,7 @@ def read_rows(directory: str | PathLike[str]) -> Rows:
     path = Path(directory)
     parquet = (path / "_seal.json").exists()
     seal = json.loads((path / ("_seal.json" if parquet else "item_vectors.seal.json")).read_bytes())
-    checkpoint, steps = seal["checkpoint"], tuple(seal.get("steps", ()))
+    checkpoint, steps = checkpoint_in(seal), tuple(seal.get("steps", ()))
     if parquet:
         rows = Rows.from_arrow(_read_parts(path), checkpoint, steps)
     else:

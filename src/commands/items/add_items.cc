@@ -16,6 +16,7 @@
 #include "rollout/items/ignored_values.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/kept_runs.h"
+#include "rollout/manifest/row_tags.h"
 
 namespace genpin {
 namespace {
@@ -26,7 +27,7 @@ constexpr std::chrono::seconds kLongestComparison{3};
 absl::Status CheckSeal(const CheckedItems& items, const pb::IndexDescription& index, bool unsealed) {
   const std::string& run = index.training_run();
   if (items.seal() && index.has_seal()) {
-    if (items.seal()->SerializeAsString() == index.seal().SerializeAsString()) return absl::OkStatus();
+    if (SameCheckpoint(*items.seal(), index.seal())) return absl::OkStatus();
     return absl::FailedPreconditionError(
         absl::StrFormat("the seal does not hold: these vectors are of checkpoint %.12s after %d steps, and "
                         "training run \"%s\" "

@@ -71,6 +71,7 @@ absl::StatusOr<std::unique_ptr<CheckedItems>> CheckedItems::Open(const ItemFiles
   checked->tags_ = *std::move(values);
   checked->checked_ = std::vector<std::atomic<bool>>(seal->items());
   checked->seal_.emplace().set_checkpoint(seal->checkpoint());
+  checked->seal_->set_former_checkpoint(seal->former_checkpoint());
   *checked->seal_->mutable_steps() = seal->steps();
   return checked;
 }

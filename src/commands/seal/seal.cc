@@ -4,6 +4,7 @@
 #include "commands/seal/seal_file.h"
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/seal.pb.h"
+#include "rollout/manifest/row_tags.h"
 
 namespace genpin {
 namespace {
@@ -20,6 +21,25 @@ absl::Status CheckUserVectors(const Path& file, const pb::TowerSeal& seal, const
   if (pb::TrainerVectors vectors; !FromJson(json, vectors).ok() || vectors.answers().empty())
     return BrokenSeal("%s holds no user vectors; record some from the trainer's own model", file.string());
   return absl::OkStatus();
+}
+
+absl::Status CheckCheckpoint(const Path& tower, const pb::TowerSeal& seal, const pb::IndexSeal& items) {
+  pb::IndexSeal due = items;
+  due.set_checkpoint(seal.checkpoint());
+  due.set_former_checkpoint(seal.former_checkpoint());
+  if (SameCheckpoint(due, items)) return absl::OkStatus();
+  const bool same_values =
+      !due.former_checkpoint().empty() && due.former_checkpoint() == items.former_checkpoint();
+  return BrokenSeal(
+      "tower %s is from checkpoint %.12s, but the index's items are from checkpoint %.12s; %s, and export "
+      "the "
+      "stale half again",
+      tower.string(), seal.checkpoint(), items.checkpoint(),
+      same_values
+          ? "the two models have the same saved weights, but differ in a vocabulary, in which tensor has "
+            "which "
+            "name, or in a tensor outside their state_dict. Give the trainer and the item job the same model"
+          : "have the trainer and the item job load the same weights");
 }
 
 }  // namespace
@@ -48,13 +68,7 @@ absl::StatusOr<bool> CheckSeal(const Path& tower,
       return NotAsSealed(tower.parent_path() / file.name(), path);
   }
   RETURN_IF_ERROR(CheckUserVectors(Path(tower).replace_extension(".vectors.json"), *seal, path));
-  if (seal->checkpoint() != index.seal().checkpoint()) {
-    return BrokenSeal(
-        "tower %s is from checkpoint %.12s, but the index's items are from checkpoint %.12s; have the "
-        "trainer "
-        "and the item job load the same weights, and export the stale half again",
-        tower.string(), seal->checkpoint(), index.seal().checkpoint());
-  }
+  RETURN_IF_ERROR(CheckCheckpoint(tower, *seal, index.seal()));
   return true;
 }
 

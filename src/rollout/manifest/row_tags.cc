@@ -39,6 +39,23 @@ std::vector<int64_t> RowTags(const pb::IndexSeal& seal, std::span<const int64_t>
   return tags;
 }
 
+bool SameCheckpoint(const pb::IndexSeal& a, const pb::IndexSeal& b) {
+  return std::ranges::equal(a.steps(), b.steps()) &&
+         (a.checkpoint() == b.checkpoint() || a.checkpoint() == b.former_checkpoint() ||
+          a.former_checkpoint() == b.checkpoint());
+}
+
+size_t FirstWrongTag(const pb::IndexSeal& seal, std::span<const int64_t> ids, std::span<const float> vectors,
+                     std::span<const int64_t> tags) {
+  const std::vector<int64_t> due = RowTags(seal, ids, vectors);
+  const size_t wrong = std::ranges::mismatch(due, tags).in1 - due.begin();
+  if (wrong == tags.size() || seal.former_checkpoint().empty()) return wrong;
+  pb::IndexSeal former = seal;
+  former.set_checkpoint(seal.former_checkpoint());
+  former.clear_former_checkpoint();
+  return std::max(wrong, FirstWrongTag(former, ids, vectors, tags));
+}
+
 std::string IdsDigest(std::span<const int64_t> ids) {
   uint64_t sum = 0;
   for (const int64_t id : ids) sum += Mix(id);

@@ -10,6 +10,7 @@
 #include "commands/publish/identity/vector_sketch.h"
 #include "google/protobuf/io/zero_copy_stream_impl_lite.h"
 #include "google/protobuf/util/message_differencer.h"
+#include "rollout/manifest/row_tags.h"
 
 namespace genpin {
 namespace {
@@ -98,7 +99,7 @@ std::string ModelDigest(pb::RunRecord run) {
 
 std::optional<bool> SameSeal(const pb::RunRecord& a, const pb::RunRecord& b) {
   if (!a.has_seal() || !b.has_seal()) return std::nullopt;
-  return MessageDifferencer::Equals(a.seal(), b.seal());
+  return SameCheckpoint(a.seal(), b.seal());
 }
 
 absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run) {

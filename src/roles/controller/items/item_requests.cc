@@ -79,14 +79,12 @@ absl::Status CheckTags(const v1::AddItemsRequest& request, const pb::IndexDescri
     return absl::InvalidArgumentError(
         absl::StrFormat("there are %d tags for %d ids", request.tags_size(), request.item_ids_size()));
   }
-  const std::vector<int64_t> due = RowTags(index.seal(), request.item_ids(), request.vectors());
-  const auto wrong = std::ranges::mismatch(due, request.tags()).in1;
-  if (wrong == due.end()) return absl::OkStatus();
+  const size_t wrong = FirstWrongTag(index.seal(), request.item_ids(), request.vectors(), request.tags());
+  if (std::cmp_equal(wrong, request.tags_size())) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
       "the seal does not hold: the vector of item %d is not the one that checkpoint %.12s of training run "
       "\"%s\" gave it; embed the item as that run's export did",
-      request.item_ids(static_cast<int>(wrong - due.begin())), index.seal().checkpoint(),
-      index.training_run()));
+      request.item_ids(static_cast<int>(wrong)), index.seal().checkpoint(), index.training_run()));
 }
 
 }  // namespace

@@ -1,0 +1,127 @@
+"""A checkpoint id covers all of a model, and seals with only the former id still fit."""
+
+import copy
+import json
+import pickle
+from hashlib import sha256
+from importlib.util import find_spec
+
+import numpy as np
+import pytest
+from pipeline import NumpyModel, catalog, embed, trained, write_items, write_tower
+from test_sealed_pairs import passes, refusal
+
+from genpin import Refused, Writer, _checkpoints, _models, seal
+from harness.export import Export
+
+A, B = np.float32([[1, 2], [3, 4]])
+MODEL = {
+    "a": A,
+    "b": B,
+    "genres": ["cats", "news"],
+    "rows": {7: 0, 9: 1, 11: 0},
+    "own": {5: A},
+    "pool": "sum",
+}
+
+
+def id_of_0_6_0(model):
+    return sha256("".join(sorted(_models.tensor_digests(model))).encode()).hexdigest()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"a": B, "b": A},
+        {"genres": ["news", "cats"]},
+        {"rows": {7: 0, 10: 1, 11: 0}},
+        {"rows": {7: 0, 9: 1, 11: 1}},
+        {"own": {6: A}},
+        {"pool": "mean"},
+    ],
+    ids=str,
+)
+def test_every_part_counts(change):
+    checkpoint = seal.checkpoint_id(MODEL | change)
+    assert checkpoint != seal.checkpoint_id(MODEL)
+    assert pickle.loads(pickle.dumps(checkpoint)).former == id_of_0_6_0(MODEL)
+
+
+def test_a_model_may_be_loaded_in_any_way():
+    backwards = dict(reversed(MODEL.items())) | {"rows": {11: 0, 9: np.int64(1), 7: 0}}
+    wrapped = {f"module.{name}": part for name, part in MODEL.items()}
+    assert seal.checkpoint_id(backwards) == seal.checkpoint_id(wrapped) == seal.checkpoint_id(MODEL)
+    arrays = list(np.eye(12))
+    assert seal.checkpoint_id(arrays) == seal.checkpoint_id({f"arr_{n}": it for n, it in enumerate(arrays)})
+
+
+if find_spec("torch"):
+    import torch
+
+    @pytest.mark.parametrize(
+        "keep",
+        [
+            lambda module, n: module.register_buffer("mix", torch.full([3], n), persistent=False),
+            lambda module, n: setattr(module, "mix", torch.full([3], n)),
+            lambda module, n: setattr(module, "_mix", [np.full(3, n)]),
+            lambda module, n: setattr(module, "rows", {"cats": n, "news": 1 - n}),
+        ],
+    )
+    def test_what_a_module_does_not_save_counts(keep):
+        trainer = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.GRU(2, 2))
+        same, other = copy.deepcopy(trainer), copy.deepcopy(trainer)
+        assert seal.checkpoint_id(trainer) == seal.checkpoint_id(trainer.state_dict())
+        for module, n in (trainer, 0), (same, 0), (other, 1):
+            keep(module, n)
+        for form in torch.nn.DataParallel(same), torch.compile(same, backend="eager"):
+            assert seal.checkpoint_id(form) == seal.checkpoint_id(trainer) != seal.checkpoint_id(other)
+        assert seal.checkpoint_id(other).former == id_of_0_6_0(other)
+
+
+@pytest.mark.parametrize("form", [list, lambda batches: (batch for batch in batches)])
+@pytest.mark.parametrize("changed_in", range(3))
+@pytest.mark.parametrize("large", [False, True])
+def test_no_rows_are_handed_out_after_the_weights_have_changed(form, changed_in, large, monkeypatch):
+    if large:  # There is no time left to compare all.
+        monkeypatch.setattr(_checkpoints.Snapshot, "_spent", property(lambda _: 1e9, lambda *_: None), False)
+
+    def load_and_embed(model, ids):
+        if ids[0] == changed_in:
+            model["items"][:] = NumpyModel(1)["items"]
+        return model.embed_items(ids)
+
+    rows = seal.embed_rows(NumpyModel(), form(np.arange(3)[:, None]), load_and_embed)
+    assert [next(rows).ids[0] for _ in range(changed_in)] == list(range(changed_in))
+    with pytest.raises(RuntimeError, match="weights changed"):
+        next(rows)
+
+
+def as_of_0_6_0(model, ids):
+    return embed(model, ids).carry_over(id_of_0_6_0(model))
+
+
+def test_other_vocabularies_are_refused_and_seals_of_0_6_0_still_fit(start_cluster, tmp_path):
+    model = trained(NumpyModel(), 0, steps=100)
+    other = copy.deepcopy(model)
+    model["genres"], other["genres"] = ["cats", "news"], ["news", "cats"]
+    cluster, fresh = start_cluster(1, 1), np.setdiff1d(catalog(1), catalog(0))
+
+    write_tower(tmp_path / "mixed", model, 0, "mixed")
+    write_items(tmp_path / "mixed", other, catalog(0))
+    assert "differ in a vocabulary" in refusal(cluster, Export(tmp_path / "mixed"))
+
+    write_tower(tmp_path / "old", model, 0, "old")
+    seal.write_rows(tmp_path / "old", as_of_0_6_0(model, catalog(0)), item_ids=catalog(0))
+    assert "former_checkpoint" not in json.loads((tmp_path / "old/item_vectors.seal.json").read_text())
+    passes(cluster, Export(tmp_path / "old"))
+    with Writer.local(cluster.directory) as writer:
+        assert writer.add("old", embed(model, fresh[:1])).position == 1
+        cluster.run("items add", *write_items(tmp_path / "more", model, fresh[1:2]), "--training-run", "old")
+
+        write_tower(tmp_path / "new", model, 0, "new")
+        rows = [embed(model, fresh[:2]), seal.read_rows(tmp_path / "old")]
+        seal.write_rows(tmp_path / "new", rows, item_ids=[*fresh[:2], *catalog(0)])
+        passes(cluster, Export(tmp_path / "new"))
+        with pytest.raises(Refused, match="the seal does not hold"):
+            writer.add("new", embed(other, fresh[2:3]))
+        assert writer.add("new", as_of_0_6_0(model, fresh[2:3])).position == 3
