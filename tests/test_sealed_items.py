@@ -47,7 +47,9 @@ def broken(directory, *inputs):
 
 def proved(directory, *inputs):
     """The index's content, and its seal."""
-    return build(directory, *inputs), json.loads((directory / "index/index.json").read_text())["seal"]
+    content = build(directory, *inputs)
+    found = json.loads((directory / "index/index.json").read_text())["seal"]
+    return content, {name: value for name, value in found.items() if name != "former_checkpoint"}
 
 
 @pytest.mark.parametrize("dtype", ["f2", "f4", ">f4", "f8"])

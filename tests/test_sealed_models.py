@@ -125,3 +125,10 @@ def test_other_vocabularies_are_refused_and_seals_of_0_6_0_still_fit(start_clust
         with pytest.raises(Refused, match="the seal does not hold"):
             writer.add("new", embed(other, fresh[2:3]))
         assert writer.add("new", as_of_0_6_0(model, fresh[2:3])).position == 3
+
+
+@pytest.mark.xfail(strict=True, reason="B933: only PyTorch shows which weights embed reads")
+def test_plain_arrays_of_another_model_are_refused(tmp_path):
+    stale = NumpyModel(1)
+    with pytest.raises(ValueError, match="model"):
+        seal.write_items(tmp_path, NumpyModel(), item_ids=[1], embed=lambda _, ids: stale.embed_items(ids))

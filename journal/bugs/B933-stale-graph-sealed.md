@@ -1,4 +1,4 @@
-# B933: `write_tower` sealed the graph of an earlier checkpoint
+# B933: `write_tower` sealed the graph of an earlier checkpoint (open)
 
 **Found by** a model running a sealed PyTorch pipeline.
 
@@ -19,3 +19,6 @@ and is correlated over 0.9 with a tensor of the model without being equal to it.
 The true export comes last, since `export` may load its argument into the live model.
 
 **Test.** `test_the_graph_of_the_checkpoint_before_is_refused` and the three tests after it.
+
+**What remains.** Tensors that trade places are caught since [B2024](B2024-seal-ignores-parts-of-the-model.md). A seal covers the model that it is given, and cannot see what a caller's own function reads beside it:
+plain arrays or compiled code of another model in `embed`, or another mean in a second run of one `transform`. `test_plain_arrays_of_another_model_are_refused` is expected to fail.

@@ -149,9 +149,9 @@ def parts_of(model: Any, name: str = "", saved: bool = True) -> Iterator[Part]:
         if len(model) > 1 and _is_table(model):
             yield Part(name, model, saved, _text(model))
             return
-        if isinstance(model, Mapping):  # A key that is no name is data, such as an id.
-            if keys := sorted(_text(key) for key in model if not isinstance(key, str)):
-                yield Part(name, None, saved, _text(keys))
+        # A key that is no name is data, such as an id.
+        if isinstance(model, Mapping) and (keys := [_text(key) for key in model if not isinstance(key, str)]):
+            yield Part(name, None, saved, _text(sorted(keys)))
         for key, member in _entries(model):
             yield from parts_of(member, f"{name}.{key}", saved)
     elif hasattr(model, "state_dict"):
