@@ -79,7 +79,13 @@ def due_rows(history: History, roll: Event) -> Array:
         lambda s: s["ended"] < lost and all(g[0] < number for g in s["history"]), statuses
     )
     position = history.position_by(max([roll["began"], *(s["began"] for s in unstaged)]))
-    due = (old.owed_from > new.export["position"]) & (old.owed_from <= position)
+    # An addition counts whether the serving generation has it from the log or from its export.
+    added_at = np.full(history.world.size, np.inf)
+    for add in history.events["add"]:
+        added_at[add["rows"]] = np.minimum(added_at[add["rows"]], add.get("position", np.inf))
+    added_at[: history.world.catalog] = np.inf  # These were only ever repeated.
+    since = np.where(old.added, old.owed_from, added_at[old.rows])
+    due = (since > new.export["position"]) & (since <= position)
     return np.asarray(old.rows[due & (history.takedown_group[old.rows] == len(history.takedowns))])
 
 

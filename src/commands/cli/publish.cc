@@ -94,7 +94,8 @@ auto Choices(const pb::Manifest& manifest) {
   const pb::SearchSettings& settings = manifest.calibration().settings();
   return std::tuple(manifest.pair_digest(), manifest.index().shards_size(),
                     manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall(),
-                    manifest.index().attributes_digest(), absl::StrJoin(manifest.required_filters(), ","));
+                    manifest.index().attributes_digest(), manifest.index().position(),
+                    absl::StrJoin(manifest.required_filters(), ","));
 }
 
 // The checks take a core for minutes in all, and this machine may be serving. So each step looks how idle it
@@ -117,10 +118,11 @@ absl::Status CheckExists(const PublishOptions& options) {
 
 absl::Status CheckIndexPosition(Operator& cluster, std::string_view cluster_id, const Path& directory) {
   ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexFor(cluster.catalog(), cluster_id, directory));
-  if (!index.has_position()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
-  return CheckPosition(head, ClaimInHistory(record, record.floor()).training_run(), index);
+  if (head.position() == 0) return CheckPosition(head, index);
+  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept,
+                   ReadKeptGenerations(cluster.etcd(), cluster.catalog().store()));
+  return CheckPosition(head, index, kept, cluster.catalog().model());
 }
 
 absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {

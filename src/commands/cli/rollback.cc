@@ -19,10 +19,8 @@ absl::Status SayGap(Operator& cluster, const pb::Claim& claim) {
       left = entry.claim().training_run();
   }
   if (left.empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const pb::Manifest manifest,
-                   cluster.catalog().ReadManifest(claim.generation().manifest()));
   ASSIGN_OR_RETURN(const std::vector<int64_t> gap,
-                   ListGap(cluster.etcd(), cluster.catalog(), record, left, manifest.index()));
+                   ListMissing(cluster.etcd(), cluster.catalog(), record, claim.training_run(), left));
   if (gap.empty()) return absl::OkStatus();
   std::cerr << absl::StrFormat(
       "It lacks %d of the items that were added to training run \"%s\". `genpin items missing --training-run "

@@ -26,5 +26,8 @@ absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::Inde
 // Those whose home is one of `shards`, which ascend. It reads only their part.
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::IndexDescription& index,
                                                       const std::vector<uint32_t>& shards, LocalFiles local);
+// Those that `other` lacks, in no order.
+absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsNotIn(Store& store, const pb::IndexDescription& index,
+                                                         const pb::IndexDescription& other);
 
 }  // namespace genpin

@@ -1,39 +1,153 @@
 #include "rollout/items/item_gap.h"
 
 #include <algorithm>
+#include <set>
 
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "rollout/items/added_batches.h"
 #include "rollout/items/catalog_ids.h"
-#include "rollout/items/kept_runs.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
+namespace {
+
+using enum KeptGeneration::Role;
+
+// Whether users go from `from` to `next`, or have by a rollback.
+bool Succeeds(const KeptGeneration& next, const KeptGeneration& from) {
+  return from.model == next.model && from.role != kStaged;
+}
+
+// Of each model the newest, among those of the run that are nearest to a cutover.
+std::vector<const KeptGeneration*> InNeed(const std::vector<KeptGeneration>& kept, std::string_view run) {
+  std::vector<const KeptGeneration*> found;
+  for (const KeptGeneration::Role role : {kStaged, kServing, kRollbackTarget}) {
+    for (const KeptGeneration& one : kept) {
+      if (one.role == role && one.index.training_run() == run && !one.lost &&
+          std::ranges::count(found, one.model, &KeptGeneration::model) == 0)
+        found.push_back(&one);
+    }
+    if (!found.empty()) break;
+  }
+  return found;
+}
+
+// The generation of `run` that `next` is compared with. Null if there is no other.
+const KeptGeneration* Counterpart(const std::vector<KeptGeneration>& kept, const KeptGeneration& next,
+                                  std::string_view run) {
+  const KeptGeneration* any = nullptr;
+  for (const KeptGeneration& one : kept) {
+    const bool meant =
+        run.empty() ? one.role == kServing && one.model == next.model : one.index.training_run() == run;
+    if (!meant || &one == &next) continue;
+    if (Succeeds(next, one)) return &one;
+    if (any == nullptr) any = &one;
+  }
+  return any;
+}
+
+}  // namespace
 
 absl::Status ItemGap::Update(const pb::ItemLogHead& head, uint64_t through) {
-  if (serving_run_ == next_.training_run()) return absl::OkStatus();
   through = std::min(through, head.position());
-  absl::flat_hash_set<int64_t> added;
-  RETURN_IF_ERROR(
-      ReadIds(StreamOf(head, serving_run_), counted_, through, [&](int64_t id) { added.insert(id); }));
-  if (!added.empty()) {
-    ASSIGN_OR_RETURN(
-        const std::vector<int64_t> in_catalog,
-        ReadCatalogIds(log_.catalog().store(), next_, [&](int64_t id) { return added.contains(id); }));
-    for (const int64_t id : in_catalog) added.erase(id);
+  if (through > counted_) {
+    ASSIGN_OR_RETURN(Ids found, FindMissing(head, through));
+    missing_.merge(found);
+    counted_ = through;
   }
-  // The next run may have got these first.
-  if (!added.empty()) filled_ = next_.position();
-  missing_.insert(added.begin(), added.end());
-  counted_ = std::max(counted_, through);
-  if (missing_.empty()) return absl::OkStatus();
-  RETURN_IF_ERROR(ReadIds(StreamOf(head, next_.training_run()), filled_, head.position(),
-                          [&](int64_t id) { missing_.erase(id); }));
+  if (empty()) return absl::OkStatus();
+  for (Ids* const ids : {&missing_, &unexplained_})
+    RETURN_IF_ERROR(Erase(StreamOf(head, next_.index.training_run()), filled_, head.position(), *ids));
   filled_ = std::max(filled_, head.position());
   return absl::OkStatus();
 }
 
-std::vector<int64_t> ItemGap::Missing(const IdSet& taken_down) const {
+absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, uint64_t through) {
+  Ids added;
+  Ids had;  // by `from_`
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    const std::string& run = stream.training_run();
+    if (run.empty()) continue;
+    if (stream.trimmed() > counted_)
+      RETURN_IF_ERROR(DoWithout(stream, absl::StrCat("the item log is trimmed up to ", stream.trimmed())));
+    if (run == next_.index.training_run()) continue;
+    const bool own = run == from_.index.training_run();
+    const absl::Status read =
+        VisitBatches(log_, stream, counted_, through, [&](const pb::ItemBatch& batch, uint64_t position) {
+          added.insert(batch.ids().begin(), batch.ids().end());
+          if (own && position > from_.index.position()) had.insert(batch.ids().begin(), batch.ids().end());
+        });
+    RETURN_IF_ERROR(IsLost(read) && !own ? DoWithout(stream, std::string(read.message())) : read);
+  }
+  RETURN_IF_ERROR(
+      Erase(StreamOf(head, next_.index.training_run()), next_.index.position(), head.position(), added));
+
+  const auto added_in = [&](const KeptGeneration& one) -> absl::StatusOr<std::vector<int64_t>> {
+    if (added.empty()) return std::vector<int64_t>();
+    if (one.lost) return LostManifest(one);
+    return ReadCatalogIds(log_.catalog().store(), one.index, [&](int64_t id) { return added.contains(id); });
+  };
+  ASSIGN_OR_RETURN(const std::vector<int64_t> in_next, added_in(next_));
+  for (const int64_t id : in_next) added.erase(id);
+  const auto not_had = [&](int64_t id) { return !had.contains(id); };
+  if (std::ranges::none_of(added, not_had)) return added;
+  const absl::StatusOr<std::vector<int64_t>> in_from = added_in(from_);
+  if (!IsLost(in_from.status())) {
+    RETURN_IF_ERROR(in_from.status());
+    had.insert(in_from->begin(), in_from->end());
+  } else if (from_.role == kServing) {
+    return added;  // it may have any of them
+  }
+  absl::erase_if(added, not_had);
+  return added;
+}
+
+bool ItemGap::MayHideItems(const pb::ItemStream& stream) const {
+  if (!Succeeds(next_, from_)) return false;
+  if (stream.training_run() == from_.index.training_run()) return true;
+  // Another run's additions came to `from_` by its export, and then an export that was read later has seen
+  // them.
+  const bool in_order = from_.index.has_position() && next_.index.has_position() &&
+                        from_.index.position() <= next_.index.position();
+  return from_.role == kServing && !in_order;
+}
+
+absl::Status ItemGap::DoWithout(const pb::ItemStream& stream, std::string why) {
+  if (!unread_.empty() || !MayHideItems(stream)) return absl::OkStatus();
+  if (from_.lost) return LostManifest(from_);
+  ASSIGN_OR_RETURN(const std::vector<int64_t> lacking,
+                   ReadCatalogIdsNotIn(log_.catalog().store(), from_.index, next_.index));
+  unexplained_.insert(lacking.begin(), lacking.end());
+  filled_ = next_.index.position();
+  unread_ = std::move(why);
+  return absl::OkStatus();
+}
+
+absl::Status ItemGap::LeaveOutDropped(const pb::ItemLogHead& head) {
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    if (stream.training_run().empty()) continue;
+    const absl::Status read = Erase(stream, 0, next_.index.position(), missing_);
+    if (!IsLost(read)) RETURN_IF_ERROR(read);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ItemGap::Erase(const pb::ItemStream& stream, uint64_t after, uint64_t through, Ids& ids) const {
+  if (ids.empty()) return absl::OkStatus();
+  return VisitBatches(log_, stream, after, through, [&](const pb::ItemBatch& batch, uint64_t) {
+    for (const int64_t id : batch.ids()) ids.erase(id);
+  });
+}
+
+absl::StatusOr<std::vector<int64_t>> ItemGap::Missing(const IdSet& taken_down) const {
+  for (const int64_t id : unexplained_) {
+    if (taken_down.contains(id) || missing_.contains(id)) continue;
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "generation %d has items that generation %d lacks, such as %d, and nothing tells which of them were "
+        "added: %s. An index that is built with a later --position needs no such check",
+        from_.id, next_.id, id, unread_));
+  }
   std::vector<int64_t> ids;
   std::ranges::copy_if(missing_, std::back_inserter(ids),
                        [&](int64_t id) { return !taken_down.contains(id); });
@@ -41,61 +155,56 @@ std::vector<int64_t> ItemGap::Missing(const IdSet& taken_down) const {
   return ids;
 }
 
-absl::Status ItemGap::ReadIds(const pb::ItemStream& stream, uint64_t after, uint64_t through,
-                              absl::FunctionRef<void(int64_t)> visit) const {
-  if (after >= through) return absl::OkStatus();
-  ASSIGN_OR_RETURN(std::vector<SegmentName> names, log_.ListSegments(stream, after));
-  std::erase_if(names, [&](const SegmentName& name) {
-    return (name.is_pack() ? name.previous_position : name.position) > through;
-  });
-  after = std::max(after, stream.trimmed());
-  return log_.ReadSegments(stream, names, [&](const pb::ItemSegment& segment) {
-    for (const pb::ItemBatch& batch : segment.batches()) {
-      const uint64_t position = PositionOf(segment, batch);
-      if (after < position && position <= through) std::ranges::for_each(batch.ids(), visit);
-    }
-    return absl::OkStatus();
-  });
-}
-
-absl::Status CheckPosition(const pb::ItemLogHead& head, std::string_view serving_run,
-                           const pb::IndexDescription& index) {
-  if (!index.has_position()) return absl::OkStatus();
+absl::Status CheckPosition(const pb::ItemLogHead& head, const pb::IndexDescription& index,
+                           const std::vector<KeptGeneration>& kept, const ModelName& model) {
   if (index.position() > head.position()) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "the index was built with --position %d, but this cluster's item log ends at %d; give what `genpin "
         "items position` printed before the export's input was read",
         index.position(), head.position()));
   }
-  const uint64_t trimmed = std::max(serving_run.empty() ? 0 : StreamOf(head, serving_run).trimmed(),
-                                    StreamOf(head, index.training_run()).trimmed());
+  uint64_t trimmed = StreamOf(head, index.training_run()).trimmed();
+  for (const KeptGeneration& one : kept) {
+    if (one.model == model) trimmed = std::max(trimmed, StreamOf(head, one.index.training_run()).trimmed());
+  }
   if (index.position() >= trimmed) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
-      "the index was built with --position %d, but the item log is trimmed up to %d; export the catalog anew",
-      index.position(), trimmed));
-}
-
-absl::StatusOr<std::vector<int64_t>> ListGap(Etcd& etcd, const StoreLayout& catalog, const pb::Record& record,
-                                             std::string serving_run, pb::IndexDescription next) {
-  const ItemLog log(catalog);
-  ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadHead(etcd));
-  ItemGap gap(log, std::move(serving_run), std::move(next));
-  RETURN_IF_ERROR(gap.Update(head));
-  if (gap.empty()) return std::vector<int64_t>();
-  ASSIGN_OR_RETURN(const Takedowns takedowns, TakedownLog(catalog).Read(TakedownsInForce(record)));
-  return gap.Missing(*takedowns.ids);
+      "the index was built with %s, but the item log is trimmed up to %d; note `genpin items position`, and "
+      "export the catalog anew",
+      index.has_position() ? absl::StrCat("--position ", index.position()) : "no --position of this cluster",
+      trimmed));
 }
 
 absl::StatusOr<std::vector<int64_t>> ListMissing(Etcd& etcd, const StoreLayout& catalog,
                                                  const pb::Record& record, std::string_view training_run,
                                                  std::string_view from_run) {
+  const ItemLog log(catalog);
   ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, ReadKeptGenerations(etcd, catalog, record));
-  ASSIGN_OR_RETURN(const KeptGeneration* const next, FindRun(kept, training_run));
-  ASSIGN_OR_RETURN(const KeptGeneration* const serving,
-                   from_run.empty() ? FindRole(kept, KeptGeneration::Role::kServing, next->model)
-                                    : FindRun(kept, from_run));
-  if (serving == nullptr) return std::vector<int64_t>();
-  return ListGap(etcd, catalog, record, serving->index.training_run(), next->index);
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadHead(etcd));
+  return ListMissing(log, head, kept, record, training_run, from_run);
+}
+
+absl::StatusOr<std::vector<int64_t>> ListMissing(const ItemLog& log, const pb::ItemLogHead& head,
+                                                 const std::vector<KeptGeneration>& kept,
+                                                 const pb::Record& record, std::string_view training_run,
+                                                 std::string_view from_run) {
+  RETURN_IF_ERROR(FindRun(kept, training_run).status());
+  if (const absl::Status known = FindRun(kept, from_run).status(); !from_run.empty() && !IsLost(known))
+    RETURN_IF_ERROR(known);
+  std::set<int64_t> all;
+  for (const KeptGeneration* const next : InNeed(kept, training_run)) {
+    const KeptGeneration* const from = Counterpart(kept, *next, from_run);
+    if (from == nullptr) continue;
+    ItemGap gap(log, *from, *next);
+    RETURN_IF_ERROR(gap.Update(head));
+    // Writers copy additions from run to run, and a late copy must not bring back what an export has dropped.
+    if (!Succeeds(*next, *from)) RETURN_IF_ERROR(gap.LeaveOutDropped(head));
+    if (gap.empty()) continue;
+    ASSIGN_OR_RETURN(const Takedowns takedowns, TakedownLog(log.catalog()).Read(TakedownsInForce(record)));
+    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, gap.Missing(*takedowns.ids));
+    all.insert(ids.begin(), ids.end());
+  }
+  return std::vector(all.begin(), all.end());
 }
 
 }  // namespace genpin

@@ -1,4 +1,4 @@
-// The added items that a change from one training run to another would drop.
+// The added items that a change from one generation to another would drop.
 #pragma once
 
 #include <cstdint>
@@ -7,46 +7,59 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/status.h"
 #include "base/id_set.h"
-#include "genpin/internal/index.pb.h"
 #include "rollout/items/item_log.h"
+#include "rollout/items/kept_runs.h"
 
 namespace genpin {
 
-// Those are the ids that were added to `serving_run` after the position of `next`, and that neither the
-// catalog of `next` nor its run's additions have. Not thread-safe.
+// Those are the ids that were added to any run after the position of `next`, that `from` has, and that `next`
+// lacks. A generation has its catalog, and what was added to its own run after its position. Not thread-safe.
 class ItemGap {
  public:
-  ItemGap(ItemLog log, std::string serving_run, pb::IndexDescription next)
-      : log_(log), serving_run_(std::move(serving_run)), next_(std::move(next)) {}
+  ItemGap(ItemLog log, KeptGeneration from, KeptGeneration next)
+      : log_(log), from_(std::move(from)), next_(std::move(next)) {}
 
-  // Counts the serving run's additions up to `through`. It reads only what no earlier call has.
+  // Counts the additions up to `through`. It reads only what no earlier call has.
   absl::Status Update(const pb::ItemLogHead& head, uint64_t through = UINT64_MAX);
+  // Leaves out the ids that the log has from before the position of `next` as well, which it lacks on
+  // purpose.
+  absl::Status LeaveOutDropped(const pb::ItemLogHead& head);
 
-  bool empty() const { return missing_.empty(); }
-  // Ascending.
-  std::vector<int64_t> Missing(const IdSet& taken_down) const;
+  bool empty() const { return missing_.empty() && unexplained_.empty(); }
+  // Ascending. FAILED_PRECONDITION if more may be missing, by a part of the log that is trimmed or lost.
+  absl::StatusOr<std::vector<int64_t>> Missing(const IdSet& taken_down) const;
 
  private:
-  absl::Status ReadIds(const pb::ItemStream& stream, uint64_t after, uint64_t through,
-                       absl::FunctionRef<void(int64_t)> visit) const;
+  using Ids = absl::flat_hash_set<int64_t>;
+
+  absl::StatusOr<Ids> FindMissing(const pb::ItemLogHead& head, uint64_t through);
+  bool MayHideItems(const pb::ItemStream& stream) const;
+  // Compares the catalogs in place of a part of the log that cannot be read.
+  absl::Status DoWithout(const pb::ItemStream& stream, std::string why);
+  absl::Status Erase(const pb::ItemStream& stream, uint64_t after, uint64_t through, Ids& ids) const;
 
   const ItemLog log_;
-  const std::string serving_run_;
-  const pb::IndexDescription next_;
-  uint64_t counted_ = next_.position();  // of the serving run
-  uint64_t filled_ = next_.position();   // of the next one
-  absl::flat_hash_set<int64_t> missing_;
+  const KeptGeneration from_;
+  const KeptGeneration next_;
+  uint64_t counted_ = next_.index.position();  // of the other runs
+  uint64_t filled_ = next_.index.position();   // of the next one
+  Ids missing_;
+  std::string unread_;  // why a part of the log was not counted
+  Ids unexplained_;     // if so, all that `next` lacks of the other catalog
 };
 
-// FAILED_PRECONDITION if the index has a position that the log has not reached, or no longer reaches back to.
-absl::Status CheckPosition(const pb::ItemLogHead& head, std::string_view serving_run,
-                           const pb::IndexDescription& index);
+// FAILED_PRECONDITION if an index for `model` has a position that the log has not reached, or no longer
+// reaches back to. One without a position needs the whole log.
+absl::Status CheckPosition(const pb::ItemLogHead& head, const pb::IndexDescription& index,
+                           const std::vector<KeptGeneration>& kept = {}, const ModelName& model = {});
 
-// The gap between two indexes, less what `record` has taken down. Ascending.
-absl::StatusOr<std::vector<int64_t>> ListGap(Etcd& etcd, const StoreLayout& catalog, const pb::Record& record,
-                                             std::string serving_run, pb::IndexDescription next);
-// The same between the newest generations of two runs that are kept. By default the first is the serving one.
+// What the run's staged generations lack, or else its serving ones, or else its rollback targets, less what
+// `record` has taken down. By default each is compared with the one that its model serves. Ascending.
 absl::StatusOr<std::vector<int64_t>> ListMissing(Etcd& etcd, const StoreLayout& catalog,
+                                                 const pb::Record& record, std::string_view training_run,
+                                                 std::string_view from_run = "");
+absl::StatusOr<std::vector<int64_t>> ListMissing(const ItemLog& log, const pb::ItemLogHead& head,
+                                                 const std::vector<KeptGeneration>& kept,
                                                  const pb::Record& record, std::string_view training_run,
                                                  std::string_view from_run = "");
 

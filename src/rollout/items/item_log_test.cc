@@ -63,10 +63,13 @@ class ItemLogTest : public testing::Test, public Environment {
     return ids;
   }
   void Pack(const std::string& run) { CHECK_OK(PackStream(log, StreamOf(Head(), run))); }
-  absl::Status SweepKeeping(const std::string& run, ItemTrimmer& trimmer) {
-    std::vector<KeptGeneration> kept(1);
-    kept[0].index.set_training_run(run);
-    return trimmer.Sweep([&] { return kept; });
+  static KeptGeneration Serving(const std::string& run) {
+    KeptGeneration serving;
+    serving.index.set_training_run(run);
+    return serving;
+  }
+  static absl::Status SweepKeeping(const std::string& run, ItemTrimmer& trimmer) {
+    return trimmer.Sweep([&] { return std::vector{Serving(run)}; });
   }
   void Damage(const std::string& key) {
     CHECK_OK(store.Delete(key));
@@ -178,15 +181,15 @@ TEST_F(ItemLogTest, TheGapHasWhatCameAfterTheExportAndBeforeTheStaging) {
   staged = 7;
   Add("b", {2});
   Add("a", {5});
-  ItemGap gap(log, "a", next);
+  ItemGap gap(log, Serving("a"), {.index = next});
   CHECK_OK(gap.Update(Head(), Head().entry().staged_after()));
-  EXPECT_THAT(gap.Missing(IdSet()), ElementsAre(3, 4));
+  EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(3, 4));
   Add("b", {3, 6});
   Add("a", {6});
   CHECK_OK(gap.Update(Head(), Head().entry().staged_after()));
-  EXPECT_THAT(gap.Missing(IdSet({{4}})), IsEmpty());
+  EXPECT_THAT(gap.Missing(IdSet({{4}})).value(), IsEmpty());
   CHECK_OK(gap.Update(Head()));
-  EXPECT_THAT(gap.Missing(IdSet()), ElementsAre(4, 5));
+  EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(4, 5));
 }
 
 TEST_F(ItemLogTest, APositionThatIsTrimmedOrInTheFutureIsRefused) {
@@ -201,7 +204,7 @@ TEST_F(ItemLogTest, APositionThatIsTrimmedOrInTheFutureIsRefused) {
   index.set_training_run("b");
   for (const auto& [position, usable] : {std::pair(1, false), {2, true}, {4, true}, {5, false}}) {
     index.set_position(position);
-    EXPECT_EQ(CheckPosition(Head(), "a", index).ok(), usable) << position;
+    EXPECT_EQ(CheckPosition(Head(), index, {Serving("a")}).ok(), usable) << position;
   }
 }
 
@@ -217,7 +220,7 @@ TEST_F(ItemLogTest, TrimmingTakesOnlyWhatNoKeptGenerationHasReadForAWhile) {
   };
   using enum KeptGeneration::Role;
   std::vector kept = {generation("refreshed", kServing, 12), generation("refreshed", kRollbackTarget, 8),
-                      generation("old", kRollbackTarget, 0)};
+                      generation("old", kRollbackTarget, 1)};
   ItemTrimmer trimmer(etcd, catalog, *this, std::chrono::hours(2));
   const auto sweep = [&] {
     CHECK_OK(trimmer.Sweep([&] { return kept; }));
@@ -229,12 +232,17 @@ TEST_F(ItemLogTest, TrimmingTakesOnlyWhatNoKeptGenerationHasReadForAWhile) {
   kept.pop_back();
   EXPECT_EQ(store.List(ItemLog::kSegments)->size(), 16);
   sweep();
-  EXPECT_THAT(Read("refreshed").value(), ElementsAre(3, 4));
+  // A rollback to "old" would be compared with these from its own position.
+  EXPECT_THAT(Read("refreshed").value(), ElementsAre(2, 3, 4));
   EXPECT_THAT(Read("old").value(), ElementsAre(1, 2, 3, 4));
-  EXPECT_THAT(Read("aborted").value(), ElementsAre(3, 4));
-  EXPECT_EQ(Head().entry().streams_size(), 3);
-  EXPECT_EQ(store.List(ItemLog::kSegments)->size(), 8);
+  EXPECT_THAT(Read("aborted").value(), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(StreamOf(Head(), "gone").trimmed(), 15);
+  EXPECT_EQ(store.List(ItemLog::kSegments)->size(), 11);
   EXPECT_EQ(catalog.ListNumbers(ItemLog::kEntries)->front(), 16);
+  for (int hour = 0; hour < 3; ++hour) sweep();
+  EXPECT_EQ(StreamOf(Head(), "aborted").trimmed(), 16);
+  EXPECT_EQ(Head().entry().streams_size(), 3);
+  EXPECT_EQ(store.List(ItemLog::kSegments)->size(), 7);
   Add("gone", {5});
   EXPECT_THAT(Read("gone").value(), ElementsAre(5));
 }
@@ -260,9 +268,9 @@ TEST_F(ItemLogTest, PacksKeepALongStreamShortAndReplaceItsSegmentsAfterAWhile) {
   pb::IndexDescription next;
   next.set_training_run("b");
   next.set_position(333);
-  ItemGap gap(log, "a", next);
+  ItemGap gap(log, Serving("a"), {.index = next});
   CHECK_OK(gap.Update(Head(), 335));
-  EXPECT_THAT(gap.Missing(IdSet()), ElementsAre(334, 335));
+  EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(334, 335));
 }
 
 TEST_F(ItemLogTest, APackAndItsSegmentsStandInForEachOther) {

@@ -10,21 +10,28 @@ namespace {
 
 constexpr std::chrono::seconds kPatience{30};
 
-// A generation reads its run after its own position. A staged one is compared with the serving run from
-// there.
+bool IsKept(std::string_view run, const std::vector<KeptGeneration>& kept) {
+  return std::ranges::any_of(kept,
+                             [&](const KeptGeneration& one) { return one.index.training_run() == run; });
+}
+
+// A generation reads its own run after its position, and is compared with every kept run from there.
 uint64_t UnusedThrough(std::string_view run, uint64_t end, const std::vector<KeptGeneration>& kept) {
-  for (const KeptGeneration& one : kept) {
-    const KeptGeneration* const serving = FindRole(kept, KeptGeneration::Role::kServing, one.model);
-    const bool compared = one.role == KeptGeneration::Role::kStaged && serving != nullptr &&
-                          serving->index.training_run() == run;
-    if (compared || one.index.training_run() == run) end = std::min(end, one.index.position());
-  }
+  if (!IsKept(run, kept)) return end;
+  for (const KeptGeneration& one : kept) end = std::min(end, one.index.position());
   return end;
+}
+
+// The stream that is trimmed furthest is never forgotten, since it tells from where on the log is whole.
+bool IsTrimmedBeyond(const pb::ItemLogHead& head, uint64_t position) {
+  return std::ranges::any_of(head.entry().streams(), [&](const pb::ItemStream& stream) {
+    return !stream.training_run().empty() && stream.trimmed() > position;
+  });
 }
 
 }  // namespace
 
-absl::Status ItemTrimmer::Sweep(absl::FunctionRef<absl::StatusOr<std::vector<KeptGeneration>>()> read_kept) {
+absl::Status ItemTrimmer::Sweep(ReadKept read_kept) {
   Store& store = log_.catalog().store();
   ASSIGN_OR_RETURN(pb::ItemLogHead head, log_.ReadHead(etcd_));
   ASSIGN_OR_RETURN(const std::vector<StoredObject> changes, store.List(ItemLog::kChanges));
@@ -43,15 +50,7 @@ absl::Status ItemTrimmer::Sweep(absl::FunctionRef<absl::StatusOr<std::vector<Kep
 
   for (auto [run, through] : now.unused) {
     for (Look& look : looks_) through = std::min(through, look.unused[run]);
-    const bool forget = !FindRun(kept, run).ok() && through == LastSegmentOf(StreamOf(head, run)).position;
-    if (through <= StreamOf(head, run).trimmed() && !forget) continue;
-    pb::ItemChange trim;
-    trim.set_training_run(run);
-    trim.set_trim(through);
-    trim.set_forget(forget);
-    RETURN_IF_ERROR(ItemClient(etcd_, log_.catalog(), environment_)
-                        .Append(trim, environment_.Now() + kPatience)
-                        .status());
+    RETURN_IF_ERROR(Trim(head, StreamOf(head, run), through, read_kept));
   }
   for (const std::string& key : looks_.front().changes) {
     if (now.changes.contains(key)) RETURN_IF_ERROR(store.Delete(key));
@@ -59,6 +58,22 @@ absl::Status ItemTrimmer::Sweep(absl::FunctionRef<absl::StatusOr<std::vector<Kep
   ASSIGN_OR_RETURN(head, log_.ReadHead(etcd_));
   RETURN_IF_ERROR(Delete(head, std::min(head.position(), looks_.front().position)));
   return unpacked;
+}
+
+absl::Status ItemTrimmer::Trim(const pb::ItemLogHead& head, const pb::ItemStream& stream, uint64_t through,
+                               ReadKept read_kept) {
+  const bool spent = through == LastSegmentOf(stream).position && IsTrimmedBeyond(head, through);
+  if (through <= stream.trimmed() && !spent) return absl::OkStatus();
+  // A sweep can take long, and a generation may have been staged since it began.
+  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, read_kept());
+  pb::ItemChange trim;
+  trim.set_training_run(stream.training_run());
+  trim.set_trim(UnusedThrough(stream.training_run(), through, kept));
+  trim.set_forget(spent && !IsKept(stream.training_run(), kept));
+  if (trim.trim() <= stream.trimmed() && !trim.forget()) return absl::OkStatus();
+  return ItemClient(etcd_, log_.catalog(), environment_)
+      .Append(trim, environment_.Now() + kPatience)
+      .status();
 }
 
 absl::Status ItemTrimmer::DeletePacked(const pb::ItemLogHead& head, Instant now) {

@@ -21,7 +21,8 @@ class ItemTrimmer {
       : etcd_(etcd), log_(catalog), environment_(environment), grace_(grace) {}
 
   // `read_kept` is called after the head is read, so it knows of every run that has a stream.
-  absl::Status Sweep(absl::FunctionRef<absl::StatusOr<std::vector<KeptGeneration>>()> read_kept);
+  using ReadKept = absl::FunctionRef<absl::StatusOr<std::vector<KeptGeneration>>()>;
+  absl::Status Sweep(ReadKept read_kept);
 
  private:
   struct Look {
@@ -31,6 +32,8 @@ class ItemTrimmer {
     std::set<std::string> changes;           // the keys of those that are stored
   };
 
+  absl::Status Trim(const pb::ItemLogHead& head, const pb::ItemStream& stream, uint64_t through,
+                    ReadKept read_kept);
   absl::Status DeletePacked(const pb::ItemLogHead& head, Instant now);
   absl::Status Delete(const pb::ItemLogHead& head, uint64_t aged) const;
 

@@ -20,23 +20,26 @@ struct KeptGeneration {
   Role role = Role::kServing;
   pb::IndexDescription index;
   ModelName model;
+  bool lost = false;  // its manifest is missing or damaged, and `index` has only the run's name
 };
 
+// DATA_LOSS.
+absl::Status LostManifest(const KeptGeneration& generation);
+
 // Those of `default`, whose catalog and record these are, and then those of each other model. The newest of
-// each come first. It leaves out a rollback target whose manifest is lost.
+// each come first. Those whose manifests are lost come last of all, so that their additions are kept until
+// the manifests are restored. A staged one can serve no sooner, so it counts as a rollback target.
 absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, const StoreLayout& catalog,
                                                                 const pb::Record& record);
+// The same, by the record that etcd has now.
+absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, Store& store);
 
-// The newest of that run. FAILED_PRECONDITION names the runs that there are.
+// The newest of that run that is not lost. FAILED_PRECONDITION names the runs that there are.
 absl::StatusOr<const KeptGeneration*> FindRun(const std::vector<KeptGeneration>& kept,
                                               std::string_view training_run);
 // The attributes that any of them has, each with the type that it has in the newest.
 Schema AttributesOf(const std::vector<KeptGeneration>& kept);
 // INVALID_ARGUMENT names the attributes that there are.
 absl::StatusOr<const pb::Attribute*> FindKnownAttribute(const Schema& known, std::string_view name);
-
-// Null if there is none.
-const KeptGeneration* FindRole(const std::vector<KeptGeneration>& kept, KeptGeneration::Role role,
-                               const ModelName& model);
 
 }  // namespace genpin

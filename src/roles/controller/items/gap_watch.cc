@@ -13,6 +13,15 @@ namespace {
 
 constexpr std::chrono::seconds kEtcdTimeout{3};
 
+absl::StatusOr<KeptGeneration> FloorOf(const pb::Record& record,
+                                       const absl::StatusOr<pb::Manifest>& manifest) {
+  if (manifest.ok()) return KeptGeneration{.id = record.floor().id(), .index = manifest->index()};
+  KeptGeneration floor{.id = record.floor().id(), .lost = true};
+  floor.index.set_training_run(ClaimInHistory(record, record.floor()).training_run());
+  if (!IsLost(manifest.status()) || floor.index.training_run().empty()) return manifest.status();
+  return floor;
+}
+
 }  // namespace
 
 std::string GapWatch::SubjectOf(const pb::Record& record) {
@@ -57,19 +66,16 @@ absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
     ASSIGN_OR_RETURN(const pb::Manifest staged, catalog.ReadManifest(record.staged().manifest()));
     staged_ = staged.index();
     const absl::StatusOr<pb::Manifest> serving = catalog.ReadManifest(record.floor().manifest());
-    serving_run_ = ClaimInHistory(record, record.floor()).training_run();
-    if (serving_run_.empty()) {
-      RETURN_IF_ERROR(serving.status());
-      serving_run_ = serving->training_run();
-    }
+    ASSIGN_OR_RETURN(KeptGeneration from, FloorOf(record, serving));
     has_new_types_ = std::ranges::any_of(staged_.attributes(), [&](const pb::Attribute& attribute) {
       return !serving.ok() ||
              std::ranges::none_of(serving->index().attributes(), std::bind_front(Alike, attribute));
     });
-    gap_.emplace(log_, serving_run_, staged_);
+    gap_.emplace(log_, std::move(from),
+                 KeptGeneration{record.staged().id(), KeptGeneration::Role::kStaged, staged_});
   }
   // `publish` has checked this, but before its upload.
-  if (const absl::Status usable = CheckPosition(head, serving_run_, staged_); !usable.ok())
+  if (const absl::Status usable = CheckPosition(head, staged_); !usable.ok())
     return absl::StrCat("may lack added items, as ", usable.message());
   // Later writes have the staged generation's types, so they can only mend.
   if (has_new_types_ &&
@@ -92,12 +98,14 @@ absl::StatusOr<std::string> GapWatch::FindMissing(const pb::Record& record, cons
   if (takedowns_.version != record.takedowns()) {
     ASSIGN_OR_RETURN(takedowns_, TakedownLog(log_.catalog()).Read(TakedownsInForce(record), takedowns_));
   }
-  const size_t missing = gap.Missing(*takedowns_.ids).size();
-  if (missing == 0) return "";
+  const absl::StatusOr<std::vector<int64_t>> missing = gap.Missing(*takedowns_.ids);
+  if (!missing.ok()) return absl::StrCat("may lack added items, as ", missing.status().message());
+  if (missing->empty()) return "";
   return absl::StrFormat(
-      "lacks %d of the items that were added to the serving run. Adding them to its own run too ends the "
+      "lacks %d of the items that were added to the serving run or an earlier one. Adding them to its own "
+      "run too ends the "
       "hold for fresh-gap; `genpin items missing --training-run %s` lists them",
-      missing, staged_.training_run());
+      missing->size(), staged_.training_run());
 }
 
 }  // namespace genpin

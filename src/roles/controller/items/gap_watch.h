@@ -30,7 +30,6 @@ class GapWatch {
   const ItemLog log_;
   std::string subject_;
   std::optional<pb::ItemLogHead> head_;
-  std::string serving_run_;
   pb::IndexDescription staged_;
   std::optional<ItemGap> gap_;
   Takedowns takedowns_;

@@ -1,0 +1,235 @@
+#include "rollout/items/item_gap.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "absl/log/check.h"
+#include "base/sha256.h"
+#include "rollout/items/item_client.h"
+#include "rollout/items/item_trimmer.h"
+#include "rollout/items/item_writer.h"
+#include "search/format/homes.h"
+#include "testing/memory_etcd.h"
+#include "testing/memory_store.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum KeptGeneration::Role;
+using Ids = std::set<int64_t>;
+
+// A log, catalogs, and what the manual says of them. The leader takes a step whenever a client sleeps.
+class World : public Environment {
+ public:
+  Instant Now() override { return now_; }
+  void Sleep(Duration duration) override {
+    now_ += duration;
+    writer_.Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }).IgnoreError();
+  }
+  uint64_t Random() override { return ++draws_; }
+
+  pb::ItemLogHead Head() { return log_.ReadHead(etcd_).value(); }
+
+  uint64_t Add(const std::string& run, const std::vector<int64_t>& ids) {
+    pb::ItemChange change;
+    change.set_training_run(run);
+    change.set_dim(1);
+    pb::ItemBatch& batch = *change.add_batches();
+    batch.mutable_ids()->Assign(ids.begin(), ids.end());
+    batch.mutable_vectors()->Resize(batch.ids_size(), 1);
+    const uint64_t position =
+        ItemClient(etcd_, log_.catalog(), *this).Append(change, now_ + std::chrono::seconds(10)).value();
+    for (const int64_t id : ids) added_.push_back({run, position, id});
+    return position;
+  }
+
+  KeptGeneration Export(const std::string& run, KeptGeneration::Role role, std::optional<uint64_t> position,
+                        const Ids& ids = {}, std::string_view model = "default") {
+    KeptGeneration one{.id = catalogs_.size() + 1, .role = role, .model = ModelName::Parse(model).value()};
+    one.index.set_training_run(run);
+    if (position) one.index.set_position(*position);
+    const std::string homes = HomesSections(std::vector(ids.begin(), ids.end()), 1)[0];
+    SectionTable table{.dim = 1, .entries = {{std::string(index_section::kHomes), homes.size()}}};
+    std::string file = table.LayOut();
+    file.resize(table.entries[0].offset);
+    file += homes;
+    one.index.add_shards()->set_sha256(Sha256Of(file));
+    store.Create(StoreLayout::FileKey(Sha256Of(file)), file).IgnoreError();
+    catalogs_[one.id] = ids;
+    return one;
+  }
+
+  Ids AddedAfter(uint64_t position, std::string_view run = "") const {
+    Ids ids;
+    for (const Addition& one : added_) {
+      if (one.position > position && (run.empty() || one.run == run)) ids.insert(one.id);
+    }
+    return ids;
+  }
+  Ids ServedBy(const KeptGeneration& one) const {
+    Ids ids = catalogs_.at(one.id);
+    ids.merge(AddedAfter(one.index.position(), one.index.training_run()));
+    return ids;
+  }
+
+  absl::StatusOr<std::vector<int64_t>> Missing(std::string_view run, std::string_view from_run = "") {
+    return ListMissing(log_, Head(), kept, {}, run, from_run);
+  }
+  ItemGap Gap(const KeptGeneration& from, const KeptGeneration& next) const { return {log_, from, next}; }
+  void Trim(ItemTrimmer::ReadKept read) {
+    CHECK_OK(ItemTrimmer(etcd_, log_.catalog(), *this, {}).Sweep(read));
+  }
+  void Trim() {
+    Trim([&] { return kept; });
+  }
+
+  HookedStore store{absl::UnixEpoch};
+  std::vector<KeptGeneration> kept;
+
+ private:
+  struct Addition {
+    std::string run;
+    uint64_t position;
+    int64_t id;
+  };
+
+  Instant now_;
+  uint64_t draws_ = 0;
+  MemoryEtcd etcd_;
+  ItemLog log_{StoreLayout(store)};
+  ItemWriter writer_{etcd_, log_.catalog(), *this};
+  std::vector<Addition> added_;
+  std::map<uint64_t, Ids> catalogs_;
+};
+
+class ItemGapTest : public testing::Test, public World {};
+
+// Stages `next`, fills its gap and cuts over, unless it is refused or stays held. Returns how many it lacked.
+size_t Publish(World& world, const KeptGeneration& next) {
+  if (!CheckPosition(world.Head(), next.index, world.kept).ok()) return 0;
+  const KeptGeneration serving = world.kept.front();
+  Ids due = world.AddedAfter(next.index.position());
+  std::erase_if(due, [&, before = world.ServedBy(serving), after = world.ServedBy(next)](int64_t id) {
+    return !before.contains(id) || after.contains(id);
+  });
+  ItemGap hold = world.Gap(serving, next);
+  CHECK_OK(hold.Update(world.Head()));
+  if (const auto held_for = hold.Missing(IdSet()); !held_for.ok()) {
+    EXPECT_THAT(held_for.status().message(), HasSubstr("trimmed"));
+    return 0;
+  }
+  EXPECT_THAT(hold.Missing(IdSet()).value(), testing::ElementsAreArray(due));
+  world.kept.insert(world.kept.begin(), next);
+  if (const std::vector<int64_t> listed = world.Missing(next.index.training_run()).value(); !listed.empty())
+    world.Add(next.index.training_run(), listed);
+  CHECK_OK(hold.Update(world.Head()));
+  EXPECT_THAT(hold.Missing(IdSet()).value(), IsEmpty());
+  world.kept[0].role = kServing;
+  world.kept[1].role = kRollbackTarget;
+  world.kept.resize(2);
+  return due.size();
+}
+
+TEST(ItemGapProperty, OverlappingExportsDropNoAdditionUnheldAndWhatIsListedEndsTheHold) {
+  size_t filled = 0;
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    World world;
+    Ids videos = {1, 2, 3};
+    world.kept = {world.Export("first", kServing, 0, videos)};
+    std::vector<KeptGeneration> jobs;
+    for (int64_t step = 10; step < 70; ++step) {
+      const std::string serving = world.kept.front().index.training_run();
+      if (const auto event = random() % 10; event < 3) {
+        world.Add(serving, {*videos.insert(step).first});
+      } else if (event < 4 && !videos.empty()) {
+        videos.erase(std::next(videos.begin(), static_cast<int>(random() % videos.size())));
+      } else if (event < 5) {
+        world.Trim();
+      } else if (event < 7 || jobs.empty()) {
+        jobs.push_back(world.Export(random() % 3 == 0 ? serving : std::to_string(step), kStaged,
+                                    world.Head().position(), videos));
+        if (random() % 4 == 0) jobs.back().index.clear_position();
+      } else {
+        std::ranges::shuffle(jobs, random);
+        filled += Publish(world, jobs.back());
+        jobs.pop_back();
+      }
+    }
+  }
+  EXPECT_GT(filled, 100);
+}
+
+TEST_F(ItemGapTest, AnIndexWithoutAPositionNeedsTheWholeLog) {
+  kept = {Export("a", kServing, Add("a", {1}), {1})};
+  EXPECT_TRUE(CheckPosition(Head(), Export("b", kStaged, {}).index, kept).ok());
+  Trim();
+  for (const char* run : {"a", "b"})
+    EXPECT_THAT(CheckPosition(Head(), Export(run, kStaged, {}).index, kept).message(), HasSubstr("trimmed"));
+}
+
+TEST_F(ItemGapTest, RunsThatAreGoneStillCount) {
+  Add("a", {1});
+  kept = {Export("c", kServing, Add("b", {2}), {1, 2})};
+  Trim();
+  Trim();
+  ASSERT_EQ(Head().entry().streams_size(), 1);
+  EXPECT_THAT(CheckPosition(Head(), Export("b", kStaged, 1).index, kept).message(), HasSubstr("trimmed"));
+  kept.insert(kept.begin(), Export("a", kStaged, 0, {2}));
+  EXPECT_THAT(Missing("a").status().message(), HasSubstr("trimmed"));
+  kept[0] = Export("d", kStaged, {}, {1, 2, 3});
+  EXPECT_THAT(Missing("d").value(), IsEmpty());
+  kept[0] = Export("d", kStaged, 2, {3});
+  EXPECT_THAT(Missing("d").value(), IsEmpty());
+}
+
+TEST_F(ItemGapTest, TheGapOfARollbackOutlastsTrimming) {
+  kept = {Export("a", kServing, 0), Export("b", kRollbackTarget, Add("b", {1}), {1})};
+  Trim();
+  EXPECT_THAT(Missing("a", "b").value(), ElementsAre(1));
+  Trim([&] { return std::vector{kept[1]}; });  // as 0.6.0 did
+  EXPECT_THAT(Missing("a", "b").status().message(), HasSubstr("trimmed"));
+}
+
+TEST_F(ItemGapTest, ARunThatTwoModelsHaveIsListedForWhereItIsStaged) {
+  Add("w", {1});
+  kept = {Export("b", kServing, 0), Export("b", kStaged, 0, {}, "wide"),
+          Export("w", kServing, 0, {}, "wide")};
+  EXPECT_THAT(Missing("b").value(), ElementsAre(1));
+  EXPECT_THAT(Missing("b", "w").value(), ElementsAre(1));
+}
+
+TEST_F(ItemGapTest, ACopyInAnotherModelDoesNotBringBackWhatARefreshDropped) {
+  kept = {Export("a", kServing, Add("a", {1})), Export("w", kServing, {}, {}, "wide")};
+  EXPECT_THAT(Missing("w", "a").value(), IsEmpty());
+  Add("w", {1, 2});
+  EXPECT_THAT(Missing("a", "w").value(), ElementsAre(2));
+}
+
+TEST_F(ItemGapTest, AGenerationThatIsStagedDuringASweepKeepsItsAdditions) {
+  Add("b", {1});
+  Trim([&] { return std::exchange(kept, {Export("b", kStaged, 0)}); });
+  EXPECT_EQ(store.List(ItemLog::kSegments)->size(), 1);
+}
+
+TEST_F(ItemGapTest, ADamagedIdOfTheCatalogFillsNoGap) {
+  Add("a", {3});
+  kept = {Export("b", kStaged, 0, {2}), Export("a", kServing, 0)};
+  const std::string key = StoreLayout::FileKey(kept[0].index.shards(0).sha256());
+  std::string file = store.Get(key).value();
+  file[file.size() - HomesSections({{2}}, 1)[0].size()] ^= 1;
+  CHECK_OK(store.Delete(key));
+  CHECK_OK(store.Create(key, file));
+  EXPECT_TRUE(absl::IsDataLoss(Missing("b").status()));
+}
+
+}  // namespace
+}  // namespace genpin
