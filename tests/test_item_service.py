@@ -10,6 +10,7 @@ from genpin import Writer
 from genpin.v1 import items_pb2 as pb
 from harness.checker import check_answers
 from harness.cluster import local_cluster
+from harness.footprint import Footprint
 from harness.program import wait_until
 from harness.uploads import items_of, judge_as_whole, without
 
@@ -96,6 +97,44 @@ def test_an_addition_names_the_ids_whose_attributes_it_did_not_set(start_cluster
         assert ignored(dict.fromkeys(range(-40, -3), 7)) == ()
         cluster.pause(*others)
         assert add({-2: 6}).unchecked == (-2,)
+
+
+def test_an_addition_names_the_ids_that_keep_another_vector(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    run, ids = exports[0].training_run, [int(np.load(exports[0].ids)[0]), -1]
+    first, other = np.split(np.load(exports[0].vectors)[:4], 2)
+
+    def told(vectors):
+        np.save(tmp_path / "ids.npy", ids)
+        np.save(tmp_path / "vectors.npy", vectors)
+        files = "--ids", tmp_path / "ids.npy", "--vectors", tmp_path / "vectors.npy"
+        notes = cluster.run("items add", *files, "--training-run", run, "--unsealed").stderr
+        state = writer.add_unsealed(run, ids, vectors)
+        checked = "could not check" not in notes and not state.unchecked
+        return checked and ("2 of these items keep other vectors" in notes, "Warning" in notes, state.ignored)
+
+    with Writer.local(cluster.directory) as writer:
+        assert wait_until(lambda: told(first), "a check") == (False, False, ())
+        assert wait_until(lambda: told(np.nextafter(first, 9)), "a check") == (False, False, ())
+        with pytest.warns(UserWarning, match="had 2 of these ids already"):
+            assert wait_until(lambda: told(other), "a check") == (True, True, tuple(ids))
+
+
+def test_calls_of_empty_values_take_little_memory(start_cluster, attributed):
+    cluster = start_cluster(1, 1)
+    cluster.publish(attributed[0])
+    controller = cluster.nodes("controller")[0]
+    columns = [pb.AttributeColumn(name="creator", values=[pb.AttributeValue()] * 2_000_000)]
+    request = pb.SetAttributesRequest(item_ids=[1], attributes=columns)
+
+    def send(_):
+        with pytest.raises(grpc.RpcError, match="2000000 values for 1 ids"):
+            call(grpc.insecure_channel(controller.grpc), "SetAttributes", request)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(send, range(4)))
+    assert Footprint.of(controller).peak_memory < 200 << 20
 
 
 def column(name, **values):

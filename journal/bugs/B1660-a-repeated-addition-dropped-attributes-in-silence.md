@@ -44,4 +44,13 @@ An equal repeat is not named, so a retry gets the same answer. What no replica h
 
 **Cost.** About 16 bytes for each added item. A call with attributes returns once a replica has read it.
 
-**What is left.** The service names every id of the catalog, even with equal values, since its home replica may not hold those. It takes no notice of `items set`. Nothing compares vectors.
+## Vectors
+
+A model testing takedowns showed that a repeat with another vector was dropped in silence too. The command and the service now compare vectors as well, with or without attributes.
+They compare four weighted sums, within 1%. A digest would have warned of every item that is embedded again in another batch.
+
+**Test.** `test_an_addition_names_the_ids_that_keep_another_vector`.
+
+**Cost.** Additions without attributes now pay for the check too: up to 3 s for the command, and up to 0.8 s for a call. The items are served no later.
+
+**Limits.** An id's home replica may not hold the catalog's copy of it. So the service names every id of the catalog that is given attributes, even equal ones, and lists as unchecked one whose vector lies elsewhere. It takes no notice of `items set`.

@@ -241,7 +241,8 @@ class Writer:
         if state.ignored:
             warnings.warn(
                 f'training run "{run}" had {len(state.ignored)} of these ids already, such as '
-                f"{state.ignored[0]}, and they keep their attributes: change them with set_attributes",
+                f"{state.ignored[0]}, and they keep their vectors and attributes: "
+                "change attributes with set_attributes",
                 stacklevel=3,
             )
         return state
@@ -251,12 +252,16 @@ class Writer:
     ) -> LogState:
         """`row_bytes` are those without attributes, for which a message leaves as much room again."""
         state, step = None, max(1, MESSAGE_BYTES // (2 * row_bytes))
-        ignored, unchecked = list[int](), list[int]()
+        ignored, unchecked, notes = list[int](), list[int](), list[str]()
         for first in range(0, rows, step):
             for request in _pieces(request_for, first, min(first + step, rows)):
-                state = _decode(self._retry(partial(self._attempt, method, request), patience))
+                reply = self._retry(partial(self._attempt, method, request), patience)
+                state = _decode(reply)
+                notes += reply.warnings
                 ignored += state.ignored
                 unchecked += state.unchecked
+        for note in notes:
+            warnings.warn(note, stacklevel=3)
         return replace(state or self.state(), ignored=tuple(ignored), unchecked=tuple(unchecked))
 
     def _attempt(self, method: str, request: Any, channel: Any, seconds: float) -> Any:

@@ -15,8 +15,8 @@
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/ignored_values.h"
 #include "rollout/items/item_client.h"
-#include "rollout/items/kept_runs.h"
 #include "rollout/manifest/row_tags.h"
+#include "rollout/items/write_schema.h"
 
 namespace genpin {
 namespace {
@@ -50,14 +50,20 @@ class Pieces {
         index_(index),
         attributes_(std::move(attributes)),
         starts_(CutIntoBatches(items.ids().size(), items.dim(), attributes_)),
-        hashes_(starts_.size() - 1) {}
+        hashes_(starts_.size() - 1),
+        sketches_(items.ids().size()) {}
 
   size_t size() const { return hashes_.size(); }
+  // After CheckAll.
+  std::span<const VectorSketch> sketches() const { return sketches_; }
 
   absl::Status CheckAll() {
     return ParallelTry(size(), [&](size_t piece) -> absl::Status {
       ASSIGN_OR_RETURN(const pb::ItemChange change, Read(piece));
       hashes_[piece] = HashOf(change);
+      const std::span<const float> vectors = change.batches(0).vectors();
+      for (size_t row = starts_[piece]; row < starts_[piece + 1]; ++row)
+        sketches_[row] = SketchOf(vectors.subspan((row - starts_[piece]) * items_.dim(), items_.dim()));
       return CheckVectors(index_, change.batches(0).ids(), change.batches(0).vectors());
     });
   }
@@ -90,11 +96,13 @@ class Pieces {
   const Attributes attributes_;
   const std::vector<size_t> starts_;
   std::vector<size_t> hashes_;
+  std::vector<VectorSketch> sketches_;
 };
 
 absl::StatusOr<Attributes> ReadAttributes(const AddItemsOptions& options, const ItemFiles& fetched,
                                           std::span<const int64_t> ids, const Schema& schema,
-                                          const S3Copies& copies, std::vector<std::string>& notes) {
+                                          const WriteSchema& write, const S3Copies& copies,
+                                          std::vector<std::string>& notes) {
   AttributeFile::Aligned aligned;
   if (!options.attributes.empty()) {
     const bool holds_vectors =
@@ -102,9 +110,16 @@ absl::StatusOr<Attributes> ReadAttributes(const AddItemsOptions& options, const 
     ASSIGN_OR_RETURN(const Path path, holds_vectors
                                           ? fetched.vectors
                                           : copies.Fetch(options.attributes, NoCompanions, [](auto...) {}));
-    ASSIGN_OR_RETURN(AttributeFile file,
-                     AttributeFile::Read(path, {fetched.id_column, holds_vectors, schema}));
-    ASSIGN_OR_RETURN(aligned, std::move(file).For(ids));
+    const auto read = [&](const Schema& types) -> absl::StatusOr<Attributes> {
+      ASSIGN_OR_RETURN(AttributeFile file,
+                       AttributeFile::Read(path, {fetched.id_column, holds_vectors, types}));
+      ASSIGN_OR_RETURN(aligned, std::move(file).For(ids));
+      return aligned.attributes;
+    };
+    ASSIGN_OR_RETURN(const Attributes given, write.Read(read));
+    std::vector<std::string> warnings;
+    ASSIGN_OR_RETURN(aligned.attributes, write.Resolve(given, ids, warnings));
+    for (const std::string& warning : warnings) notes.push_back(absl::StrCat("Warning: ", warning, "."));
   }
   if (aligned.absent > 0)
     notes.push_back(
@@ -138,25 +153,35 @@ std::vector<std::string> NotesOnOtherRuns(Operator& cluster, std::string_view ru
   return notes;
 }
 
-// Empty if all the attributes have taken effect.
-std::string NoteOnIgnoredValues(Operator& cluster, const pb::IndexDescription& index,
-                                std::span<const int64_t> ids, const Attributes& attributes) {
-  if (attributes.schema.empty()) return "";
-  constexpr std::string_view kRemedy =
-      "An addition changes no id that the run has, and undoes no change; use `genpin items set`.";
+std::vector<std::string> NotesOnIgnoredValues(Operator& cluster, const pb::IndexDescription& index,
+                                              std::span<const int64_t> ids,
+                                              std::span<const VectorSketch> sketches,
+                                              const Attributes& attributes) {
   const StoreDeadline deadline(kLongestComparison);
   const ItemLog log(cluster.catalog());
   const absl::StatusOr<pb::ItemLogHead> head = log.ReadHead(cluster.etcd());
-  const absl::StatusOr<std::vector<int64_t>> ignored =
-      head.ok() ? FindIgnoredValues(log, *head, index, ids, attributes) : head.status();
+  const absl::StatusOr<IgnoredValues> ignored =
+      head.ok() ? FindIgnoredValues(log, *head, index, ids, sketches, attributes) : head.status();
   if (!ignored.ok()) {
-    return absl::StrFormat(
-        "Note: could not check whether the run has any of these ids with other attributes (%s). %s",
-        ignored.status().message(), kRemedy);
+    return {
+        absl::StrFormat("Note: could not check whether the run had any of these ids already (%s). Those keep "
+                        "their vectors and attributes.",
+                        ignored.status().message())};
   }
-  if (ignored->empty()) return "";
-  return absl::StrFormat("Warning: %d of these items keep other attributes than you gave, such as id %d. %s",
-                         ignored->size(), ignored->front(), kRemedy);
+  std::vector<std::string> notes;
+  if (!ignored->vectors.empty()) {
+    notes.push_back(absl::StrFormat(
+        "Warning: %d of these items keep other vectors than you gave, such as id %d. An addition changes no "
+        "id that the run has; publish an export that has the new vectors.",
+        ignored->vectors.size(), ignored->vectors.front()));
+  }
+  if (!ignored->attributes.empty()) {
+    notes.push_back(absl::StrFormat(
+        "Warning: %d of these items keep other attributes than you gave, such as id %d. An addition changes "
+        "no id that the run has, and undoes no change; use `genpin items set`.",
+        ignored->attributes.size(), ignored->attributes.front()));
+  }
+  return notes;
 }
 
 absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& options, const Path& scratch,
@@ -165,10 +190,11 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
   ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
   ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept,
                    ReadKeptGenerations(cluster.etcd(), cluster.catalog(), record));
-  ASSIGN_OR_RETURN(const KeptGeneration* const generation, FindRun(kept, options.training_run));
+  RETURN_IF_ERROR(FindRun(kept, options.training_run).status());
+  const WriteSchema write(kept, options.training_run);
   ASSIGN_OR_RETURN(const ItemFiles files, FetchItemFiles(options.files, copies, progress));
   ASSIGN_OR_RETURN(const auto items, CheckedItems::Open(files, scratch / "vectors"));
-  const pb::IndexDescription& index = generation->index;
+  const pb::IndexDescription& index = write.foremost().index;
   RETURN_IF_ERROR(CheckSeal(*items, index, options.unsealed));
   if (!items->seal() || !index.has_seal())
     RETURN_IF_ERROR(CheckStatedRun(files.vectors, index.training_run()));
@@ -178,8 +204,9 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
                         items->dim(), index.training_run(), index.dim()));
   }
   AddedItems added;
-  ASSIGN_OR_RETURN(const Attributes attributes,
-                   ReadAttributes(options, files, items->ids(), index.attributes(), copies, added.notes));
+  ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      ReadAttributes(options, files, items->ids(), index.attributes(), write, copies, added.notes));
   Pieces pieces(*items, index, attributes);
   RETURN_IF_ERROR(pieces.CheckAll());
   const size_t rows = items->ids().size();
@@ -188,8 +215,8 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
   std::ranges::move(NotesOnOtherRuns(cluster, index.training_run()), std::back_inserter(added.notes));
   added.notes.push_back(absl::StrFormat("Training run \"%s\" has these %d items from position %d on.",
                                         index.training_run(), rows, added.position));
-  if (std::string note = NoteOnIgnoredValues(cluster, index, items->ids(), attributes); !note.empty())
-    added.notes.push_back(std::move(note));
+  std::ranges::move(NotesOnIgnoredValues(cluster, index, items->ids(), pieces.sketches(), attributes),
+                    std::back_inserter(added.notes));
   return added;
 }
 

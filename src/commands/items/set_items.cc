@@ -10,26 +10,37 @@
 #include "commands/seal/export_files.h"
 #include "rollout/items/attribute_fence.h"
 #include "rollout/items/batch_columns.h"
-#include "rollout/items/kept_runs.h"
+#include "rollout/items/write_schema.h"
 
 namespace genpin {
 namespace {
 
-absl::StatusOr<AttributeFile> Read(const SetItemsOptions& options, const Schema& known,
-                                   const Progress& progress) {
-  absl::StatusOr<AttributeFile> file;
+absl::StatusOr<Attributes> ReadAs(const Path& path, const AttributeFile::Options& options,
+                                  const WriteSchema& schema, std::vector<int64_t>& ids) {
+  ASSIGN_OR_RETURN(const AttributeFile file, AttributeFile::Read(path, options));
+  // A misspelt column would leave the old values in force.
+  for (const std::string& name : file.untyped()) RETURN_IF_ERROR(schema.CheckKnown(name));
+  for (const pb::Attribute& attribute : file.attributes().schema)
+    RETURN_IF_ERROR(schema.CheckKnown(attribute.name()));
+  if (!ids.empty() && !std::ranges::equal(ids, file.ids()))
+    return absl::AbortedError(absl::StrCat(path.string(), " changed while it was read"));
+  ids.assign(file.ids().begin(), file.ids().end());
+  return file.attributes();
+}
+
+absl::StatusOr<Attributes> Read(const SetItemsOptions& options, const WriteSchema& schema,
+                                const Progress& progress, std::vector<int64_t>& ids) {
+  absl::StatusOr<Attributes> given;
   RETURN_IF_ERROR(WithScratchDirectory([&](const Path& scratch) {
     const S3Copies copies(scratch);
     const absl::StatusOr<Path> path = copies.Fetch(options.attributes, NoCompanions, progress);
-    file = path.ok() ? AttributeFile::Read(*path, {.id_column = options.id_column, .known = known})
-                     : path.status();
-    return absl::Status(file.status().code(), copies.WithUrls(file.status().message()));
+    const auto read = [&](const Schema& types) {
+      return ReadAs(*path, {.id_column = options.id_column, .known = types}, schema, ids);
+    };
+    given = path.ok() ? schema.Read(read) : path.status();
+    return absl::Status(given.status().code(), copies.WithUrls(given.status().message()));
   }));
-  // A misspelt column would leave the old values in force.
-  for (const std::string& name : file->untyped()) RETURN_IF_ERROR(FindKnownAttribute(known, name).status());
-  for (const pb::Attribute& attribute : file->attributes().schema)
-    RETURN_IF_ERROR(FindKnownAttribute(known, attribute.name()).status());
-  return file;
+  return given;
 }
 
 }  // namespace
@@ -40,17 +51,21 @@ absl::StatusOr<uint64_t> SetItems(Operator& cluster, const SetItemsOptions& opti
   ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
   ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept,
                    ReadKeptGenerations(cluster.etcd(), cluster.catalog(), record));
-  ASSIGN_OR_RETURN(const AttributeFile file, Read(options, AttributesOf(kept), progress));
-  const std::span ids = file.ids();
-  if (ids.empty() || file.attributes().columns.empty())
+  const WriteSchema schema(kept);
+  std::vector<int64_t> ids;
+  ASSIGN_OR_RETURN(const Attributes given, Read(options, schema, progress, ids));
+  if (ids.empty() || given.columns.empty())
     return absl::InvalidArgumentError(
         absl::StrCat(options.attributes.string(), " names no item or no attribute"));
-  const std::vector<size_t> starts = CutIntoBatches(ids.size(), 0, file.attributes());
+  std::vector<std::string> warnings;
+  ASSIGN_OR_RETURN(const Attributes attributes, schema.Resolve(given, ids, warnings));
+  for (const std::string& warning : warnings) say(absl::StrCat("Warning: ", warning, "."));
+  const std::vector<size_t> starts = CutIntoBatches(ids.size(), 0, attributes);
   const auto make = [&](size_t number) -> absl::StatusOr<pb::ItemChange> {
     pb::ItemChange change;
     pb::ItemBatch& batch = *change.add_batches();
     batch.mutable_ids()->Assign(&ids[starts[number]], ids.data() + starts[number + 1]);
-    SetColumns(file.attributes(), starts[number], batch);
+    SetColumns(attributes, starts[number], batch);
     return change;
   };
   ASSIGN_OR_RETURN(const uint64_t position,

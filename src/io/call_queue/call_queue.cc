@@ -28,9 +28,9 @@ void QueuedCall::End(absl::Status status, std::string messages) {
   Wake();
 }
 
-void QueuedCall::DropRequest() {
-  std::string().swap(request_);
-  charge_.Set(0);
+void QueuedCall::ReplaceRequest(std::string request) {
+  request_.swap(request);
+  charge_.Set(request_.size());
 }
 
 void QueuedCall::PassTo(CallQueue& queue) { queue.Take({shared_from_this()}); }

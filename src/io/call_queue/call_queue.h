@@ -24,8 +24,8 @@ class QueuedCall final : public rpc::ServerCall, public std::enable_shared_from_
 
   // These are for whoever has taken it from a queue.
   const std::string& request() const { return request_; }
-  void DropRequest();
-  // A number for whoever takes it next.
+  // These are for whoever takes it next.
+  void ReplaceRequest(std::string request);
   uint64_t mark() const { return mark_; }
   void set_mark(uint64_t mark) { mark_ = mark; }
 

@@ -44,6 +44,7 @@ class ServedShard : public Resident {
 
   const LoadedShard& data() const { return *data_; }
   const IdPlaces& places() const { return *places_; }
+  const std::shared_ptr<const IdPlaces>& shared_places() const { return places_; }
   const std::shared_ptr<const LoadedShard>& shared_data() const { return data_; }
 
   // The newest mask of that version of the takedown list, or of one of the `subsets` before it. Null if it

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bitset>
+#include <cstring>
+#include <optional>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/synchronization/mutex.h"
@@ -19,7 +21,9 @@ enum class Source : uint8_t { kNone, kCatalog, kAddition, kOldChange, kChange };
 // Takes the sources in the order of the enum.
 class Comparison {
  public:
-  Comparison(const Schema& schema, std::span<const int64_t> ids, const Attributes& given) {
+  Comparison(const Schema& schema, std::span<const int64_t> ids, std::span<const VectorSketch> sketches,
+             const Attributes& given)
+      : sketches_(sketches) {
     Schema served;
     for (const pb::Attribute& attribute : schema) {
       if (FindAttribute(given.schema, attribute.name())) *served.Add() = attribute;
@@ -30,6 +34,13 @@ class Comparison {
 
   bool Has(int64_t id) const { return items_.contains(id); }
   bool Differs(int64_t id) const { return items_.at(id).differs.any(); }
+  bool HasOtherVector(int64_t id) const { return items_.at(id).has_other_vector.value_or(false); }
+
+  void MeetVector(int64_t id, std::span<const float> vector) {
+    const auto found = items_.find(id);
+    if (found != items_.end() && !found->second.has_other_vector.has_value())
+      found->second.has_other_vector = !AreAlike(SketchOf(vector), sketches_[found->second.row]);
+  }
 
   void Meet(Source source, std::span<const int64_t> ids, const Attributes& attributes) {
     const Attributes met = attributes.Under(given_.schema, ids.size());
@@ -54,24 +65,54 @@ class Comparison {
     size_t row = 0;
     Source origin = Source::kNone;
     std::bitset<kMostAttributes> differs;
+    std::optional<bool> has_other_vector;
   };
 
+  const std::span<const VectorSketch> sketches_;
   Attributes given_;
   absl::flat_hash_map<int64_t, Item> items_;
 };
 
+// Those of a shard's vectors whose ids are `wanted`. Format 2 gives none.
+absl::Status VisitVectors(std::span<const int64_t> ids, ReadRange read,
+                          absl::FunctionRef<bool(int64_t)> wanted,
+                          absl::FunctionRef<void(int64_t, std::span<const float>)> visit) {
+  constexpr size_t kRowsAtOnce = 256;
+  ASSIGN_OR_RETURN(const SectionTable table, SectionTable::Read("a shard", read));
+  const SectionTable::Entry* const rows = table.Find(index_section::kRows);
+  const size_t row_bytes = table.dim * sizeof(float);
+  std::vector<float> vector(table.dim);
+  for (size_t first = 0; rows != nullptr && first < ids.size(); first += kRowsAtOnce) {
+    const std::span some = ids.subspan(first, std::min(kRowsAtOnce, ids.size() - first));
+    if (std::ranges::none_of(some, wanted)) continue;
+    ASSIGN_OR_RETURN(const std::string bytes,
+                     read(rows->offset + (first * row_bytes), some.size() * row_bytes));
+    for (size_t row = 0; row < some.size(); ++row) {
+      std::memcpy(vector.data(), &bytes[row * row_bytes], row_bytes);
+      if (wanted(some[row])) visit(some[row], vector);
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
-absl::StatusOr<std::vector<int64_t>> FindIgnoredValues(const ItemLog& log, const pb::ItemLogHead& head,
-                                                       const pb::IndexDescription& index,
-                                                       std::span<const int64_t> ids,
-                                                       const Attributes& given) {
-  Comparison comparison(index.attributes(), ids, given);
+absl::StatusOr<IgnoredValues> FindIgnoredValues(const ItemLog& log, const pb::ItemLogHead& head,
+                                                const pb::IndexDescription& index,
+                                                std::span<const int64_t> ids,
+                                                std::span<const VectorSketch> sketches,
+                                                const Attributes& given) {
+  Comparison comparison(index.attributes(), ids, sketches, given);
   const auto is_given = [&](int64_t id) { return comparison.Has(id); };
 
   absl::Mutex mutex;
   const auto meet_shard = [&](size_t, std::span<const int64_t> held, ReadRange read) -> absl::Status {
     if (std::ranges::none_of(held, is_given)) return absl::OkStatus();
+    RETURN_IF_ERROR(VisitVectors(held, read, is_given, [&](int64_t id, std::span<const float> vector) {
+      const absl::MutexLock lock(mutex);
+      comparison.MeetVector(id, vector);
+    }));
+    if (given.schema.empty()) return absl::OkStatus();
     ASSIGN_OR_RETURN(const Attributes attributes, ReadAttributes(read, held.size()));
     const absl::MutexLock lock(mutex);
     comparison.Meet(Source::kCatalog, held, attributes);
@@ -80,6 +121,7 @@ absl::StatusOr<std::vector<int64_t>> FindIgnoredValues(const ItemLog& log, const
   RETURN_IF_ERROR(VisitCatalog(log.catalog().store(), index, meet_shard));
 
   for (const bool additions : {true, false}) {
+    if (!additions && given.schema.empty()) break;
     const auto meet_segment = [&](const pb::ItemSegment& segment) -> absl::Status {
       for (const pb::ItemBatch& batch : segment.batches()) {
         const bool old = PositionOf(segment, batch) <= index.position();
@@ -87,17 +129,25 @@ absl::StatusOr<std::vector<int64_t>> FindIgnoredValues(const ItemLog& log, const
         ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
         const Source change = old ? Source::kOldChange : Source::kChange;
         comparison.Meet(additions ? Source::kAddition : change, batch.ids(), attributes);
+        const std::span<const float> vectors = batch.vectors();
+        for (int row = 0; additions && row < batch.ids_size(); ++row)
+          comparison.MeetVector(batch.ids(row), vectors.subspan(size_t{index.dim()} * row, index.dim()));
       }
       return absl::OkStatus();
     };
     const pb::ItemStream& stream = StreamOf(head, additions ? index.training_run() : "");
+    if (additions && stream.dim() != index.dim())
+      return absl::DataLossError("the item log has vectors of another size");
     ASSIGN_OR_RETURN(const std::vector<SegmentName> names,
                      log.ListSegments(stream, additions ? index.position() : 0));
     RETURN_IF_ERROR(log.ReadSegments(stream, names, meet_segment));
   }
 
-  std::vector<int64_t> ignored;
-  std::ranges::copy_if(ids, std::back_inserter(ignored), [&](int64_t id) { return comparison.Differs(id); });
+  IgnoredValues ignored;
+  for (const int64_t id : ids) {
+    if (comparison.HasOtherVector(id)) ignored.vectors.push_back(id);
+    if (comparison.Differs(id)) ignored.attributes.push_back(id);
+  }
   return ignored;
 }
 

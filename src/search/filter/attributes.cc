@@ -25,23 +25,23 @@ std::optional<uint32_t> FindAlike(const Schema& schema, const pb::Attribute& att
   return found && Alike(schema[static_cast<int>(*found)], attribute) ? found : std::nullopt;
 }
 
+// Of `size` items, whose values `of` gives.
+Column Gathered(size_t size, const auto& of) {
+  size_t values = 0;
+  for (size_t item = 0; item < size; ++item) values += of(item).size();
+  ColumnBuilder gathered;
+  gathered.Reserve(size, values);
+  for (size_t item = 0; item < size; ++item) gathered.Add(of(item));
+  return std::move(gathered).Build();
+}
+
 Column SelectFrom(const Column& column, std::span<const uint32_t> items) {
-  ColumnBuilder selected;
-  for (const uint32_t item : items)
-    selected.Add(item == Attributes::kNoItem ? std::span<const Value>() : column[item]);
-  return std::move(selected).Build();
+  return Gathered(items.size(), [&](size_t i) {
+    return items[i] == Attributes::kNoItem ? std::span<const Value>() : column[items[i]];
+  });
 }
 
-std::optional<Value> Converted(Value value, pb::Attribute::Type from, pb::Attribute::Type to) {
-  if (from == to) return value;
-  if (from == pb::Attribute::STRING || to == pb::Attribute::STRING) return std::nullopt;
-  if (to == pb::Attribute::FLOAT) return FloatValue(static_cast<double>(value));
-  const auto number = std::bit_cast<double>(value < 0 ? INT64_MIN - value : value);
-  return number == std::trunc(number) && std::abs(number) < 0x1p63 ? std::optional(static_cast<Value>(number))
-                                                                   : std::nullopt;
-}
-
-Column Converted(const Column& column, const pb::Attribute& from, const pb::Attribute& to) {
+Column ConvertedColumn(const Column& column, const pb::Attribute& from, const pb::Attribute& to) {
   if (Alike(from, to)) return column;
   ColumnBuilder converted;
   std::vector<Value> values;
@@ -71,6 +71,20 @@ Value StringValue(std::string_view text) {
 Value FloatValue(double number) {
   const auto bits = std::bit_cast<Value>(number);
   return bits < 0 ? INT64_MIN - bits : bits;
+}
+
+std::optional<Value> Converted(Value value, pb::Attribute::Type from, pb::Attribute::Type to) {
+  if (from == to) return value;
+  if (from == pb::Attribute::STRING || to == pb::Attribute::STRING) return std::nullopt;
+  if (to == pb::Attribute::FLOAT) {
+    const auto number = static_cast<double>(value);
+    return number < 0x1p63 && static_cast<Value>(number) == value ? std::optional(FloatValue(number))
+                                                                  : std::nullopt;
+  }
+  // A larger float may be an integer that has lost digits.
+  const auto number = std::bit_cast<double>(value < 0 ? INT64_MIN - value : value);
+  return number == std::trunc(number) && std::abs(number) < 0x1p53 ? std::optional(static_cast<Value>(number))
+                                                                   : std::nullopt;
 }
 
 std::optional<uint32_t> FindAttribute(const Schema& schema, std::string_view name) {
@@ -131,6 +145,11 @@ void ColumnBuilder::Add(std::span<const Value> values) {
   one_each_ &= values.size() == 1;
 }
 
+void ColumnBuilder::Reserve(size_t items, size_t values) {
+  starts_.reserve(items + 1);
+  values_.reserve(values);
+}
+
 Column ColumnBuilder::Build() && {
   if (one_each_) starts_.clear();
   starts_.shrink_to_fit();
@@ -155,7 +174,7 @@ Attributes Attributes::Under(const Schema& other, size_t size) const {
   Attributes under{.schema = other};
   for (const pb::Attribute& attribute : other) {
     const std::optional<uint32_t> own = FindAttribute(schema, attribute.name());
-    under.columns.push_back(own ? Converted(columns[*own], schema[static_cast<int>(*own)], attribute)
+    under.columns.push_back(own ? ConvertedColumn(columns[*own], schema[static_cast<int>(*own)], attribute)
                                 : SelectFrom({}, std::vector(size, kNoItem)));
   }
   return under;
@@ -169,12 +188,9 @@ Attributes Attributes::With(std::span<const uint32_t> items, const Attributes& c
   for (int number = 0; number < changes.schema.size(); ++number) {
     const std::optional<uint32_t> own = FindAlike(schema, changes.schema[number]);
     if (!own) continue;
-    ColumnBuilder column;
-    for (size_t item = 0; const uint32_t change : change_of) {
-      column.Add(change == kNoItem ? columns[*own][item] : changes.columns[number][change]);
-      ++item;
-    }
-    changed.columns[*own] = std::move(column).Build();
+    changed.columns[*own] = Gathered(change_of.size(), [&](size_t item) {
+      return change_of[item] == kNoItem ? columns[*own][item] : changes.columns[number][change_of[item]];
+    });
   }
   return changed;
 }

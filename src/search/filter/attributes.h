@@ -26,6 +26,8 @@ using Value = int64_t;
 Value StringValue(std::string_view text);
 // In the order of the numbers. NaN has no Value.
 Value FloatValue(double number);
+// Nothing unless the other type holds it exactly.
+std::optional<Value> Converted(Value value, pb::Attribute::Type from, pb::Attribute::Type to);
 
 // A generation's attributes. Filters and files name one by its place here.
 using Schema = google::protobuf::RepeatedPtrField<pb::Attribute>;
@@ -77,6 +79,8 @@ class ColumnBuilder {
   // The next item's: none, one, or a list's members in any order. Keep values() within kMostColumnValues.
   void Add(std::span<const Value> values);
   size_t values() const { return values_.size(); }
+  // For so many in all, so that it need not grow by doubling.
+  void Reserve(size_t items, size_t values);
 
   Column Build() &&;
 
@@ -95,7 +99,7 @@ struct Attributes {
   Attributes Select(std::span<const uint32_t> items) const;
   // All of them, in memory that keeps nothing else alive.
   Attributes Copied() const;
-  // These `size` items under another schema. A value stays wherever the other type can hold it: an int64
+  // These `size` items under another schema. A value stays wherever the other type holds it exactly: an int64
   // as a float, a whole float as an int64, and one value as a list or the reverse. Others become kUnreadable.
   Attributes Under(const Schema& other, size_t size) const;
   // The same, but that `items[i]` has the values of item i of `changes`, or none where that has none. Only

@@ -1,69 +1,36 @@
 #include "roles/controller/items/item_requests.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "roles/controller/items/given_columns.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/item_client.h"
+#include "rollout/items/write_schema.h"
 #include "rollout/manifest/row_tags.h"
 
 namespace genpin {
 namespace {
 
-// False if `given` is of another type.
-bool ValuesOf(const v1::AttributeValue& given, const pb::Attribute& attribute, std::vector<Value>& values) {
-  values.clear();
-  const size_t count = given.strings_size() + given.ints_size() + given.floats_size();
-  size_t no_numbers = 0;
-  if (attribute.type() == pb::Attribute::STRING) {
-    std::ranges::transform(given.strings(), std::back_inserter(values), StringValue);
-  } else if (attribute.type() == pb::Attribute::INT64) {
-    values.assign(given.ints().begin(), given.ints().end());
-  } else {
-    for (const int64_t number : given.ints()) values.push_back(FloatValue(static_cast<double>(number)));
-    for (const double number : given.floats()) {
-      if (std::isnan(number)) {
-        ++no_numbers;
-      } else {
-        values.push_back(FloatValue(number));
-      }
-    }
-  }
-  return values.size() + no_numbers == count && (attribute.list() || count <= 1);
-}
-
-absl::StatusOr<pb::ItemBatch> BatchOf(
-    std::span<const int64_t> ids, const google::protobuf::RepeatedPtrField<v1::AttributeColumn>& columns,
-    absl::FunctionRef<absl::StatusOr<const pb::Attribute*>(std::string_view)> find) {
+template <class Request>
+absl::StatusOr<CheckedWrite> WriteOf(const Request& request, const Attributes& given,
+                                     const WriteSchema& schema) {
+  const std::span<const int64_t> ids = request.item_ids();
   if (ids.empty()) return absl::InvalidArgumentError("the request has no item_ids");
-  Attributes attributes;
-  std::vector<Value> values;
-  for (const v1::AttributeColumn& given : columns) {
-    ASSIGN_OR_RETURN(const pb::Attribute* const attribute, find(given.name()));
-    if (std::cmp_not_equal(given.values_size(), ids.size())) {
+  for (size_t number = 0; const pb::Attribute& attribute : given.schema) {
+    RETURN_IF_ERROR(schema.CheckKnown(attribute.name()));
+    if (const size_t values = given.columns[number++].size(); values != ids.size()) {
       return absl::InvalidArgumentError(absl::StrFormat("the attribute \"%s\" has %d values for %d ids",
-                                                        given.name(), given.values_size(), ids.size()));
+                                                        attribute.name(), values, ids.size()));
     }
-    ColumnBuilder column;
-    for (size_t item = 0; const v1::AttributeValue& value : given.values()) {
-      if (!ValuesOf(value, *attribute, values)) {
-        return absl::InvalidArgumentError(
-            absl::StrFormat("the attribute \"%s\" is %s, and item %d has something else", given.name(),
-                            TypeName(*attribute), ids[item]));
-      }
-      column.Add(values);
-      ++item;
-    }
-    *attributes.schema.Add() = *attribute;
-    attributes.columns.push_back(std::move(column).Build());
-    RETURN_IF_ERROR(CheckSchema(attributes.schema));
   }
-  pb::ItemBatch batch;
-  batch.mutable_ids()->Assign(ids.begin(), ids.end());
-  SetColumns(attributes, 0, batch);
-  return batch;
+  CheckedWrite write;
+  ASSIGN_OR_RETURN(const Attributes attributes, schema.Resolve(given, ids, write.warnings));
+  *write.batch.mutable_ids() = request.item_ids();
+  SetColumns(attributes, 0, write.batch);
+  if (request.has_attempt()) write.attempt = request.attempt();
+  return write;
 }
 
 absl::Status CheckTags(const v1::AddItemsRequest& request, const pb::IndexDescription& index) {
@@ -89,23 +56,26 @@ absl::Status CheckTags(const v1::AddItemsRequest& request, const pb::IndexDescri
 
 }  // namespace
 
-absl::StatusOr<pb::ItemBatch> BatchOf(const v1::AddItemsRequest& request, const pb::IndexDescription& index,
-                                      const Schema& known) {
-  // A writer sends the same attributes to every run, of which some may lack one.
-  const auto find = [&](std::string_view name) {
-    return FindKnownAttribute(FindAttribute(index.attributes(), name) ? index.attributes() : known, name);
-  };
-  ASSIGN_OR_RETURN(pb::ItemBatch batch, BatchOf(request.item_ids(), request.attributes(), find));
-  RETURN_IF_ERROR(CheckVectors(index, request.item_ids(), request.vectors()));
-  RETURN_IF_ERROR(CheckTags(request, index));
-  *batch.mutable_vectors() = request.vectors();
-  return batch;
+absl::StatusOr<CheckedWrite> CheckAddition(std::string_view wire, const std::vector<KeptGeneration>& kept) {
+  v1::AddItemsRequest request;
+  ASSIGN_OR_RETURN(const Attributes given,
+                   ParseWithColumns(wire, v1::AddItemsRequest::kAttributesFieldNumber, request));
+  RETURN_IF_ERROR(FindRun(kept, request.training_run()).status());
+  const WriteSchema schema(kept, request.training_run());
+  ASSIGN_OR_RETURN(CheckedWrite write, WriteOf(request, given, schema));
+  write.generation = &schema.foremost();
+  RETURN_IF_ERROR(CheckVectors(write.generation->index, request.item_ids(), request.vectors()));
+  RETURN_IF_ERROR(CheckTags(request, write.generation->index));
+  write.batch.mutable_vectors()->Swap(request.mutable_vectors());
+  return write;
 }
 
-absl::StatusOr<pb::ItemBatch> BatchOf(const v1::SetAttributesRequest& request, const Schema& known) {
-  if (request.attributes().empty()) return absl::InvalidArgumentError("the request has no attributes");
-  return BatchOf(request.item_ids(), request.attributes(),
-                 [&](std::string_view name) { return FindKnownAttribute(known, name); });
+absl::StatusOr<CheckedWrite> CheckChange(std::string_view wire, const std::vector<KeptGeneration>& kept) {
+  v1::SetAttributesRequest request;
+  ASSIGN_OR_RETURN(const Attributes given,
+                   ParseWithColumns(wire, v1::SetAttributesRequest::kAttributesFieldNumber, request));
+  if (given.schema.empty()) return absl::InvalidArgumentError("the request has no attributes");
+  return WriteOf(request, given, WriteSchema(kept));
 }
 
 v1::ItemLogState StateOf(const std::vector<KeptGeneration>& kept) {

@@ -1,6 +1,11 @@
 // Checks the requests of the service Items, and turns them into what the log holds. No I/O.
 #pragma once
 
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
 #include "absl/status/statusor.h"
 #include "genpin/internal/item_log.pb.h"
 #include "genpin/v1/items.pb.h"
@@ -8,10 +13,16 @@
 
 namespace genpin {
 
-// `index` is of the request's run.
-absl::StatusOr<pb::ItemBatch> BatchOf(const v1::AddItemsRequest& request, const pb::IndexDescription& index,
-                                      const Schema& known);
-absl::StatusOr<pb::ItemBatch> BatchOf(const v1::SetAttributesRequest& request, const Schema& known);
+struct CheckedWrite {
+  pb::ItemBatch batch;
+  std::optional<v1::Attempt> attempt;
+  std::vector<std::string> warnings;
+  const KeptGeneration* generation = nullptr;  // of an addition: its run's serving one, or else its newest
+};
+
+// Of a serialized AddItemsRequest, and of a SetAttributesRequest.
+absl::StatusOr<CheckedWrite> CheckAddition(std::string_view wire, const std::vector<KeptGeneration>& kept);
+absl::StatusOr<CheckedWrite> CheckChange(std::string_view wire, const std::vector<KeptGeneration>& kept);
 
 v1::ItemLogState StateOf(const std::vector<KeptGeneration>& kept);
 

@@ -12,6 +12,7 @@
 #include "rollout/items/attribute_fence.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/item_gap.h"
+#include "rollout/items/vector_sketch.h"
 
 namespace genpin {
 namespace {
@@ -30,6 +31,8 @@ constexpr Duration kEtcdTimeout = 5s;
 constexpr Duration kPatience = 15s;
 // An operator's `keep` and `forget` do not show in the serving and staged generations.
 constexpr Duration kKeptLife = 10s;
+// Of a controller's 512 MiB. Calls that wait may take half of it.
+constexpr size_t kBytesForCalls = size_t{192} << 20;
 constexpr size_t kIdsInAMessage = 100'000;
 
 // Once the service stops, each sleep counts as longer than anyone's patience. So no wait holds up the exit.
@@ -46,30 +49,25 @@ class ImpatientEnvironment final : public Environment {
   Duration skipped_{};
 };
 
-template <class Request>
-absl::StatusOr<Request> Parse(const QueuedCall& call) {
-  Request request;
-  if (!request.ParseFromString(call.request())) return absl::InvalidArgumentError("the request is malformed");
-  return request;
-}
-
 // Whatever has become of the store or etcd, the caller is to try again.
 absl::Status AsOutage(const absl::Status& status) { return absl::UnavailableError(status.message()); }
-
-// The run's serving generation, or else its newest. It must have one.
-const KeptGeneration& LikeliestLoaded(const std::vector<KeptGeneration>& kept, std::string_view run) {
-  return *std::ranges::min_element(kept, {}, [&](const KeptGeneration& one) {
-    return std::pair(one.index.training_run() != run, one.role != KeptGeneration::Role::kServing);
-  });
-}
 
 void EndAll(const CallQueue::Calls& calls, const absl::Status& why) {
   for (const auto& call : calls) call->End(why);
 }
 
-template <class Request>
-std::optional<v1::Attempt> AttemptOf(const Request& request) {
-  return request.has_attempt() ? std::optional(request.attempt()) : std::nullopt;
+// Ends those that fail.
+std::vector<CheckedCall> CheckAll(const CallQueue::Calls& calls, const std::vector<KeptGeneration>& kept,
+                                  decltype(CheckChange) check) {
+  std::vector<CheckedCall> sound;
+  for (const auto& call : calls) {
+    if (absl::StatusOr<CheckedWrite> write = check(call->request(), kept); write.ok()) {
+      sound.push_back({*std::move(write), call});
+    } else {
+      call->End(write.status());
+    }
+  }
+  return sound;
 }
 
 }  // namespace
@@ -100,7 +98,8 @@ absl::Status ItemService::Listen(const std::string& address, const Security& sec
   methods["/genpin.v1.Items/SetAttributes"] = [this] { return new_changes_.NewCall(); };
   methods["/genpin.v1.Items/GetState"] = [this] { return states_.NewCall(); };
   methods["/genpin.v1.Items/ListMissing"] = [this] { return gaps_.NewCall(); };
-  ASSIGN_OR_RETURN(listener_, rpc::Serve(address, security, 1, std::move(methods), Audience::kWriters));
+  ASSIGN_OR_RETURN(listener_, rpc::Serve(address, security, 1, std::move(methods), Audience::kWriters,
+                                         net::Budget::Make({.bytes = kBytesForCalls})));
   return absl::OkStatus();
 }
 
@@ -155,9 +154,9 @@ std::optional<uint64_t> ItemService::Append(const JoinedCalls& joined, CallQueue
                                             CallQueue& again) const {
   const absl::StatusOr<uint64_t> position = client_.Append(joined.change, BootClock::now() + kPatience);
   if (position.ok()) {
-    for (const auto& call : joined.calls) {
+    for (size_t number = 0; const auto& call : joined.calls) {
       call->set_mark(*position);
-      call->DropRequest();
+      call->ReplaceRequest(joined.replies[number++].SerializeAsString());
     }
     return *position;
   }
@@ -185,74 +184,62 @@ std::optional<uint64_t> ItemService::Append(const JoinedCalls& joined, CallQueue
 void ItemService::Add(const Calls& calls) {
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
-  const Schema known = AttributesOf((*kept)->generations);
   std::map<const KeptGeneration*, std::vector<CheckedCall>> by_run;
-  for (const auto& call : calls) {
-    const auto check = [&]() -> absl::Status {
-      ASSIGN_OR_RETURN(const auto request, Parse<v1::AddItemsRequest>(*call));
-      ASSIGN_OR_RETURN(const KeptGeneration* const run,
-                       FindRun((*kept)->generations, request.training_run()));
-      ASSIGN_OR_RETURN(pb::ItemBatch batch, BatchOf(request, run->index, known));
-      by_run[run].emplace_back(call, AttemptOf(request), std::move(batch));
-      return absl::OkStatus();
-    };
-    if (absl::Status checked = check(); !checked.ok()) call->End(std::move(checked));
+  for (CheckedCall& one : CheckAll(calls, (*kept)->generations, CheckAddition)) {
+    std::vector<CheckedCall>& of_run = by_run[one.generation];
+    of_run.push_back(std::move(one));
   }
   for (auto& [run, checked] : by_run) {
     JoinedCalls joined(std::move(checked));
     joined.change.set_training_run(run->index.training_run());
     joined.change.set_dim(run->index.dim());
-    if (const std::optional<uint64_t> position = Append(joined, new_additions_, additions_))
-      Answer(joined.calls, FindRepeats(**kept, joined.change, *position));
+    const std::optional<uint64_t> position = Append(joined, new_additions_, additions_);
+    if (!position) continue;
+    FindRepeats(**kept, *run, *position, joined);
+    Answer(joined.calls, std::move(joined.replies));
   }
 }
 
-std::vector<v1::ItemLogState> ItemService::FindRepeats(const Kept& kept, const pb::ItemChange& change,
-                                                       uint64_t position) {
-  const KeptGeneration& generation = LikeliestLoaded(kept.generations, change.training_run());
+void ItemService::FindRepeats(const Kept& kept, const KeptGeneration& generation, uint64_t position,
+                              JoinedCalls& joined) {
   pb::FindRepeatsRequest addition;
-  std::vector<v1::ItemLogState> states(change.batches_size());
-  std::vector<v1::ItemLogState*> owners;  // of each id
-  for (size_t index = 0; const pb::ItemBatch& batch : change.batches()) {
-    v1::ItemLogState& state = states[index++];
-    const Attributes given = ColumnsOf(batch).value_or(Attributes());
-    if (given.schema.empty() || generation.index.attributes().empty()) continue;
-    const Attributes served = given.Under(generation.index.attributes(), batch.ids_size());
+  const size_t dim = generation.index.dim();
+  for (const pb::ItemBatch& batch : joined.change.batches()) {
+    const Attributes served =
+        ColumnsOf(batch).value_or(Attributes()).Under(generation.index.attributes(), batch.ids_size());
     for (size_t row = 0; const int64_t id : batch.ids()) {
+      const VectorSketch sketch = SketchOf({batch.vectors().data() + (row * dim), dim});
       addition.add_ids(id);
+      addition.mutable_sketches()->Add(sketch.begin(), sketch.end());
       addition.add_digests(DigestOfValues(served, row++));
-      owners.push_back(&state);
     }
   }
-  std::vector<Effect> effects(owners.size());
+  std::vector<Effects> effects(addition.ids_size());
   const auto key = std::ranges::find(kept.in_use, generation.id, &GenerationKey::id);
-  if (const auto state = owners.empty() ? nullptr : last_state_(); state && key != kept.in_use.end()) {
+  if (const auto state = last_state_(); state && key != kept.in_use.end()) {
     addition.set_manifest(key->manifest);
     addition.set_position(position);
     effects = repeat_finder_->Find(state->nodes, kept.record.config(), RefOf(*key), addition);
   }
-  for (size_t row = 0; const int64_t id : addition.ids()) {
-    if (effects[row] == Effect::kIgnored) owners[row]->add_ignored_ids(id);
-    if (effects[row] == Effect::kUnchecked) owners[row]->add_unchecked_ids(id);
-    ++row;
+  auto next = effects.begin();
+  for (size_t index = 0; const pb::ItemBatch& batch : joined.change.batches()) {
+    v1::ItemLogState& reply = joined.replies[index++];
+    for (const int64_t id : batch.ids()) {
+      Effects own = *next++;
+      if (batch.columns().empty() || generation.index.attributes().empty()) own.attributes = Effect::kTaken;
+      if (own.attributes == Effect::kIgnored || own.vector == Effect::kIgnored) {
+        reply.add_ignored_ids(id);
+      } else if (own.attributes == Effect::kUnchecked || own.vector == Effect::kUnchecked) {
+        reply.add_unchecked_ids(id);
+      }
+    }
   }
-  return states;
 }
 
 void ItemService::Set(const Calls& calls) {
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
-  const Schema known = AttributesOf((*kept)->generations);
-  std::vector<CheckedCall> sound;
-  for (const auto& call : calls) {
-    const auto check = [&]() -> absl::Status {
-      ASSIGN_OR_RETURN(const auto request, Parse<v1::SetAttributesRequest>(*call));
-      ASSIGN_OR_RETURN(pb::ItemBatch batch, BatchOf(request, known));
-      sound.emplace_back(call, AttemptOf(request), std::move(batch));
-      return absl::OkStatus();
-    };
-    if (absl::Status checked = check(); !checked.ok()) call->End(std::move(checked));
-  }
+  std::vector<CheckedCall> sound = CheckAll(calls, (*kept)->generations, CheckChange);
   if (sound.empty()) return;
   const JoinedCalls joined(std::move(sound));
   if (!Append(joined, new_changes_, changes_)) return;
@@ -266,7 +253,9 @@ void ItemService::Fence(const Calls& calls) {
   Operator cluster = NewOperator(environment);
   if (const absl::Status fenced = FenceAttributes(cluster, position); !fenced.ok())
     return EndAll(calls, AsOutage(fenced));
-  Answer(calls);
+  std::vector<v1::ItemLogState> replies;
+  for (const auto& call : calls) replies.emplace_back().ParseFromString(call->request());
+  Answer(calls, std::move(replies));
 }
 
 void ItemService::GetState(const Calls& calls) {
@@ -280,7 +269,9 @@ void ItemService::ListMissing(const Calls& calls) {
   for (const auto& call : calls) {
     std::string messages;
     const auto list = [&]() -> absl::Status {
-      ASSIGN_OR_RETURN(const auto request, Parse<v1::ListMissingRequest>(*call));
+      v1::ListMissingRequest request;
+      if (!request.ParseFromString(call->request()))
+        return absl::InvalidArgumentError("the request is malformed");
       ASSIGN_OR_RETURN(const pb::Record record, NewOperator().ReadRecord());
       ASSIGN_OR_RETURN(
           const std::vector<int64_t> ids,

@@ -47,13 +47,14 @@ class ItemService {
   // As of now.
   absl::StatusOr<std::shared_ptr<const Kept>> ReadKept();
   void Begin(CallQueue& next, const Calls& calls) const;
-  // Appends them as one change, and returns its position. Or else it has ended or passed on each call: to
-  // `begin` if it needs a new position, and to `again` if only others were refused.
+  // Appends them as one change, and returns its position. Each call then has that as its mark, and its reply
+  // so far in place of its request. Or else it has been ended or passed on: to `begin` if it needs a new
+  // position, and to `again` if only others were refused.
   std::optional<uint64_t> Append(const JoinedCalls& joined, CallQueue& begin, CallQueue& again) const;
   void Add(const Calls& calls);
-  // For each batch of `change`, which the log has at `position`: its ignored and unchecked ids.
-  std::vector<v1::ItemLogState> FindRepeats(const Kept& kept, const pb::ItemChange& change,
-                                            uint64_t position);
+  // Gives the replies their ignored and unchecked ids. The log has the addition at `position`.
+  void FindRepeats(const Kept& kept, const KeptGeneration& generation, uint64_t position,
+                   JoinedCalls& joined);
   void Set(const Calls& calls);
   void Fence(const Calls& calls);
   void GetState(const Calls& calls);

@@ -3,23 +3,19 @@
 
 #include <algorithm>
 #include <memory>
-#include <optional>
 #include <utility>
 #include <vector>
 
-#include "genpin/internal/item_log.pb.h"
-#include "genpin/v1/items.pb.h"
 #include "io/call_queue/call_queue.h"
+#include "roles/controller/items/item_requests.h"
 
 namespace genpin {
 
-struct CheckedCall {
+struct CheckedCall : CheckedWrite {
   // The caller's own position may be from before the store was restored, and so too high.
   uint64_t seen() const { return attempt ? std::min(attempt->position(), call->mark()) : call->mark(); }
 
   std::shared_ptr<QueuedCall> call;
-  std::optional<v1::Attempt> attempt;
-  pb::ItemBatch batch;
 };
 
 struct JoinedCalls {
@@ -32,13 +28,16 @@ struct JoinedCalls {
       change.add_seen(one.seen());
       *change.add_batches() = std::move(one.batch);
       has_attempt.push_back(one.attempt.has_value());
+      replies.emplace_back().mutable_warnings()->Assign(one.warnings.begin(), one.warnings.end());
       calls.push_back(std::move(one.call));
     }
   }
 
   pb::ItemChange change;
-  CallQueue::Calls calls;         // by batch
-  std::vector<bool> has_attempt;  // likewise
+  // By batch.
+  CallQueue::Calls calls;
+  std::vector<bool> has_attempt;
+  std::vector<v1::ItemLogState> replies;  // what only that call is told
 };
 
 }  // namespace genpin

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/synchronization/mutex.h"
+#include "rollout/items/vector_sketch.h"
 #include "rollout/record/peer_methods.h"
 #include "search/format/homes.h"
 
@@ -21,15 +22,20 @@ class Findings {
   void Hear(std::span<const int> rows, const pb::FindRepeatsResponse& response) {
     const absl::MutexLock lock(mutex_);
     for (int index = 0; const int row : rows) {
-      const Effect effect = response.ignored(index++) ? Effect::kIgnored : Effect::kTaken;
-      if (std::exchange(effects_[row], effect) == Effect::kUnchecked) --unchecked_;
+      Effects& effects = effects_[row];
+      if (effects.attributes == Effect::kUnchecked) --unchecked_;
+      effects.attributes = response.ignored(index) ? Effect::kIgnored : Effect::kTaken;
+      if (index < response.vectors_size() && response.vectors(index) != pb::FindRepeatsResponse::UNKNOWN)
+        effects.vector =
+            response.vectors(index) == pb::FindRepeatsResponse::SAME ? Effect::kTaken : Effect::kIgnored;
+      ++index;
     }
   }
   void EndCall() {
     const absl::MutexLock lock(mutex_);
     --calls_;
   }
-  std::vector<Effect> Await() {
+  std::vector<Effects> Await() {
     const absl::MutexLock lock(mutex_);
     mutex_.AwaitWithTimeout({this, &Findings::Done}, absl::FromChrono(kFindRepeatsTimeout));
     return effects_;
@@ -39,7 +45,7 @@ class Findings {
   bool Done() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return unchecked_ == 0 || calls_ == 0; }
 
   absl::Mutex mutex_;
-  std::vector<Effect> effects_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Effects> effects_ ABSL_GUARDED_BY(mutex_);
   size_t unchecked_ ABSL_GUARDED_BY(mutex_);
   size_t calls_ ABSL_GUARDED_BY(mutex_);
 };
@@ -54,6 +60,8 @@ class Question final : public rpc::ClientCall {
     for (const int row : rows_) {
       request_.add_ids(addition.ids(row));
       request_.add_digests(addition.digests(row));
+      const float* const sketch = addition.sketches().data() + (row * VectorSketch().size());
+      request_.mutable_sketches()->Add(sketch, sketch + VectorSketch().size());
     }
   }
 
@@ -78,9 +86,9 @@ class Question final : public rpc::ClientCall {
 
 }  // namespace
 
-std::vector<Effect> RepeatFinder::Find(const LiveNodes& nodes, const pb::ClusterConfig& config,
-                                       const pb::GenerationRef& generation,
-                                       const pb::FindRepeatsRequest& addition) {
+std::vector<Effects> RepeatFinder::Find(const LiveNodes& nodes, const pb::ClusterConfig& config,
+                                        const pb::GenerationRef& generation,
+                                        const pb::FindRepeatsRequest& addition) {
   const std::vector<Group> groups = GroupsOf(nodes, config, generation);
   std::map<uint32_t, std::vector<int>> by_shard;
   for (int row = 0; const int64_t id : addition.ids())

@@ -1,5 +1,5 @@
-// Finds the ids of an addition whose attributes take no effect, since the run had them already. It asks the
-// replicas, which know every id of their shards. See journal/bugs/B1660.
+// Finds the ids of an addition whose vectors or attributes take no effect, since the run had them already. It
+// asks the replicas, which know every id of their shards. See journal/bugs/B1660.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +16,10 @@
 namespace genpin {
 
 enum class Effect : uint8_t { kUnchecked, kTaken, kIgnored };
+struct Effects {
+  Effect attributes = Effect::kUnchecked;
+  Effect vector = Effect::kUnchecked;
+};
 
 // Thread-safe.
 class RepeatFinder {
@@ -25,8 +29,8 @@ class RepeatFinder {
   ~RepeatFinder() { loop_.Stop(); }
 
   // One for each id. Returns within a second.
-  std::vector<Effect> Find(const LiveNodes& nodes, const pb::ClusterConfig& config,
-                           const pb::GenerationRef& generation, const pb::FindRepeatsRequest& addition);
+  std::vector<Effects> Find(const LiveNodes& nodes, const pb::ClusterConfig& config,
+                            const pb::GenerationRef& generation, const pb::FindRepeatsRequest& addition);
 
  private:
   void Ask(const std::string& address, std::shared_ptr<rpc::ClientCall> call);

@@ -1,6 +1,7 @@
 #include "roles/replica/added/added_shards.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "absl/log/log.h"
@@ -73,12 +74,12 @@ uint64_t AddedShards::bytes() const {
          (changed_values_ * AttributeChanges::kBytesEach);
 }
 
-void AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard) {
-  if (index().attributes().empty()) return;
+void AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard,
+                         const std::shared_ptr<const IdPlaces>& places) {
   const absl::MutexLock lock(advancing_);
-  changes_.ApplyTo({{&shard->attributes()}}, index().position());
-  std::erase_if(attached_, [](const auto& one) { return one.expired(); });
-  attached_.push_back(shard);
+  if (!index().attributes().empty()) changes_.ApplyTo({{&shard->attributes()}}, index().position());
+  std::erase_if(attached_, [](const Attached& one) { return one.shard.expired(); });
+  attached_.push_back({shard, places});
 }
 
 absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& takedowns) {
@@ -102,14 +103,37 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   return Show(head.position(), takedowns);
 }
 
+std::optional<VectorSketch> AddedShards::FindSketch(const View& now, int64_t id) const {
+  const auto find = [&](const Items& items, const IdPlaces& places) -> std::optional<VectorSketch> {
+    const std::optional<uint32_t> place = places.Find(id);
+    if (!place) return std::nullopt;
+    return SketchOf(items.rows.subspan(*place * items.dim, items.dim));
+  };
+  for (const auto& part : now.parts | std::views::reverse) {
+    if (const auto sketch = find(part->items(), part->served()->places())) return sketch;
+  }
+  for (const Attached& one : attached_) {
+    const std::shared_ptr<const LoadedShard> shard = one.shard.lock();
+    const std::shared_ptr<const IdPlaces> places = one.places.lock();
+    if (const auto sketch = shard && places ? find(shard->items(), *places) : std::nullopt) return sketch;
+  }
+  return std::nullopt;
+}
+
 void AddedShards::FindRepeats(const pb::FindRepeatsRequest& addition,
-                              std::span<std::optional<bool>> ignored) {
+                              std::span<std::optional<Repeat>> repeats) {
   if (!advancing_.try_lock()) return;
-  const bool has_read = view()->position >= addition.position();
-  for (int row = 0; has_read && row < addition.ids_size(); ++row) {
+  const std::shared_ptr<const View> now = view();
+  for (int row = 0; now->position >= addition.position() && row < addition.ids_size(); ++row) {
     if (!Holds(addition.ids(row))) continue;
     const auto first = added_.find(addition.ids(row));
-    ignored[row] = first == added_.end() || first->second != addition.digests(row);
+    Repeat repeat{.ignored = first == added_.end() || first->second != addition.digests(row)};
+    if (const auto own = addition.sketches().empty() ? std::nullopt : FindSketch(*now, addition.ids(row))) {
+      VectorSketch given;
+      std::copy_n(addition.sketches().data() + (row * given.size()), given.size(), given.begin());
+      repeat.vector = AreAlike(*own, given) ? pb::FindRepeatsResponse::SAME : pb::FindRepeatsResponse::OTHER;
+    }
+    repeats[row] = repeat;
   }
   advancing_.unlock();
 }
@@ -172,7 +196,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
   std::vector<std::shared_ptr<const LoadedShard>> held;
   std::vector<ShardAttributes*> shards;
   for (const auto& one : attached_) {
-    if (held.emplace_back(one.lock()) != nullptr) shards.push_back(&held.back()->attributes());
+    if (held.emplace_back(one.shard.lock()) != nullptr) shards.push_back(&held.back()->attributes());
   }
   later.ApplyTo(shards, index().position());
   shards.clear();

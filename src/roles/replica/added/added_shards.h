@@ -18,6 +18,7 @@
 #include "roles/replica/added/segment_shelf.h"
 #include "roles/replica/served_shard.h"
 #include "rollout/items/item_log.h"
+#include "rollout/items/vector_sketch.h"
 #include "search/format/homes.h"
 #include "search/fresh/attribute_changes.h"
 #include "search/fresh/parts.h"
@@ -50,6 +51,11 @@ class AddedShards {
     uint64_t position = 0;  // it has all of the log up to here
     std::vector<std::shared_ptr<const AddedPart>> parts;
   };
+  // As in a FindRepeatsResponse.
+  struct Repeat {
+    bool ignored = false;
+    pb::FindRepeatsResponse::Vector vector = pb::FindRepeatsResponse::UNKNOWN;
+  };
 
   // `shards` ascend. It begins with no items.
   AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
@@ -63,17 +69,26 @@ class AddedShards {
   uint64_t bytes() const;
 
   // Keeps the attributes of one of its shards level with the log, from now on.
-  void Attach(const std::shared_ptr<const LoadedShard>& shard);
+  void Attach(const std::shared_ptr<const LoadedShard>& shard,
+              const std::shared_ptr<const IdPlaces>& places = nullptr);
   // Reads the log up to `head`. After an error it has what it could read, and goes on from there.
   absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns);
-  // Fills in `ignored` for the ids that belong here, unless it is advancing or has yet to read the addition.
-  void FindRepeats(const pb::FindRepeatsRequest& addition, std::span<std::optional<bool>> ignored);
+  // Fills in `repeats` for the ids that belong here, unless it is advancing or has yet to read the addition.
+  void FindRepeats(const pb::FindRepeatsRequest& addition, std::span<std::optional<Repeat>> repeats);
   // Merges some frozen parts, if that pays. Returns whether it did.
   absl::StatusOr<bool> Merge(const Takedowns& takedowns);
 
  private:
+  struct Attached {
+    std::weak_ptr<const LoadedShard> shard;
+    std::weak_ptr<const IdPlaces> places;
+  };
+
   const pb::IndexDescription& index() const { return manifest_->index(); }
   bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }
+  // Of the vector that is served here for that id, if any is.
+  std::optional<VectorSketch> FindSketch(const View& now, int64_t id) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::Status ReadCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // False if it belongs elsewhere, or is known to be in the catalog. Needs `advancing_`.
   bool MayBeAdded(int64_t id) const;
@@ -106,7 +121,7 @@ class AddedShards {
   // Those after the export's position. Earlier ones only of ids that may be added, as no addition undoes one.
   AttributeChanges changes_ ABSL_GUARDED_BY(advancing_){index().attributes()};
   SegmentName last_change_ ABSL_GUARDED_BY(advancing_);
-  std::vector<std::weak_ptr<const LoadedShard>> attached_ ABSL_GUARDED_BY(advancing_);
+  std::vector<Attached> attached_ ABSL_GUARDED_BY(advancing_);
   std::atomic<size_t> changed_values_ = 0;
   RecentIds recent_;
 

@@ -140,12 +140,15 @@ TEST_F(AddedShardsTest, FindsTheIdsWhoseAttributesAnAdditionDidNotSet) {
     addition.add_ids(id);
     addition.add_digests(DigestOfValues(Ratings(1, 2), 0));
   }
-  std::vector<std::optional<bool>> ignored(ids.size());
-  added.FindRepeats(addition, ignored);
-  EXPECT_THAT(ignored, testing::Each(std::nullopt));
+  std::vector<std::optional<AddedShards::Repeat>> repeats(ids.size());
+  added.FindRepeats(addition, repeats);
+  EXPECT_THAT(repeats, testing::Each(testing::Eq(std::nullopt)));
   ASSERT_EQ(Advance(added), absl::OkStatus());
-  added.FindRepeats(addition, ignored);
-  EXPECT_THAT(ignored, testing::ElementsAre(true, true, false, false));
+  added.FindRepeats(addition, repeats);
+  const auto ignored = [](bool is) {
+    return testing::Optional(testing::Field(&AddedShards::Repeat::ignored, is));
+  };
+  EXPECT_THAT(repeats, testing::ElementsAre(ignored(true), ignored(true), ignored(false), ignored(false)));
 }
 
 TEST_F(AddedShardsTest, HoldsEachNewIdOfItsRunAndItsShardsOnceInFewParts) {
@@ -364,7 +367,7 @@ TEST(AttributeChangesTest, AValueHoldsUnderEveryTypeThatCanHoldIt) {
 
 TEST_F(AddedShardsTest, ValuesThatAGenerationCannotHoldAreCounted) {
   pb::IndexDescription index = manifest->index();
-  const auto lost = [&] { return DescribeLostValues(log, log.ReadHead(etcd).value(), index).value(); };
+  const auto lost = [&] { return LostValues(log, index).Describe(log.ReadHead(etcd).value()).value(); };
   index.set_position(Write("", Ids(0, 50), 18));
   Write("run", Ids(200, 3), 1);
   Write("", Ids(201, 4), 18);
@@ -372,6 +375,20 @@ TEST_F(AddedShardsTest, ValuesThatAGenerationCannotHoldAreCounted) {
   EXPECT_EQ(lost(), "");
   index.mutable_attributes(0)->set_type(pb::Attribute::STRING);
   EXPECT_THAT(lost(), testing::HasSubstr("gave 5 items"));
+}
+
+TEST_F(AddedShardsTest, ALaterWriteMayLoseAValueAndOnlyAChangeMendsIt) {
+  pb::IndexDescription index = manifest->index();
+  index.mutable_attributes(0)->set_type(pb::Attribute::FLOAT);
+  LostValues values(log, index);
+  const auto loses_after = [&](const std::string& run, Value rating) {
+    Write(run, {200}, rating);
+    return !values.Describe(log.ReadHead(etcd).value()).value().empty();
+  };
+  EXPECT_TRUE(loses_after("run", INT64_MAX));
+  EXPECT_TRUE(loses_after("run", 1));
+  EXPECT_FALSE(loses_after("", 1));
+  EXPECT_TRUE(loses_after("", INT64_MAX));
 }
 
 TEST_F(AddedShardsTest, TheDiskKeepsTheRunsInUseAndTheLatestTwoOthers) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "rollout/record/peer_methods.h"
 
@@ -26,16 +27,19 @@ void RepeatService::Serve(CallQueue::Calls calls) const {
 
 bool RepeatService::Answer(QueuedCall& call) const {
   pb::FindRepeatsRequest request;
-  if (!request.ParseFromString(call.request()) || request.ids_size() != request.digests_size()) {
+  if (!request.ParseFromString(call.request()) || request.ids_size() != request.digests_size() ||
+      (!request.sketches().empty() &&
+       std::cmp_not_equal(request.sketches_size(), request.ids_size() * VectorSketch().size()))) {
     call.End(absl::InvalidArgumentError("the request is malformed"));
     return true;
   }
-  std::vector<std::optional<bool>> ignored(request.ids_size());
-  for (const auto& added : follower_.Of(request.manifest())) added->FindRepeats(request, ignored);
+  std::vector<std::optional<AddedShards::Repeat>> repeats(request.ids_size());
+  for (const auto& added : follower_.Of(request.manifest())) added->FindRepeats(request, repeats);
   pb::FindRepeatsResponse response;
-  for (const std::optional<bool> one : ignored) {
+  for (const std::optional<AddedShards::Repeat>& one : repeats) {
     if (!one) return false;
-    response.add_ignored(*one);
+    response.add_ignored(one->ignored);
+    response.add_vectors(one->vector);
   }
   call.Reply(response);
   return true;

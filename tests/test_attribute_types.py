@@ -1,0 +1,66 @@
+"""What a write means to a serving generation depends on no generation that does not serve."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from genpin import Refused, Writer
+
+LONG = 2**60 + 1
+
+
+def having(export, directory, **columns):
+    copy = export.unsealed_copy(directory)
+    copy.attributes.unlink(missing_ok=True)
+    ids = np.load(copy.ids)
+    table = {"item_id": ids} | {name: [value] * len(ids) for name, value in columns.items()}
+    pq.write_table(pa.table(table), copy.attributes)
+    return copy
+
+
+def passing(cluster, attribute, value, position=0):
+    wanted = {"filter": [{"attribute": attribute, "any_of_ints": [value]}], "min_position": position}
+    code, answer = cluster.query(wanted)
+    assert code == 200 and not answer["partial"], answer
+    return set(map(int, answer["itemIds"]))
+
+
+def test_a_staged_generations_types_spoil_no_write(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(having(exports[0], tmp_path / "sound", rating=0, creator=0))
+    video, run = int(np.load(exports[0].ids)[0]), exports[0].training_run
+    (tmp_path / "ratings.csv").write_text(f"item_id,rating\n{video},6\n")
+    (tmp_path / "new.csv").write_text("item_id,rating\n-1,6\n")
+    np.save(tmp_path / "ids.npy", [-1])
+    np.save(tmp_path / "vectors.npy", np.load(exports[0].vectors)[:1])
+    with Writer.local(cluster.directory) as writer:
+        writer.set_attributes([video], {"rating": [1]})
+        cluster.start_publish(having(exports[0], tmp_path / "faulty", rating="0", creator=0.5))
+        cluster.wait_for_status("the hold", lambda status: "fresh-gap" in status["held_for"])
+
+        cluster.run("items set", "--attributes", tmp_path / "ratings.csv")
+        files = [word for name in ("ids", "vectors") for word in (f"--{name}", tmp_path / f"{name}.npy")]
+        cluster.run(
+            "items add", *files, "--attributes", tmp_path / "new.csv", "--training-run", run, "--unsealed"
+        )
+        with pytest.warns(UserWarning, match="is a float in generation 2"):
+            position = writer.set_attributes([video], {"creator": [LONG]}).position
+        with pytest.raises(Refused, match="is an int64 in generation 1"):
+            writer.set_attributes([video], {"rating": ["7"]})
+    assert passing(cluster, "rating", 6, position) == {video, -1}
+    assert passing(cluster, "creator", LONG) == {video}
+
+
+def test_a_change_reaches_every_generations_spelling(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    first = cluster.publish(having(exports[0], tmp_path / "old", AgeRating=0))
+    cluster.publish(having(exports[0], tmp_path / "new", age_rating=0))
+    one, other = map(int, np.load(exports[0].ids)[:2])
+    (tmp_path / "ratings.csv").write_text(f"item_id,AgeRating\n{one},18\n")
+    cluster.run("items set", "--attributes", tmp_path / "ratings.csv")
+    with Writer.local(cluster.directory) as writer:
+        writer.set_attributes([other], {"AgeRating": [18]})
+    assert passing(cluster, "age_rating", 18) == {one, other}
+    cluster.rollback(first)
+    assert passing(cluster, "AgeRating", 18) == {one, other}
