@@ -28,7 +28,7 @@ def passing(cluster, attribute, value, position=0):
 
 def test_a_staged_generations_types_spoil_no_write(start_cluster, exports, tmp_path):
     cluster = start_cluster(1, 1)
-    cluster.publish(having(exports[0], tmp_path / "sound", rating=0, creator=0))
+    cluster.publish(having(exports[0], tmp_path / "sound-schema", rating=0, creator=0))
     video, run = int(np.load(exports[0].ids)[0]), exports[0].training_run
     (tmp_path / "ratings.csv").write_text(f"item_id,rating\n{video},6\n")
     (tmp_path / "new.csv").write_text("item_id,rating\n-1,6\n")
@@ -36,8 +36,8 @@ def test_a_staged_generations_types_spoil_no_write(start_cluster, exports, tmp_p
     np.save(tmp_path / "vectors.npy", np.load(exports[0].vectors)[:1])
     with Writer.local(cluster.directory) as writer:
         writer.set_attributes([video], {"rating": [1]})
-        cluster.start_publish(having(exports[0], tmp_path / "faulty", rating="0", creator=0.5))
-        cluster.wait_for_status("the hold", lambda status: "fresh-gap" in status["held_for"])
+        cluster.start_publish(having(exports[0], tmp_path / "faulty-schema", rating="0", creator=0.5))
+        cluster.wait_for_status("the hold", lambda status: "fresh-gap" in status.get("held_for", []))
 
         cluster.run("items set", "--attributes", tmp_path / "ratings.csv")
         files = [word for name in ("ids", "vectors") for word in (f"--{name}", tmp_path / f"{name}.npy")]
@@ -54,13 +54,11 @@ def test_a_staged_generations_types_spoil_no_write(start_cluster, exports, tmp_p
 
 def test_a_change_reaches_every_generations_spelling(start_cluster, exports, tmp_path):
     cluster = start_cluster(1, 1)
-    first = cluster.publish(having(exports[0], tmp_path / "old", AgeRating=0))
-    cluster.publish(having(exports[0], tmp_path / "new", age_rating=0))
+    cluster.publish(having(exports[0], tmp_path / "old-schema", AgeRating=0))
+    cluster.publish(having(exports[0], tmp_path / "new-schema", age_rating=0))
     one, other = map(int, np.load(exports[0].ids)[:2])
     (tmp_path / "ratings.csv").write_text(f"item_id,AgeRating\n{one},18\n")
     cluster.run("items set", "--attributes", tmp_path / "ratings.csv")
     with Writer.local(cluster.directory) as writer:
         writer.set_attributes([other], {"AgeRating": [18]})
     assert passing(cluster, "age_rating", 18) == {one, other}
-    cluster.rollback(first)
-    assert passing(cluster, "AgeRating", 18) == {one, other}

@@ -102,6 +102,14 @@ def test_a_run_that_is_aborted_meanwhile_fails_no_upload_but_a_refusal_does(cont
         writer.upload([8], embed)
 
 
+def test_a_run_that_refuses_an_upload_keeps_it_from_no_other(controllers, writer):
+    own = controllers[0]
+    own.runs += [pb.TrainingRun(name="broken", serving=True), pb.TrainingRun(name="newer", staged=True)]
+    with pytest.raises(KeyError, match="broken"):
+        writer.upload([7], lambda run, ids: {"old": embed, "newer": embed}[run](run, ids), unsealed=True)
+    assert [(each.training_run, each.unsealed) for each in own.added] == [("old", True), ("newer", True)]
+
+
 def test_a_large_call_is_split_and_goes_on_at_another_controller(controllers, writer):
     first, second = controllers
     first.on_add = lambda context: first.added and context.abort(grpc.StatusCode.UNAVAILABLE, "scripted")

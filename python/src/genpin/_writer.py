@@ -6,6 +6,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
 from os import PathLike
@@ -44,7 +45,7 @@ class LogState:
     serving: str | None  # These two are of the first model that has one.
     staged: str | None
     cluster_id: str  # whose position it is
-    # After an addition with attributes: the ids that keep those that they had, and those that may.
+    # After an addition: the ids that keep another vector or other attributes, and those that may.
     ignored: tuple[int, ...] = ()
     unchecked: tuple[int, ...] = ()
     checkpoints: dict[str, str] = field(default_factory=dict)  # of the sealed runs
@@ -80,6 +81,17 @@ def _columns(cells: dict[str, list[pb.AttributeValue]], rows: slice) -> list[pb.
     return [pb.AttributeColumn(name=name, values=values[rows]) for name, values in cells.items()]
 
 
+@contextmanager
+def _noting_failure(failures: list[Exception]) -> Iterator[None]:
+    """What fails for one run must not hold up the others. An outage would fail them all, so it is raised."""
+    try:
+        yield
+    except Exception as error:
+        if isinstance(error, Refused) and error.code in GATEWAY_FAULTS:
+            raise
+        failures.append(error)
+
+
 class Writer:
     """Adds items, and changes attributes. Thread-safe. Any call may raise Refused, and is safe to repeat."""
 
@@ -109,35 +121,39 @@ class Writer:
     def state(self) -> LogState:
         return _decode(self._retry(partial(self._send, "GetState", pb.GetStateRequest()), PATIENCE))
 
-    def upload(self, item_ids: ArrayLike, embed: Embed) -> int:
+    def upload(self, item_ids: ArrayLike, embed: Embed, *, unsealed: bool = False) -> int:
         """Adds items to every model's serving and staged run, even one that comes meanwhile.
 
-        Returns a position of the log by which all of that is durable.
+        Returns a position of the log by which all of that is durable. `unsealed` allows runs that have no seal.
+        If one run fails, the others still get the items before its error is raised.
         """
         ids, state, done = as_ids(item_ids), self.state(), set[str]()
         if not state.live_runs:
             raise Refused(grpc.StatusCode.FAILED_PRECONDITION, "nothing is published, so no run takes items")
+        failures = list[Exception]()
         while run := next((run for run in state.live_runs if run not in done), None):
-            state = self._add_embedded(run, ids, embed)
+            with _noting_failure(failures):
+                state = self._add_embedded(run, ids, embed, unsealed)
             done.add(run)
+        if failures:
+            raise failures[0]
         return state.position
 
-    def fill_gaps(self, embed: Embed) -> int:
+    def fill_gaps(self, embed: Embed, *, unsealed: bool = False) -> int:
         """Gives each serving or staged run what was added to any other run, and returns how many items.
 
         Call it every few seconds. That ends a hold for `fresh-gap`, and makes up for a rollback.
+        `unsealed` and failures are as in `upload`.
         """
-        state, filled = self.state(), 0
+        state, filled, failures = self.state(), 0, list[Exception]()
         for run, other in itertools.product(state.live_runs, state.runs):
-            try:
-                ids = self.missing(run, from_run=other) if run != other else as_ids([])
-            except Refused:
-                if {run, other} <= set(self.state().runs):
-                    raise
-                continue  # One of them has been aborted or forgotten meanwhile.
-            for first in range(0, len(ids), GAP_BATCH):
-                self._add_embedded(run, ids[first : first + GAP_BATCH], embed)
-            filled += len(ids)
+            with _noting_failure(failures):
+                ids = self._gap(run, other)
+                for first in range(0, len(ids), GAP_BATCH):
+                    self._add_embedded(run, ids[first : first + GAP_BATCH], embed, unsealed)
+                filled += len(ids)
+        if failures:
+            raise failures[0]
         return filled
 
     def add(self, training_run: str, rows: Rows, attributes: Attributes | None = None) -> LogState:
@@ -195,7 +211,16 @@ class Writer:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _add_embedded(self, run: str, ids: np.ndarray, embed: Embed) -> LogState:
+    def _gap(self, run: str, other: str) -> np.ndarray:
+        """There is none if either run has been aborted or forgotten meanwhile."""
+        try:
+            return self.missing(run, from_run=other) if run != other else as_ids([])
+        except Refused:
+            if {run, other} <= set(self.state().runs):
+                raise
+            return as_ids([])
+
+    def _add_embedded(self, run: str, ids: np.ndarray, embed: Embed, unsealed: bool) -> LogState:
         """A run that has been aborted meanwhile needs nothing."""
         embedded = embed(run, ids.copy())
         rows, attributes = embedded if isinstance(embedded, tuple) else (embedded, None)
@@ -207,7 +232,7 @@ class Writer:
         if not np.array_equal(rows.ids, ids):
             raise ValueError("embed must return the rows of the ids that it is given, in their order")
         try:
-            return self.add(run, rows, attributes)
+            return self._add(run, rows.ids, rows.vectors, rows.tags, attributes, unsealed)
         except Refused:
             if run in (state := self.state()).runs or not state.live_runs:
                 raise
@@ -220,6 +245,7 @@ class Writer:
         vectors: np.ndarray,
         tags: np.ndarray | None,
         attributes: Attributes | None,
+        unsealed: bool = False,
     ) -> LogState:
         if vectors.dtype.kind != "f" or vectors.ndim != 2 or len(vectors) != len(ids):
             raise ValueError(
@@ -233,7 +259,7 @@ class Writer:
                 item_ids=ids[rows].tolist(),
                 vectors=vectors[rows].ravel().tolist(),
                 tags=[] if tags is None else tags[rows].tolist(),
-                unsealed=tags is None,
+                unsealed=unsealed or tags is None,
                 attributes=_columns(cells, rows),
             )
 
