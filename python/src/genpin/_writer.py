@@ -146,7 +146,7 @@ class Writer:
         `unsealed` and failures are as in `upload`.
         """
         state, filled, failures = self.state(), 0, list[Exception]()
-        for run, other in itertools.product(state.live_runs, state.runs):
+        for run, other in itertools.product(state.live_runs, ["", *state.runs]):
             with _noting_failure(failures):
                 ids = self._gap(run, other)
                 for first in range(0, len(ids), GAP_BATCH):
@@ -216,7 +216,7 @@ class Writer:
         try:
             return self.missing(run, from_run=other) if run != other else as_ids([])
         except Refused:
-            if {run, other} <= set(self.state().runs):
+            if {run, other} <= {"", *self.state().runs}:
                 raise
             return as_ids([])
 

@@ -15,8 +15,8 @@
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/ignored_values.h"
 #include "rollout/items/item_client.h"
-#include "rollout/manifest/row_tags.h"
 #include "rollout/items/write_schema.h"
+#include "rollout/manifest/row_tags.h"
 
 namespace genpin {
 namespace {

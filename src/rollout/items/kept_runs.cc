@@ -126,23 +126,4 @@ absl::StatusOr<const KeptGeneration*> FindRun(const std::vector<KeptGeneration>&
       runs.empty() ? "nothing has been published yet" : "those are " + absl::StrJoin(runs, ", ")));
 }
 
-Schema AttributesOf(const std::vector<KeptGeneration>& kept) {
-  Schema all;
-  for (const KeptGeneration& one : kept) {
-    for (const pb::Attribute& attribute : one.index.attributes()) {
-      if (!FindAttribute(all, attribute.name())) *all.Add() = attribute;
-    }
-  }
-  return all;
-}
-
-absl::StatusOr<const pb::Attribute*> FindKnownAttribute(const Schema& known, std::string_view name) {
-  if (const std::optional<uint32_t> found = FindAttribute(known, name))
-    return &known[static_cast<int>(*found)];
-  const auto named = [](std::string* out, const pb::Attribute& attribute) { *out += attribute.name(); };
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "no generation has the attribute \"%s\"; %s", name,
-      known.empty() ? "give `index build` --attributes" : "they have " + absl::StrJoin(known, ", ", named)));
-}
-
 }  // namespace genpin

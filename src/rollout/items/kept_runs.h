@@ -37,9 +37,5 @@ absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, Stor
 // The newest of that run that is not lost. FAILED_PRECONDITION names the runs that there are.
 absl::StatusOr<const KeptGeneration*> FindRun(const std::vector<KeptGeneration>& kept,
                                               std::string_view training_run);
-// The attributes that any of them has, each with the type that it has in the newest.
-Schema AttributesOf(const std::vector<KeptGeneration>& kept);
-// INVALID_ARGUMENT names the attributes that there are.
-absl::StatusOr<const pb::Attribute*> FindKnownAttribute(const Schema& known, std::string_view name);
 
 }  // namespace genpin

@@ -29,9 +29,4 @@ class LostValues {
   std::map<uint32_t, absl::flat_hash_set<int64_t>> lost_;  // by attribute
 };
 
-inline absl::StatusOr<std::string> DescribeLostValues(const ItemLog& log, const pb::ItemLogHead& head,
-                                                      const pb::IndexDescription& index) {
-  return LostValues(log, index).Describe(head);
-}
-
 }  // namespace genpin

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "absl/strings/str_format.h"
@@ -47,7 +48,7 @@ WriteSchema::WriteSchema(const std::vector<KeptGeneration>& kept, std::string_vi
     kept_.push_back(&generation);
   }
   std::ranges::stable_sort(kept_, std::greater(), [&](const KeptGeneration* one) {
-    return std::pair(Decides(*one), Reaches(*one));
+    return std::tuple(!one->lost, Decides(*one), Reaches(*one));
   });
 }
 
@@ -196,6 +197,7 @@ absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::sp
       if (own != nullptr) write(number, (*named.Add() = *own).name());
     }
     if (!Decides(*generation)) continue;
+    if (generation->lost && !given.schema.empty()) return LostManifest(*generation);
     RETURN_IF_ERROR(CheckSchema(named));
     for (const pb::Attribute& own : named) {
       if (FindAttribute(resolved.schema, own.name())) continue;

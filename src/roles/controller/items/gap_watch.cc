@@ -5,7 +5,6 @@
 
 #include "absl/strings/str_format.h"
 #include "base/status.h"
-#include "rollout/items/lost_values.h"
 #include "search/filter/attributes.h"
 
 namespace genpin {
@@ -33,8 +32,7 @@ absl::Status GapWatch::Look(const pb::Record& record) {
     head_.reset();
     gap_.reset();
     takedowns_ = {};
-    values_checked_ = 0;
-    lost_values_.clear();
+    lost_values_.reset();
   }
   if (!record.has_staged() || record.floor().id() == 0 || StagedIsRollback(record)) return absl::OkStatus();
   absl::StatusOr<std::string> objection = Find(record);
@@ -67,25 +65,20 @@ absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
     staged_ = staged.index();
     const absl::StatusOr<pb::Manifest> serving = catalog.ReadManifest(record.floor().manifest());
     ASSIGN_OR_RETURN(KeptGeneration from, FloorOf(record, serving));
-    has_new_types_ = std::ranges::any_of(staged_.attributes(), [&](const pb::Attribute& attribute) {
+    const bool has_new_types = std::ranges::any_of(staged_.attributes(), [&](const pb::Attribute& attribute) {
       return !serving.ok() ||
              std::ranges::none_of(serving->index().attributes(), std::bind_front(Alike, attribute));
     });
+    if (has_new_types) lost_values_.emplace(log_, staged_);
     gap_.emplace(log_, std::move(from),
                  KeptGeneration{record.staged().id(), KeptGeneration::Role::kStaged, staged_});
   }
   // `publish` has checked this, but before its upload.
   if (const absl::Status usable = CheckPosition(head, staged_); !usable.ok())
     return absl::StrCat("may lack added items, as ", usable.message());
-  // Later writes have the staged generation's types, so they can only mend.
-  if (has_new_types_ &&
-      (values_checked_ == 0 ||
-       (!lost_values_.empty() && LastSegmentOf(StreamOf(head, "")).position > values_checked_))) {
-    ASSIGN_OR_RETURN(lost_values_, DescribeLostValues(log_, head, staged_));
-    values_checked_ = head.position();
-  }
+  ASSIGN_OR_RETURN(const std::string lost, lost_values_ ? lost_values_->Describe(head) : "");
   ASSIGN_OR_RETURN(const std::string missing, FindMissing(record, head, *gap_));
-  return absl::StrCat(lost_values_, lost_values_.empty() || missing.empty() ? "" : ". It also ", missing);
+  return absl::StrCat(lost, lost.empty() || missing.empty() ? "" : ". It also ", missing);
 }
 
 absl::StatusOr<std::string> GapWatch::FindMissing(const pb::Record& record, const pb::ItemLogHead& head,

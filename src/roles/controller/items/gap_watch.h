@@ -6,6 +6,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "rollout/items/item_gap.h"
+#include "rollout/items/lost_values.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -33,9 +34,7 @@ class GapWatch {
   pb::IndexDescription staged_;
   std::optional<ItemGap> gap_;
   Takedowns takedowns_;
-  bool has_new_types_ = false;
-  uint64_t values_checked_ = 0;  // up to this position
-  std::string lost_values_;
+  std::optional<LostValues> lost_values_;  // if it has new types
 
   mutable absl::Mutex mutex_;
   std::string judged_ ABSL_GUARDED_BY(mutex_);
