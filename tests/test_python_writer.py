@@ -153,9 +153,11 @@ def test_a_run_that_is_aborted_meanwhile_has_no_gap_to_fill(controllers, writer,
     with pytest.raises(Refused, match="UNIMPLEMENTED"):
         writer.fill_gaps(embed)
 
-    def abort(*_, **__):
+    def abort(run, from_run):
         del own.runs[1:]
-        raise Refused(grpc.StatusCode.FAILED_PRECONDITION, "scripted")
+        if "newer" in (run, from_run):
+            raise Refused(grpc.StatusCode.FAILED_PRECONDITION, "scripted")
+        return []
 
     monkeypatch.setattr(writer, "missing", abort)
     assert writer.fill_gaps(embed) == 0
