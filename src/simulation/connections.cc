@@ -139,6 +139,12 @@ class StoreConnection final : public Store {
     return reply;
   }
 
+  absl::Status Replace(std::string_view key, std::string_view content) override {
+    return Call([&store = store_, key = std::string(key), content = std::string(content)] {
+      return store.Replace(key, content);
+    });
+  }
+
   absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) override {
     return Call([&store = store_, key = std::string(key), file, sha256 = std::string(sha256)] {
       return store.Upload(key, file, sha256);

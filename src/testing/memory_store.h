@@ -35,10 +35,14 @@ class MemoryStore : public Store {
     return absl::AlreadyExistsError(key);
   }
 
+  absl::Status Replace(std::string_view key, std::string_view content) override {
+    objects_[std::string(key)] = {std::string(content), clock_()};
+    return absl::OkStatus();
+  }
+
   // Stores the file's name in place of its content.
   absl::Status Upload(std::string_view key, const Path& file, std::string_view /*sha256*/) override {
-    objects_[std::string(key)] = {file.string(), clock_()};
-    return absl::OkStatus();
+    return MemoryStore::Replace(key, file.string());
   }
 
   absl::Status Delete(std::string_view key) override {

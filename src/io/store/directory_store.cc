@@ -86,6 +86,18 @@ class DirectoryStore final : public Store {
     return Write(key, link, [&](const File& file) { return file.Write(0, content.data(), content.size()); });
   }
 
+  absl::Status Replace(std::string_view key, std::string_view content) override {
+    return Write(key, rename,
+                 [&](const File& file) { return file.Write(0, content.data(), content.size()); });
+  }
+
+  // Its content was synced before it got its name.
+  absl::Status Sync(std::string_view key) override {
+    RETURN_IF_ERROR(CheckKey(key));
+    RETURN_IF_ERROR(CheckPresent());
+    return SyncDirectory((root_ / key).parent_path());
+  }
+
   absl::Status Upload(std::string_view key, const Path& path, std::string_view sha256) override {
     ASSIGN_OR_RETURN(const File source, File::Open(path, O_RDONLY));
     return Write(key, rename, [&](const File& file) {

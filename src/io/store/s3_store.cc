@@ -143,6 +143,11 @@ class S3Store final : public Store {
                      "twice; use a server that honours conditional writes"));
   }
 
+  absl::Status Replace(std::string_view key, std::string_view content) override {
+    RETURN_IF_ERROR(CheckKey(key));
+    return StatusOf(Put(key, RequestFor<model::PutObjectRequest>(key), std::string(content)), "write", key);
+  }
+
   absl::Status Upload(std::string_view key, const Path& path, std::string_view sha256) override {
     RETURN_IF_ERROR(CheckKey(key));
     ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
@@ -153,7 +158,7 @@ class S3Store final : public Store {
         content.append(piece);
         return absl::OkStatus();
       }));
-      return StatusOf(Put(key, RequestFor<model::PutObjectRequest>(key), std::move(content)), "write", key);
+      return Replace(key, content);
     }
     const uint64_t part_bytes = std::max(kPartBytes, (size / kMostParts) + 1);
     return UploadInParts(key, sha256,

@@ -43,6 +43,12 @@ class Store {
   virtual absl::Status Create(std::string_view key, std::string_view content) = 0;
   // FAILED_PRECONDITION if the server would overwrite. Create asks this first.
   virtual absl::Status CheckCreateOnly() { return absl::OkStatus(); }
+  // Mends an object: readers see the old content or the new, and never none. A try may arrive much later, so
+  // `content` must be right for good.
+  virtual absl::Status Replace(std::string_view key, std::string_view content) = 0;
+  // An object can be read before it is durable, and its writer may have failed in between. So whoever
+  // confirms something that rests on an object that it has only read calls this first.
+  virtual absl::Status Sync(std::string_view /*key*/) { return absl::OkStatus(); }
   // Streams a local file in, replacing any object under `key`. DATA_LOSS, with the store unchanged, unless
   // the bytes that were read have this SHA-256.
   virtual absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) = 0;

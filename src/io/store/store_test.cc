@@ -119,6 +119,14 @@ TEST_P(StoreTest, CreateNeverOverwrites) {
   EXPECT_EQ(store_->Get("a/b").value(), "first");
 }
 
+TEST_P(StoreTest, ReplaceCreatesOrOverwrites) {
+  for (const char* content : {"first", "second"}) {
+    EXPECT_EQ(store_->Replace("a/b", content), absl::OkStatus());
+    EXPECT_EQ(store_->Sync("a/b"), absl::OkStatus());
+    EXPECT_EQ(store_->Get("a/b").value(), content);
+  }
+}
+
 TEST_P(StoreTest, ACopyOutlastsItsOriginal) {
   for (const size_t bytes : {0, 100, 17 << 20}) {
     const std::string content = Noise(bytes);

@@ -36,6 +36,12 @@ class DutyStore final : public Store {
   absl::Status Create(std::string_view key, std::string_view content) override {
     return Watch([&] { return store_.Create(key, content); });
   }
+  absl::Status Replace(std::string_view key, std::string_view content) override {
+    return Watch([&] { return store_.Replace(key, content); });
+  }
+  absl::Status Sync(std::string_view key) override {
+    return Watch([&] { return store_.Sync(key); });
+  }
   absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) override {
     return Watch([&] { return store_.Upload(key, file, sha256); });
   }

@@ -6,6 +6,7 @@
 
 #include "base/sha256.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "rollout/record/keys.h"
 
 namespace genpin {
@@ -22,6 +23,10 @@ constexpr Duration kLeaseInterval = 1min;
 constexpr Duration kPatienceWithGate = 1min;
 // Each takes two operations to settle, and a commit has two of its own.
 constexpr size_t kMostChangesInEntry = (Etcd::kMaxOperations - 2) / 2;
+// Of all receipts of an entry together. etcd refuses a large transaction, and the entry cannot be made
+// smaller.
+constexpr size_t kMostBytesOfNotes = 128 << 10;
+constexpr size_t kMostBytesOfReason = 1 << 10;
 constexpr char kMissing[] =
     "the leading controller has not found it in its store. Give this command and the controllers the same "
     "--store, and run it again";
@@ -63,8 +68,16 @@ bool HeadsQueue(const pb::LogLink& link, const std::vector<Waiting>& queue) {
 pb::LogReceipt ReceiptOf(pb::LogReceipt::Fate fate, std::string_view reason) {
   pb::LogReceipt receipt;
   receipt.set_fate(fate);
-  receipt.set_reason(reason);
+  receipt.set_reason(ValidUtf8(reason.substr(0, kMostBytesOfReason)));
   return receipt;
+}
+
+// NOT_FOUND if the store lacks it, or has it damaged.
+absl::StatusOr<std::string> ReadChange(const LogPlace& place, const std::string& digest) {
+  absl::StatusOr<std::string> bytes = place.catalog.store().Get(place.changes + digest);
+  if (bytes.ok() && Sha256Of(*bytes) == digest) return bytes;
+  if (bytes.ok() || IsLost(bytes.status())) return absl::NotFoundError(kMissing);
+  return Annotate(bytes.status(), "the leading controller cannot read the change");
 }
 
 // The entry that follows a version, or else the number that it would get.
@@ -212,6 +225,8 @@ absl::StatusOr<std::optional<LogWriter::Entry>> LogWriter::Append(const LogPosit
     ASSIGN_OR_RETURN(next, FindSuccessor(place_, committed));
   }
   if (!next.link) return std::nullopt;
+  RETURN_IF_ERROR(
+      place_.catalog.store().Sync(StoreLayout::NumberedKey(place_.entries, next.position.version)));
   return Entry{next.position, *next.link, queue->gate, queue->progress, HeadsQueue(*next.link, queue->head)};
 }
 
@@ -235,16 +250,25 @@ absl::Status LogWriter::Write(uint64_t version, const LogPosition& committed, co
   pb::LogLink link;
   link.set_base(committed.version);
   link.set_parent(committed.digest);
+  const std::string& first = queue.head.front().digest;
+  const auto has_waited = [&] {
+    const Instant now = place_.environment.Now();
+    if (std::exchange(held_up_, first) != first) held_up_since_ = now;
+    return now - held_up_since_ >= kPatienceWithMissing;
+  };
   bool found_any = false;
+  absl::Status unreadable;
   for (const Waiting& one : queue.head) {
     if (composer.IsFull()) break;
-    absl::StatusOr<std::string> bytes = place_.catalog.store().Get(place_.changes + one.digest);
-    if (!IsLost(bytes.status())) RETURN_IF_ERROR(bytes.status());
-    const bool found = bytes.ok() && Sha256Of(*bytes) == one.digest;
-    found_any = found_any || found;
+    absl::StatusOr<std::string> bytes = ReadChange(place_, one.digest);
+    if (!bytes.ok() && !absl::IsNotFound(bytes.status())) {
+      if (!absl::IsPermissionDenied(bytes.status()) && !has_waited()) return bytes.status();
+      unreadable.Update(bytes.status());
+    }
+    found_any = found_any || bytes.ok();
     pb::LogLink::Change& change = *link.add_changes();
     change.set_digest(one.digest);
-    change.set_refusal((found ? composer.Add(*std::move(bytes)) : absl::NotFoundError(kMissing)).message());
+    change.set_refusal(ValidUtf8((bytes.ok() ? composer.Add(*std::move(bytes)) : bytes.status()).message()));
   }
   const auto drop_all = [&](pb::LogReceipt::Fate fate, std::string_view reason) {
     for (const pb::LogLink::Change& change : link.changes())
@@ -252,9 +276,9 @@ absl::Status LogWriter::Write(uint64_t version, const LogPosition& committed, co
     return Settle(queue.gate, queue.progress, dropped);
   };
   if (!found_any) {
-    const Instant now = place_.environment.Now();
-    if (std::exchange(missing_, queue.head.front().digest) != queue.head.front().digest) missing_since_ = now;
-    if (now - missing_since_ >= kPatienceWithMissing) return drop_all(pb::LogReceipt::REFUSED, kMissing);
+    RETURN_IF_ERROR(unreadable);
+    // Only an entry can refuse them. Another writer may have stored one that has them, or be about to.
+    if (has_waited()) return drop_all(pb::LogReceipt::UNKNOWN, kMissing);
     return absl::NotFoundError("this store lacks the changes that are queued; check --store");
   }
   absl::StatusOr<std::string> entry = composer.Finish(version);
@@ -277,7 +301,9 @@ absl::Status LogWriter::Commit(const Entry& entry, const Etcd::Entry& source, st
       pb::LogReceipt receipt = ReceiptOf(
           change.refusal().empty() ? pb::LogReceipt::COMMITTED : pb::LogReceipt::REFUSED, change.refusal());
       receipt.set_version(entry.position.version);
-      receipt.mutable_notes()->Assign(notes.begin(), notes.end());
+      for (const std::string& note : notes)
+        receipt.add_notes(
+            ValidUtf8(note.substr(0, kMostBytesOfNotes / entry.link.changes_size() / notes.size())));
       receipts.emplace_back(change.digest(), std::move(receipt));
     }
   }

@@ -111,7 +111,10 @@ class LogWriter {
   //
   // A change that the store lacks was stored in another, and is refused. But if the store lacks all that
   // wait, it may be the writer that has the wrong one. That is NOT_FOUND for kPatienceWithMissing first, in
-  // which the caller should let another write.
+  // which the caller should let another write. Then their fate is UNKNOWN.
+  //
+  // A change that the store denies, or has failed to give for that long, is refused if it would hold up one
+  // that can be read.
   absl::StatusOr<std::optional<Entry>> Append(const LogPosition& committed, const Etcd::Entry& source,
                                               LogComposer& composer);
   static constexpr std::chrono::seconds kPatienceWithMissing{15};
@@ -139,8 +142,8 @@ class LogWriter {
   const LogPlace place_;
   int64_t lease_ = 0;  // of the receipts
   Instant next_lease_ = Instant::min();
-  std::string missing_;  // the first of the changes that were all missing
-  Instant missing_since_;
+  std::string held_up_;  // the head of the queue when a change could not be read
+  Instant held_up_since_;
 };
 
 }  // namespace genpin

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
+#include <set>
+
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
 
@@ -21,7 +24,16 @@ class LossyStore final : public MemoryStore {
   absl::Status Create(std::string_view key, std::string_view content) override {
     if (before_create) std::exchange(before_create, nullptr)();
     const absl::Status status = MemoryStore::Create(key, content);
+    if (loses_reply) unsynced.emplace(key);
     return std::exchange(loses_reply, false) ? absl::UnavailableError("no reply") : status;
+  }
+  absl::Status Sync(std::string_view key) override {
+    unsynced.erase(std::string(key));
+    return absl::OkStatus();
+  }
+  absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    RETURN_IF_ERROR(read_errors[std::string(key)]);
+    return MemoryStore::Read(key, offset, sink);
   }
   absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
     ++listings;
@@ -30,6 +42,8 @@ class LossyStore final : public MemoryStore {
 
   std::function<void()> before_create;
   bool loses_reply = false;
+  std::set<std::string> unsynced;
+  std::map<std::string, absl::Status> read_errors;
   int listings = 0;
 };
 
@@ -61,7 +75,8 @@ class LogTest : public testing::Test, public Environment, public LogComposer {
   absl::Status Write(LogWriter& by) {
     const Etcd::Entry source = Source();
     ASSIGN_OR_RETURN(const std::optional<LogWriter::Entry> entry, by.Append(Committed(), source, *this));
-    return entry ? by.Commit(*entry, source, std::to_string(entry->position.version), {}) : absl::OkStatus();
+    return entry ? by.Commit(*entry, source, std::to_string(entry->position.version), notes)
+                 : absl::OkStatus();
   }
   void Drain() {
     for (int i = 0; i < 20; ++i) ASSERT_EQ(Write(writer), absl::OkStatus());
@@ -89,6 +104,7 @@ class LogTest : public testing::Test, public Environment, public LogComposer {
   LogWriter deposed{place};
   std::map<std::string, std::string> submitted;
   std::string unwanted;
+  std::vector<std::string> notes;
   Instant now;
   uint64_t draws = 0;
 };
@@ -230,8 +246,69 @@ TEST_F(LogTest, AMissingChangeIsRefusedOnceTheStoreIsKnownToBeShared) {
   EXPECT_TRUE(absl::IsNotFound(Write(writer)));
   now += LogWriter::kPatienceWithMissing;
   Drain();
-  EXPECT_EQ(FateOf(alone), pb::LogReceipt::REFUSED);
+  EXPECT_EQ(FateOf(alone), pb::LogReceipt::UNKNOWN);
   EXPECT_EQ(store.List("entries/")->size(), 1);
+}
+
+TEST_F(LogTest, AWriterOnACopyDoesNotRefuseWhatAnotherHasStored) {
+  LossyStore copy = store;
+  LogWriter astray({etcd, StoreLayout(copy), *this, place.entries, place.changes, place.queue});
+  const std::string change = Submit("a");
+  ASSERT_TRUE(writer.Append(Committed(), Source(), *this).ok());
+  EXPECT_TRUE(absl::IsNotFound(Write(astray)));
+  now += LogWriter::kPatienceWithMissing;
+  ASSERT_EQ(Write(astray), absl::OkStatus());
+  Drain();
+  ASSERT_THAT(Log(), ElementsAre("a"));
+  EXPECT_EQ(FateOf(change), pb::LogReceipt::UNKNOWN);
+}
+
+TEST_F(LogTest, AnEntryWhoseWriteFailedIsSyncedBeforeItsCommit) {
+  const std::string change = Submit("a");
+  store.loses_reply = true;
+  ASSERT_FALSE(Write(deposed).ok());
+  Drain();
+  ASSERT_EQ(FateOf(change), pb::LogReceipt::COMMITTED);
+  EXPECT_THAT(store.unsynced, IsEmpty());
+}
+
+TEST_F(LogTest, AChangeThatStaysUnreadableIsRefusedOnlyForTheSakeOfAnother) {
+  for (const absl::Status& error :
+       {absl::PermissionDeniedError("denied"), absl::UnavailableError("broken")}) {
+    const std::string unreadable = Submit(error.ToString());
+    store.read_errors[place.changes + unreadable] = error;
+    for (int round = 0; round < 3; ++round, now += LogWriter::kPatienceWithMissing)
+      EXPECT_EQ(Write(writer).code(), error.code());
+    const std::string sound = Submit("after " + error.ToString());
+    ASSERT_EQ(Write(writer), absl::OkStatus());
+    EXPECT_EQ(FateOf(sound), pb::LogReceipt::COMMITTED);
+    EXPECT_EQ(FateOf(unreadable), pb::LogReceipt::REFUSED);
+    EXPECT_THAT(client.ReadReceipt(unreadable)->reason(), HasSubstr(error.message()));
+  }
+}
+
+TEST_F(LogTest, ABriefOutageRefusesNothing) {
+  store.read_errors[place.changes + Submit("a")] = absl::UnavailableError("away");
+  Submit("b");
+  EXPECT_FALSE(Write(writer).ok());
+  store.read_errors.clear();
+  Drain();
+  EXPECT_THAT(Log(), ElementsAre("a", "b"));
+}
+
+TEST_F(LogTest, ACommitStaysSmallWhateverItsNotes) {
+  std::string last;
+  for (int i = 0; i < 63; ++i) last = Submit(std::to_string(i));
+  std::string note = "gateway: ";
+  while (note.size() < 2000) note += "é";
+  notes.assign(16, note);
+  etcd.before_run = [](const Etcd::Transaction& run) {
+    size_t bytes = 0;
+    for (const Etcd::Entry& write : run.writes) bytes += write.value.value_or("").size();
+    EXPECT_LT(bytes, 200 << 10);
+  };
+  Drain();
+  EXPECT_THAT(client.ReadReceipt(last)->notes(), testing::Contains(HasSubstr("gateway: é")).Times(16));
 }
 
 }  // namespace

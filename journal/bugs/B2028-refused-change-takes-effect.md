@@ -1,0 +1,13 @@
+# B2028: a `remove` that said "nothing was changed" took effect
+
+**Found by** a model testing takedowns and regions.
+
+**How it showed**. The leader stored it as the next version, and died. A standby on a copy of the store refused it. Back on the right store, the version came into force.
+
+**Cause**. A writer that found none of the queued changes refused them in etcd alone. Only an entry, which takes the version's number, proves that no other entry has the change.
+
+**Fix**. Their fate is unknown there, and the command says so. The item log shares the code.
+
+**Test**. `LogTest.AWriterOnACopyDoesNotRefuseWhatAnotherHasStored`. An older test had expected the refusal.
+
+**Cost**. A command with the wrong `--store` now says that it cannot tell, and still names that flag.
