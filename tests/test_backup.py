@@ -46,6 +46,18 @@ def test_a_backup_has_every_model(tmp_path):
     assert [key for key in keys if not (tmp_path / "out/restored/store" / key).exists()] == []
 
 
+def test_a_backup_has_no_route_that_is_newer_than_its_floors(tmp_path):
+    store = tmp_path / "out/cluster/store/default"
+    (store / "floors").mkdir(parents=True)
+    first, *later = steps()[0]
+    follow(first, tmp_path)
+    (store / "lineups").mkdir()
+    (store / "lineups/1").touch()
+    for step in [*later, steps()[1][0]]:
+        follow(step, tmp_path)
+    assert not (tmp_path / "out/restored/store/default/lineups/1").exists()
+
+
 def answer(cluster, **request):
     cluster.wait_until_ready()
     code, reply = cluster.query({"item_ids": [], "return_user_vector": True, **request})

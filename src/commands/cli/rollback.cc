@@ -29,6 +29,14 @@ absl::Status SayGap(Operator& cluster, const pb::Claim& claim) {
   return absl::OkStatus();
 }
 
+// A canary's retreat names the floor that it found, which may itself be a rollback to `to`.
+bool GoesBackTo(Operator& cluster, uint64_t to, const pb::ClusterStatus::Generation& generation) {
+  if (generation.rollback_of() == to) return true;
+  const absl::StatusOr<pb::Claim> target = cluster.catalog().ReadClaim(to);
+  return generation.rollback_of() != 0 && target.ok() &&
+         target->generation().manifest() == generation.manifest();
+}
+
 const Command kRollback(31, [](CLI::App& app) {
   CLI::App& command = *app.add_subcommand("rollback", "Serve an earlier generation again, under a new id");
   const auto to = std::make_shared<uint64_t>();
@@ -40,7 +48,7 @@ const Command kRollback(31, [](CLI::App& app) {
       return claim;
     };
     RETURN_IF_ERROR(rollout.StageAndFollow(cluster, stage, [&](const auto& generation, const pb::Manifest&) {
-      return generation.rollback_of() == *to;
+      return generation.id() > rollout.stage_options().above && GoesBackTo(cluster, *to, generation);
     }));
     // It comes last, so that it can neither delay nor fail the rollback.
     if (const absl::Status said = SayGap(cluster, claim); !said.ok())

@@ -129,7 +129,16 @@ absl::Status Remove(Operator& cluster, const std::vector<int64_t>& ids) {
 }
 
 absl::Status Replace(Operator& cluster, const std::vector<int64_t>& ids) {
-  return Await(cluster, [&](const WaitCallback& show) { return cluster.ReplaceTakedowns(ids, show); });
+  RETURN_IF_ERROR(
+      Await(cluster, [&](const WaitCallback& show) { return cluster.ReplaceTakedowns(ids, show); }));
+  const TakedownLease lease{cluster.ReadRecord().value_or(pb::Record()).takedown_terms().lease_until()};
+  if (!lease.CheckHolds().ok()) {
+    std::cerr << "Its lease has ended, or was lost with the list. Gateways refuse requests until the next "
+                 "`genpin takedown lease`.\n";
+  } else if (lease.until != 0) {
+    std::cerr << "It keeps its lease, and is good " << lease.Text() << ".\n";
+  }
+  return absl::OkStatus();
 }
 
 void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::vector<int64_t>&)) {

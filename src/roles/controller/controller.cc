@@ -13,6 +13,7 @@
 #include "base/pause.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "base/threads.h"
 #include "io/http/node_routes.h"
 #include "io/store/deadline.h"
@@ -61,7 +62,9 @@ constexpr Duration kSweepInterval = 10min;
 constexpr Duration kSweepRetry = 1min;
 constexpr Duration kMendingInterval = 5s;
 constexpr Duration kStoreCheckInterval = 2s;
-constexpr Duration kStoreTimeout = 5s;
+constexpr Duration kStoreTimeout = 5s;  // for each model
+// A briefer failure is not shown.
+constexpr Duration kPatienceWithWriter = 3s;
 constexpr Duration kEtcdCheckInterval = 2500ms;
 constexpr Duration kMemberTimeout = 1s;
 // A member that restarts is no problem.
@@ -372,7 +375,7 @@ class RunningController final : public Controller {
         next_mending = BootClock::now() + kMendingInterval;
       }
       if (std::exchange(swept_after, occasion) == occasion && BootClock::now() < due) continue;
-      absl::Status status = CheckCurrentStore(catalog_, *state->record);
+      absl::Status status = CheckCurrentStore(catalog_, *state);
       absl::Status announced;
       if (status.ok()) {
         for (const ModelName& model : state->Models()) {
@@ -396,7 +399,7 @@ class RunningController final : public Controller {
     const StoreDeadline deadline(stop);
     TakedownKeeper keeper(catalog_);
     TakedownWriter writer(*etcd_, catalog_, RealEnvironment(), keeper);
-    while (Pause(stop, kTick)) {
+    for (Instant last_written = BootClock::now(); Pause(stop, kTick);) {
       const std::shared_ptr<const ClusterState> led = StateFor(leadership_.term().get());
       const std::shared_ptr<const ClusterState> state = led != nullptr ? led : State();
       if (led == nullptr) fitness_.Note(Fitness::Duty::kTakedowns, absl::OkStatus(), BootClock::now());
@@ -404,15 +407,17 @@ class RunningController final : public Controller {
       const absl::Status status =
           Annotate(keeper.Keep(*state->record, BootClock::now()), "cannot check the stored takedown list");
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings) << status.message();
-      if (led != nullptr) {
-        const absl::Status written = writer.Advance(*led);
-        fitness_.Note(Fitness::Duty::kTakedowns, written, BootClock::now());
-        LOG_IF_EVERY_N_SEC(WARNING, !written.ok(), kSecondsBetweenWarnings)
-            << "cannot write takedowns: " << written.message();
-      }
+      const absl::Status written = led != nullptr ? writer.Advance(*led) : absl::OkStatus();
+      fitness_.Note(Fitness::Duty::kTakedowns, written, BootClock::now());
+      LOG_IF_EVERY_N_SEC(WARNING, !written.ok(), kSecondsBetweenWarnings)
+          << "cannot write takedowns: " << written.message();
+      if (written.ok()) last_written = BootClock::now();
+      // An outage of the store shows by itself, unless a takedown waits for it.
+      absl::Status shown = absl::IsDataLoss(status) ? status : absl::OkStatus();
+      if (BootClock::now() - last_written >= kPatienceWithWriter)
+        shown.Update(Annotate(written, "cannot write takedowns"));
       const absl::MutexLock lock(mutex_);
-      // An outage of the store shows by itself.
-      takedown_problem_ = absl::IsDataLoss(status) ? absl::StrCat(options_.name, ": ", status.message()) : "";
+      takedown_problem_ = ValidUtf8(Annotate(shown, options_.name).message());
     }
   }
 
@@ -460,10 +465,10 @@ class RunningController final : public Controller {
   // Standbys too, so that the lead goes to one that can use it.
   void CheckStore(const std::stop_token& stop) {
     do {
-      const StoreDeadline deadline(kStoreTimeout, stop);
       const std::shared_ptr<const ClusterState> state = State();
+      const StoreDeadline deadline(kStoreTimeout * std::ssize(state->Models()), stop);
       const absl::Status status =
-          state->record.ok() ? CheckCurrentStore(catalog_, *state->record) : catalog_.ReadConfig().status();
+          state->record.ok() ? CheckCurrentStore(catalog_, *state) : catalog_.ReadConfig().status();
       fitness_.Note(Fitness::Duty::kStore, status, BootClock::now());
       TryToStoreRoster();
       if (const absl::Status sound = store_->CheckCreateOnly(); absl::IsFailedPrecondition(sound))
@@ -476,11 +481,15 @@ class RunningController final : public Controller {
     while (const auto term = NextTerm(stop)) {
       Instant next_look;
       During(*term, stop, kIdleInterval, [&](const ClusterState& state, Instant /*as_of*/) {
-        const StoreDeadline deadline(kStoreTimeout, stop);
+        const StoreDeadline deadline(kStoreTimeout * std::ssize(state.Models()), stop);
         absl::Status status = KeepModelRecords(*etcd_, catalog_, state);
         if (BootClock::now() >= next_look) {
           next_look = BootClock::now() + kMendingInterval;
           status.Update(MendLineup(*etcd_, catalog_, *state.record));
+          status.Update(MendFormat(*etcd_, catalog_, *state.record));
+          // TakedownKeeper has that of `default`.
+          for (const ModelName& model : state.Models() | std::views::drop(1))
+            status.Update(KeepMarker(StoreLayout(*store_, model), *state.Of(model).record));
         }
         LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
             << "cannot follow the models: " << status.message();

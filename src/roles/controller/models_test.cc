@@ -3,6 +3,7 @@
 
 #include "roles/controller/test_cluster.h"
 #include "roles/controller/upkeep/sweep.h"
+#include "rollout/record/lineup.h"
 
 namespace genpin {
 namespace {
@@ -23,6 +24,19 @@ class Models : public TestCluster {
   }
 
   absl::Status PublishOther(uint64_t model) { return Follow(other, Stage(other, Model(model))); }
+  // Puts the other model in the lineup, and gives it all users of a route.
+  void Route() {
+    pb::Record record = Record();
+    *record.mutable_lineup() = *catalog.ChangeLineup([](pb::Lineup& lineup) {
+      RETURN_IF_ERROR(AddModel(lineup, "other"));
+      return SetRoute(lineup, "feed", std::vector<RouteArm>{{"other", 100}});
+    });
+    etcd->values[keys::kRecord] = record.SerializeAsString();
+  }
+  void Lose(std::string_view prefix) {
+    const std::vector<StoredObject> objects = *store->List(prefix);
+    for (const StoredObject& object : objects) ASSERT_TRUE(store->Delete(object.key).ok());
+  }
   absl::Status Sweep() { return SweepStore(catalog, *this, memory_); }
 
   const ModelName name = *ModelName::Parse("other");
@@ -61,6 +75,56 @@ TEST_F(Models, ABusyOneCostsAQuietOneNothingAndBothAreCleanedUp) {
   EXPECT_THAT(DescribeRollbackTargets(other.catalog())->ids(), ElementsAre(80, 79, 78, 77, 41));
   EXPECT_EQ(store->List(StoreLayout::kManifests)->size(), 9);
   EXPECT_FALSE(catalog.ReadClaim(42).ok());
+}
+
+TEST_F(Models, OneThatOnlyTheLineupNamesKeepsItsFiles) {
+  Route();
+  ASSERT_TRUE(PublishOther(1).ok());
+  Lose("default/models/");
+  ASSERT_TRUE(Publish(2).ok() && Sweep().ok());
+  EXPECT_EQ(Follow(other, other.StageRollback(1)), absl::OkStatus());
+}
+
+TEST_F(Models, AStoreThatIsBehindInOneIsRefusedForAllUntilItIsAdopted) {
+  ASSERT_TRUE(Publish(1).ok() && PublishOther(2).ok());
+  const std::shared_ptr<MemoryStore> backup = CopyOfStore();
+  Route();
+  ASSERT_TRUE(PublishOther(3).ok());
+  static_cast<MemoryStore&>(*store) = *backup;
+  EXPECT_THAT(Stage(cluster, Model(4)).status().message(), HasSubstr("this store lacks generation 3"));
+  EXPECT_THAT(cluster.Recover().status().message(), HasSubstr("--adopt-store"));
+
+  EXPECT_THAT(cluster.Recover(/*adopt_store=*/true).value().problems,
+              ElementsAre(HasSubstr("--model other")));
+  EXPECT_EQ(catalog.ReadLineup()->version(), Record().lineup().version());
+  ASSERT_EQ(Publish(4), absl::OkStatus());
+  EXPECT_EQ(Record().floor().id(), 4);
+  EXPECT_EQ(Follow(other, other.StageRollback(2)), absl::OkStatus());
+}
+
+TEST_F(Models, AnIdIsUsedUpByAnyModelsMarker) {
+  ASSERT_TRUE(PublishOther(1).ok());
+  Lose(StoreLayout::kClaims);
+  Lose(StoreLayout::kVerdicts);
+  EXPECT_EQ(catalog.ClaimId({})->generation().id(), 2);
+}
+
+TEST_F(Models, ARecoveryNamesARouteToOneThatTheBackupLacksAndLetsItBePublished) {
+  Route();
+  Lose("other/");
+  etcd->values.clear();
+  EXPECT_THAT(cluster.Recover().value().problems, ElementsAre(HasSubstr("in the route feed are refused")));
+  EXPECT_EQ(other.catalog().ReadFence().status(), absl::OkStatus());
+}
+
+TEST_F(Models, TheLeaderStoresALostOrDamagedLineupAgain) {
+  Route();
+  for (const bool damaged : {false, true}) {
+    const std::string key = StoreLayout::NumberedKey(StoreLayout::kLineups, 1);
+    ASSERT_EQ(damaged ? store->Replace(key, "x") : store->Delete(key), absl::OkStatus());
+    MendLineup(*etcd, catalog, Record()).IgnoreError();
+    EXPECT_EQ(catalog.ReadLineup().value_or(pb::Lineup()).routes_size(), 1);
+  }
 }
 
 TEST(ModelName, IsFitForAKey) {

@@ -1,5 +1,8 @@
 // The Operator's part in ending a canary. It only gives the order, which the leader carries out.
+#include <algorithm>
+
 #include "base/status.h"
+#include "io/store/deadline.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/canary.h"
 #include "rollout/record/store/rollback_targets.h"
@@ -38,7 +41,8 @@ absl::StatusOr<pb::Record> Operator::Retreat(uint64_t id, std::string_view reaso
   });
 }
 
-absl::StatusOr<std::optional<pb::Claim>> Operator::RetreatFor(uint64_t to, const pb::Record& before) {
+absl::StatusOr<std::optional<pb::Claim>> Operator::RetreatFor(uint64_t to, uint64_t above,
+                                                              const pb::Record& before) {
   const uint64_t id = before.canary().generation().id();
   RETURN_IF_ERROR(CheckNoOtherCluster());
   ASSIGN_OR_RETURN(const std::optional<GenerationKey> target, FindCommitted(catalog(), before, to));
@@ -54,8 +58,11 @@ absl::StatusOr<std::optional<pb::Claim>> Operator::RetreatFor(uint64_t to, const
       return false;
     }
     const pb::GenerationRef& next = StagedIsRetreat(record) ? record.staged() : record.floor();
-    if (next.id() > id && next.manifest() == target->manifest) retreat = ClaimInHistory(record, next);
-    return retreat || record.floor().id() >= id;
+    if (next.id() > std::max(id, above) && next.manifest() == target->manifest)
+      retreat = ClaimInHistory(record, next);
+    if (retreat || record.floor().id() >= id) return true;
+    if (!StoreDeadline::Check().ok()) return absl::DeadlineExceededError("--timeout ran out");
+    return false;
   };
   const absl::Status status = Await(done, nullptr, environment_->Now() + kPatienceWithRetreat);
   if (!absl::IsDeadlineExceeded(status)) RETURN_IF_ERROR(status);

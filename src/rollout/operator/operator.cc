@@ -160,6 +160,16 @@ absl::StatusOr<ClusterState> Operator::ReadAllModels() {
   return state;
 }
 
+absl::StatusOr<ClusterState> Operator::ReadAllRecords() {
+  ASSIGN_OR_RETURN(ClusterState state, ReadState({keys::kRecord}));
+  RETURN_IF_ERROR(state.record.status());
+  for (const ModelName& other : OtherModels(state.record->lineup())) {
+    ASSIGN_OR_RETURN(ClusterState part, ReadState({keys::Record(other)}));
+    state.others.merge(part.others);
+  }
+  return state;
+}
+
 absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
   ASSIGN_OR_RETURN(ClusterState state, ReadAllModels());
   if (!model_.is_default()) RETURN_IF_ERROR(ReadRecord().status());
@@ -230,14 +240,19 @@ absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, co
     claim.set_undone_by(precedent.undone_by);
   }
   claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
+  // All models draw on one sequence of ids, and a copy of the store may lack another's.
+  ASSIGN_OR_RETURN(const ClusterState all, ReadAllRecords());
+  RETURN_IF_ERROR(CheckCurrentStore(catalog(), all));
+  uint64_t above = options.above;
+  for (const ModelName& model : all.Models()) above = std::max(above, HighestId(*all.Of(model).record));
   Precedence precedence(catalog(), claim);
   for (int claims = 1;; ++claims) {
     ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
     RETURN_IF_ERROR(precedence.Check(record));
-    if (record.has_staged()) RETURN_IF_ERROR(CheckNoCopy());
+    if (record.has_staged() || all.Models().size() > 1) RETURN_IF_ERROR(CheckNoCopy());
     claim.set_token(environment_->Random());
     own_claims_.insert(claim.token());
-    ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim, std::max(options.above, HighestId(record))));
+    ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim, std::max(above, HighestId(record))));
     bool overtaken = false;
     const absl::Status status = StageClaim(claim, options, precedence, overtaken);
     if (status.ok()) return claim;
@@ -292,7 +307,7 @@ absl::StatusOr<pb::Claim> Operator::StageRollback(uint64_t to, StageOptions opti
   if (before.ok() && before->has_canary()) {
     RETURN_IF_ERROR(CheckIfServing(options, before->floor().id()));
     options.if_serving.reset();
-    ASSIGN_OR_RETURN(const std::optional<pb::Claim> retreat, RetreatFor(to, *before));
+    ASSIGN_OR_RETURN(const std::optional<pb::Claim> retreat, RetreatFor(to, options.above, *before));
     if (retreat) return *retreat;
   }
   RETURN_IF_ERROR(CheckStoreOf(catalog(), before));

@@ -82,7 +82,7 @@ class Operator {
   // After any error but UNKNOWN, the generation never serves. precedence.h says what it may supersede.
   absl::StatusOr<pb::Claim> Stage(const std::string& manifest_digest, const StageOptions& options = {});
   // Stages the manifest of an earlier generation under a new id. A canary retreats first, and if `to` has the
-  // floor's manifest, that retreat is the rollback.
+  // floor's manifest, that retreat is the rollback, unless its id is too low.
   absl::StatusOr<pb::Claim> StageRollback(uint64_t to, StageOptions options = {});
   // Waits through outages for as long as `on_status` allows. ABORTED means that the generation was
   // aborted or superseded, and that it has never been served and never will be. For a canary, see
@@ -170,13 +170,15 @@ class Operator {
   // After an upgrade or a recovery, the leader takes some seconds to make sure that no earlier release runs.
   // Refuses `what` at once if one does.
   absl::Status AwaitUpgrade(std::string_view what);
-  // Before a staged generation is withdrawn. A verdict in a copy would not outlast a restore of etcd.
+  // Before a staged generation is withdrawn. A verdict in a copy would not outlast a restore of etcd. And
+  // an id that is claimed in a copy might be claimed again for another model.
   absl::Status CheckNoCopy();
   // `overtaken` is set if it failed only because a higher id was staged first.
   absl::Status StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
                           bool& overtaken);
-  // Ends the canary of `before`. Returns the retreat's claim, if that is a rollback to `to`.
-  absl::StatusOr<std::optional<pb::Claim>> RetreatFor(uint64_t to, const pb::Record& before);
+  // Ends the canary of `before`. Returns the retreat's claim, if that is a rollback to `to` with an id over
+  // `above`.
+  absl::StatusOr<std::optional<pb::Claim>> RetreatFor(uint64_t to, uint64_t above, const pb::Record& before);
   absl::StatusOr<bool> HasSucceeded(const pb::Record& record, const pb::Claim& claim);
   // Marks a withdrawn generation dead. Returns the error that its publisher is owed.
   absl::Status Bury(const pb::Claim& claim, std::string_view fate);
@@ -187,6 +189,8 @@ class Operator {
   absl::Status AwaitCatchUp(const Fence& stored);
   absl::StatusOr<ClusterState> ReadState(std::vector<std::string> keys);
   absl::StatusOr<ClusterState> ReadState() { return ReadState(ClusterState::Keys()); }
+  // Of every model, and nothing else. Fails unless `default` has one.
+  absl::StatusOr<ClusterState> ReadAllRecords();
   // The error for an etcd that lacks this model's record.
   absl::Status WhyNoRecord();
 

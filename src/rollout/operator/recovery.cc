@@ -1,9 +1,11 @@
 // The Operator's part in rebuilding the record from the store.
 #include <ranges>
 
+#include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/fleet/roster.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/recoveries.h"
 #include "rollout/record/store/stored_history.h"
@@ -47,21 +49,21 @@ absl::StatusOr<std::string> WhatTheFloorLacks(const StoreLayout& catalog, const 
   return lack + "No generation in it is whole: publish one.";
 }
 
-absl::StatusOr<std::string> WhatTheListLacks(const TakedownLog& log, uint64_t version,
+absl::StatusOr<std::string> WhatTheListLacks(const TakedownLog& log, const TakedownKey& list,
                                              Environment& environment) {
-  absl::Status status = log.CheckComplete(version);
+  absl::Status status = log.ReadSteps(list, {}).status();
   for (const Instant end = environment.Now() + kPatienceWithLoss;
        IsLost(status) && environment.Now() < end;) {
     environment.Sleep(kPollInterval);
-    status = log.CheckComplete(version);
+    status = log.ReadSteps(list, {}).status();
   }
   if (IsLost(status)) {
-    ASSIGN_OR_RETURN(const uint64_t whole, log.NewestWhole());
-    return absl::StrCat("The store lacks part of takedown list ", version,
+    ASSIGN_OR_RETURN(const TakedownKey whole, log.NewestWhole());
+    return absl::StrCat("The store lacks part of takedown list ", list.version,
                         ", and no controller has stored it again, so a gateway that does not have it refuses "
                         "requests. Give the whole list to `genpin takedown replace`. `genpin takedown list "
                         "--newest-whole` prints list ",
-                        whole, ", which lacks the later changes.");
+                        whole.version, ", which lacks the later changes.");
   }
   RETURN_IF_ERROR(status);
   return "";
@@ -85,6 +87,49 @@ absl::Status RestoreClaims(const StoreLayout& catalog, const std::vector<pb::His
     if (HasServed(entry)) RETURN_IF_ERROR(catalog.RestoreServed(entry.claim()));
   }
   return absl::OkStatus();
+}
+
+// 0.6.0 stored no milestone, but it allowed a canary or a lease only after the upgrade.
+absl::StatusOr<bool> WasUpgraded(const StoreLayout& catalog, const Fence& fence, const TakedownKey& list) {
+  ASSIGN_OR_RETURN(const bool noted, catalog.HasReached(Milestone::kUpgraded));
+  if (noted || fence.canary.id != 0) return true;
+  ASSIGN_OR_RETURN(const pb::TakedownTerms terms, TakedownLog(catalog).NewestTerms(list));
+  return terms.lease_until() != 0;
+}
+
+// Brings a store that is behind up to etcd.
+absl::Status Adopt(const StoreLayout& catalog, const ClusterState& state) {
+  RETURN_IF_ERROR(catalog.RestoreLineup(state.record->lineup()));
+  for (const ModelName& model : state.Models()) {
+    const StoreLayout own(catalog.store(), model);
+    const pb::Record& record = *state.Of(model).record;
+    // The floor comes last, as the controllers then begin to clean this store up.
+    RETURN_IF_ERROR(RestoreMarkers(own, record));
+    RETURN_IF_ERROR(RestoreClaims(own, {record.history().begin(), record.history().end()}));
+    RETURN_IF_ERROR(own.WriteMarker(FenceOf(record)));
+  }
+  return absl::OkStatus();
+}
+
+// For a model beside `default`, whose record the leader then makes. Returns what the store lacks of it.
+absl::StatusOr<std::string> RecoverModel(const StoreLayout& own, const pb::Lineup& lineup) {
+  RETURN_IF_ERROR(own.RegisterModel());
+  ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(own));
+  RETURN_IF_ERROR(RestoreClaims(own, history));
+  ASSIGN_OR_RETURN(const Fence fence, own.ReadFence());
+  const std::string name(own.model().text());
+  if (fence.floor.id != 0) {
+    ASSIGN_OR_RETURN(const std::string lack, WhatTheFloorLacks(own, fence.floor));
+    return lack.empty() ? "" : absl::StrCat("Model ", name, ": ", NamingModel(lack, own.model()));
+  }
+  std::vector<std::string> routes;
+  for (const pb::Route& route : lineup.routes()) {
+    if (PlacesOf(route).contains(name)) routes.push_back(route.name());
+  }
+  if (routes.empty()) return "";
+  return absl::StrCat("The store has no generation of the model ", name, ", so its users in the route ",
+                      absl::StrJoin(routes, " and "),
+                      " are refused. Move them with `genpin route set`, or publish to it.");
 }
 
 }  // namespace
@@ -119,19 +164,21 @@ absl::Status Operator::AwaitUpgrade(std::string_view what) {
 absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
   if (adopt_store) {
-    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-    RETURN_IF_ERROR(CheckSameCluster(record, config));
+    ASSIGN_OR_RETURN(const ClusterState state, ReadAllRecords());
+    RETURN_IF_ERROR(CheckSameCluster(*state.record, config));
     RETURN_IF_ERROR(NoteRecovery(catalog(), environment_->Random()));
-    // The floor comes last, as the controllers then begin to clean this store up.
-    RETURN_IF_ERROR(RestoreMarkers(catalog(), record));
-    RETURN_IF_ERROR(RestoreClaims(catalog(), {record.history().begin(), record.history().end()}));
-    RETURN_IF_ERROR(catalog().WriteMarker(FenceOf(record)));
+    RETURN_IF_ERROR(Adopt(catalog(), state));
   }
   // A takedown without a marker was never acknowledged, and may be one that gateways cannot read.
   ASSIGN_OR_RETURN(const Fence fence, catalog().ReadFence());
   RETURN_IF_ERROR(AwaitCatchUp(fence));
+  if (const absl::StatusOr<ClusterState> state = ReadAllRecords(); state.ok())
+    RETURN_IF_ERROR(CheckCurrentStore(catalog(), *state));
   // A copy may have missed the newest markers, which come and go.
-  ASSIGN_OR_RETURN(const uint64_t whole_list, TakedownLog(catalog()).NewestWhole());
+  const TakedownLog log(catalog(), config.cluster_id());
+  ASSIGN_OR_RETURN(const TakedownKey whole_list, log.NewestWhole());
+  ASSIGN_OR_RETURN(const TakedownKey list, log.Identify({std::max(fence.takedowns, whole_list.version)}));
+  ASSIGN_OR_RETURN(const bool upgraded, WasUpgraded(catalog(), fence, list));
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(catalog()));
   Recovery recovery;
   absl::Status noted;
@@ -140,9 +187,10 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     const bool rebuilt = IsLost(record.status());
     if (rebuilt) {
       record = NewRecord(config);
-      // Until the leader has seen which releases the nodes run. A canary shows that it has.
-      if (fence.canary.id == 0) record->set_format(kControlFormat);
-      CatchUp(*record, {fence.floor, std::max(fence.takedowns, whole_list), fence.canary});
+      // Until the leader has seen which releases the nodes run.
+      if (!upgraded) record->set_format(kControlFormat);
+      CatchUp(*record, {fence.floor, list.version, fence.canary});
+      SetTakedownsInForce(*record, list);
     }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
@@ -169,7 +217,11 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
                      noted.message()));
   }
   note(WhatTheFloorLacks(catalog(), KeyOf(recovery.record.floor())));
-  note(WhatTheListLacks(TakedownLog(catalog()), recovery.record.takedowns(), *environment_));
+  const absl::StatusOr<pb::Lineup> lineup = catalog().ReadLineup();
+  if (!lineup.ok()) note(lineup.status());
+  for (const ModelName& model : OtherModels(lineup.value_or(pb::Lineup())))
+    note(RecoverModel(StoreLayout(*store_, model), *lineup));
+  note(WhatTheListLacks(log, TakedownsInForce(recovery.record), *environment_));
   return recovery;
 }
 

@@ -74,6 +74,7 @@ absl::Status Operator::AwaitSweep(absl::FunctionRef<absl::StatusOr<bool>(const p
 
 absl::Status Operator::Keep(uint64_t id) {
   RETURN_IF_ERROR(ReadConfig().status());
+  RETURN_IF_ERROR(AwaitUpgrade("`keep`"));
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
   ASSIGN_OR_RETURN(const GenerationKey generation, FindServed(catalog(), record, id));
   // It races with the clean-up just as a rollback does.
@@ -104,6 +105,7 @@ absl::Status Operator::StopKeeping(uint64_t id) {
 
 absl::StatusOr<std::vector<uint64_t>> Operator::Forget(uint64_t id) {
   RETURN_IF_ERROR(ReadConfig().status());
+  RETURN_IF_ERROR(AwaitUpgrade("`forget`"));
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
   ASSIGN_OR_RETURN(const GenerationKey generation, FindServed(catalog(), record, id));
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog().ListMarkers());

@@ -204,8 +204,7 @@ absl::StatusOr<std::vector<int64_t>> Operator::ListTakedowns(bool newest_whole) 
   const TakedownLog log(catalog(), config.cluster_id());
   ASSIGN_OR_RETURN(TakedownKey key, InForce(catalog(), record));
   if (newest_whole) {
-    ASSIGN_OR_RETURN(const uint64_t version, log.NewestWhole());
-    ASSIGN_OR_RETURN(key, log.Identify({version}));
+    ASSIGN_OR_RETURN(key, log.NewestWhole());
   }
   const absl::StatusOr<Takedowns> list = log.Read(key);
   RETURN_IF_ERROR(WithAdviceOnLostList(list.status()));

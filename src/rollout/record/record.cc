@@ -174,6 +174,10 @@ pb::Record NewRecord(const pb::ClusterConfig& config) {
   return record;
 }
 
+const std::string& PublicId(const pb::Record& record) {
+  return record.public_id().empty() ? record.config().cluster_id() : record.public_id();
+}
+
 absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config) {
   if (record.config().cluster_id() == config.cluster_id()) return absl::OkStatus();
   return absl::InvalidArgumentError(

@@ -100,9 +100,16 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
     if (!due.exchange(false)) continue;
     const auto step = [&]() -> absl::StatusOr<bool> {
       RETURN_IF_ERROR(CheckCurrentStore(catalog_, *state->record));
+      // Earlier replicas would ignore the log. While none is in sight, changes wait for the leader to be
+      // sure.
+      const absl::Status upgraded = CheckUpgraded(*state->record, "a change of items");
+      if (!upgraded.ok() && AllAreUpgraded(*state)) return absl::UnavailableError(upgraded.message());
       return writer.Step(
           NewestStaged(*state),
-          [&](const pb::ItemChange& change) { return room.Take(*state, change, began); }, RelaysIn(*state));
+          [&](const pb::ItemChange& change) {
+            return upgraded.ok() ? room.Take(*state, change, began) : upgraded;
+          },
+          RelaysIn(*state));
     };
     const absl::StatusOr<bool> worked = step();
     LOG_IF_EVERY_N_SEC(WARNING, !worked.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)

@@ -54,11 +54,28 @@ absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb:
 }
 
 absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
-  ASSIGN_OR_RETURN(const pb::Lineup lineup, catalog.ReadLineup());
-  if (lineup.version() <= seen.lineup().version()) return absl::OkStatus();
+  const absl::StatusOr<pb::Lineup> lineup = catalog.ReadLineup();
+  if (!IsLost(lineup.status())) RETURN_IF_ERROR(lineup.status());
+  if (lineup.ok() && lineup->version() == seen.lineup().version()) return absl::OkStatus();
   RETURN_IF_ERROR(CheckCurrentStore(catalog, seen));
+  if (!lineup.ok() || lineup->version() < seen.lineup().version()) {
+    RETURN_IF_ERROR(catalog.RestoreLineup(seen.lineup()));
+    return lineup.status();
+  }
+  RETURN_IF_ERROR(catalog.store().Sync(StoreLayout::NumberedKey(StoreLayout::kLineups, lineup->version())));
   return Amend(etcd, keys::kRecord, seen, [&](pb::Record& record) {
-    if (lineup.version() > record.lineup().version()) *record.mutable_lineup() = lineup;
+    if (lineup->version() > record.lineup().version()) *record.mutable_lineup() = *lineup;
+    record.set_format(kRecordFormat);
+    return true;
+  });
+}
+
+absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
+  ASSIGN_OR_RETURN(const bool stored, catalog.HasReached(Milestone::kUpgraded));
+  if (stored == (seen.format() >= kRecordFormat)) return absl::OkStatus();
+  RETURN_IF_ERROR(CheckCurrentStore(catalog, seen));
+  if (!stored) return catalog.Note(Milestone::kUpgraded);
+  return Amend(etcd, keys::kRecord, seen, [](pb::Record& record) {
     record.set_format(kRecordFormat);
     return true;
   });

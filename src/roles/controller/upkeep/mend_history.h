@@ -13,10 +13,14 @@ absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Recor
 // Tells the nodes, through the record, of the highest generation that the store marks as forgotten.
 absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
-// The value of keys::RollbackTargets.
 // Gives the record the store's lineup, if that is newer, as after etcd was restored or a command was killed.
+// Gives the store the record's, if it has lost that.
 absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
+// Once either the record or the store says that releases before 0.6 are locked out, has the other say so too.
+absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
+
+// The value of keys::RollbackTargets.
 absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog);
 
 }  // namespace genpin

@@ -1,6 +1,7 @@
 #include "roles/controller/upkeep/model_records.h"
 
 #include "absl/algorithm/container.h"
+#include "absl/log/log.h"
 #include "base/status.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
@@ -35,6 +36,19 @@ absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const Clus
     status.Update(etcd.Run(removal, kEtcdTimeout).status());
   }
   return status;
+}
+
+absl::Status KeepMarker(const StoreLayout& catalog, const pb::Record& record) {
+  const Fence fence = FenceOf(record);
+  if (!IsAcknowledged(record, fence)) return absl::OkStatus();  // the leader is about to write one
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  Fence marked;
+  for (const Fence& marker : markers) marked.Raise(marker);
+  if (!markers.empty() && marked.Covers(fence)) return absl::OkStatus();
+  RETURN_IF_ERROR(CheckCurrentStore(catalog, record));
+  LOG(WARNING) << "the store has lost the newest marker in " << catalog.floors()
+               << "; storing it again. Let nothing else delete or change what is in the store";
+  return catalog.WriteMarker(fence);
 }
 
 }  // namespace genpin

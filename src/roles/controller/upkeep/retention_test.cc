@@ -29,6 +29,7 @@ class Retention : public TestCluster {
   }
 
   void WipeEtcd() {
+    ASSERT_EQ(MendFormat(*etcd, catalog, Record()), absl::OkStatus());
     etcd->values.clear();
     ASSERT_TRUE(cluster.Recover().ok());
     Pass(std::chrono::seconds(10));
@@ -100,6 +101,44 @@ TEST_F(Retention, NothingInUseIsForgotten) {
   ASSERT_TRUE(Follow(cluster, rollback).ok());
   EXPECT_THAT(refusal(1), HasSubstr("generation 3, which still serves"));
   EXPECT_THAT(*ListForgotten(catalog), testing::IsEmpty());
+}
+
+TEST_F(Retention, LateDeletionsOfAnUndoLeaveALaterKeep) {
+  ASSERT_EQ(cluster.Keep(1), absl::OkStatus());
+  const std::vector<StoredObject> deleted = *store->List("default/kept/");
+  ASSERT_TRUE(cluster.StopKeeping(1).ok() && cluster.Keep(1).ok());
+  for (const StoredObject& again : deleted) ASSERT_TRUE(store->Delete(again.key).ok());
+  for (uint64_t model = 3; model <= 7; ++model) ASSERT_EQ(Publish(model), absl::OkStatus());
+  EXPECT_EQ(RollBack(1), absl::OkStatus());
+}
+
+TEST_F(Retention, TheMarkOfTheLastReleaseIsReadAndWritten) {
+  const std::string mark = "default/kept/0000000002-0-" + Record().floor().manifest();
+  ASSERT_TRUE(store->Create(mark, "").ok());
+  EXPECT_THAT(*ListKept(catalog), ElementsAre(KeyOf(Record().floor())));
+  ASSERT_TRUE(cluster.StopKeeping(2).ok() && cluster.Keep(2).ok());
+  EXPECT_TRUE(store->Get(mark).ok());
+}
+
+TEST_F(Retention, NeitherIsConfirmedWhileAnEarlierReleaseMayLead) {
+  pb::Record record = Record();
+  record.set_format(kControlFormat);
+  etcd->values[keys::kRecord] = record.SerializeAsString();
+  etcd->values[std::string(keys::kControllers) + "old#1"] = "";
+  EXPECT_THAT(cluster.Keep(1).message(), HasSubstr("finish the upgrade"));
+  EXPECT_THAT(cluster.Forget(1).status().message(), HasSubstr("finish the upgrade"));
+  WipeEtcd();
+  EXPECT_EQ(Record().format(), kControlFormat);
+}
+
+TEST_F(Retention, TheEndOfAnUpgradeOutlastsEtcd) {
+  WipeEtcd();
+  pb::Record restored = Record();
+  EXPECT_EQ(restored.format(), kRecordFormat);
+  restored.set_format(kControlFormat);
+  etcd->values[keys::kRecord] = restored.SerializeAsString();
+  ASSERT_EQ(MendFormat(*etcd, catalog, restored), absl::OkStatus());
+  EXPECT_EQ(Record().format(), kRecordFormat);
 }
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "rollout/manifest/manifest.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/store/past.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
@@ -107,7 +108,7 @@ absl::StatusOr<std::string> Announce(Store& store, Environment& environment,
 }
 
 absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment,
-                            const std::vector<StoredObject>& all) {
+                            const std::vector<StoredObject>& all, const std::vector<ModelName>& models) {
   // Spares go first, so that nothing is restored. Then manifests, so that none is left without its files.
   std::vector<std::string> doomed;
   for (const char* prefix : {kSpares, StoreLayout::kManifests, StoreLayout::kFiles}) {
@@ -115,7 +116,6 @@ absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment
       if (object.key.starts_with(prefix)) doomed.push_back(object.key);
     }
   }
-  const std::vector<ModelName> models = StoreLayout::ModelsIn(all);
   RETURN_IF_ERROR(DropInUse(catalog, models, doomed));
   if (doomed.empty()) return absl::OkStatus();
 
@@ -238,7 +238,6 @@ absl::Status LapseNotices(Store& store, const std::vector<StoredObject>& all, co
 absl::StatusOr<std::set<uint64_t>> IdsOfOtherModels(const StoreLayout& catalog,
                                                     const std::vector<StoredObject>& all) {
   std::set<uint64_t> ids;
-  if (StoreLayout::ModelsIn(all).size() == 1) return ids;
   for (const StoredObject& object : all) {
     if (!object.key.starts_with(StoreLayout::kClaims)) continue;
     const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(StoreLayout::NumberOf(object.key));
@@ -248,24 +247,35 @@ absl::StatusOr<std::set<uint64_t>> IdsOfOtherModels(const StoreLayout& catalog,
   return ids;
 }
 
-// What all models share, and the markers of each.
-absl::StatusOr<std::vector<StoredObject>> ListAll(Store& store) {
-  ASSIGN_OR_RETURN(std::vector<StoredObject> all, store.List(StoreLayout::kRoot));
-  for (const ModelName& model : StoreLayout::ModelsIn(all)) {
-    if (model.is_default()) continue;
+bool HasAnyUnder(const std::vector<StoredObject>& all, std::string_view prefix) {
+  return std::ranges::any_of(all, [&](const StoredObject& object) { return object.key.starts_with(prefix); });
+}
+
+// `default` first. Nodes go by the lineup, and a copy of the store may lack a model's registration.
+std::vector<ModelName> KnownModels(const std::vector<StoredObject>& all, const pb::Lineup& lineup) {
+  std::vector<ModelName> models = StoreLayout::ModelsIn(all);
+  for (const ModelName& model : OtherModels(lineup)) {
+    if (std::ranges::count(models, model) == 0) models.push_back(model);
+  }
+  return models;
+}
+
+absl::Status AddOtherMarkers(Store& store, const std::vector<ModelName>& models,
+                             std::vector<StoredObject>& all) {
+  for (const ModelName& model : models | std::views::drop(1)) {
     ASSIGN_OR_RETURN(const std::vector<StoredObject> markers, store.List(StoreLayout(store, model).floors()));
     all.insert(all.end(), markers.begin(), markers.end());
   }
-  return all;
+  return absl::OkStatus();
 }
 
 absl::Status SweepBookkeeping(const StoreLayout& catalog, const std::vector<StoredObject>& all,
-                              const Ages& ages) {
+                              const Ages& ages, bool alone) {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
   RETURN_IF_ERROR(LogPast(catalog, past));
   ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
-  ASSIGN_OR_RETURN(std::set<uint64_t> others, IdsOfOtherModels(catalog, all));
+  ASSIGN_OR_RETURN(std::set<uint64_t> others, alone ? std::set<uint64_t>() : IdsOfOtherModels(catalog, all));
   const Bookkeeping bookkeeping(catalog, all, ages, targets, std::move(others));
   return DeleteIf(catalog.store(), all, [&](const std::string& key) { return bookkeeping.IsSpent(key); });
 }
@@ -319,9 +329,12 @@ absl::Status KeepBallast(Store& store) {
 absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory) {
   Store& store = catalog.store();
   const Instant began = environment.Now();
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> all, ListAll(store));
-  std::vector<ModelName> models = StoreLayout::ModelsIn(all);
-  ASSIGN_OR_RETURN(const pb::Lineup lineup, models.size() > 1 ? catalog.ReadLineup() : pb::Lineup());
+  ASSIGN_OR_RETURN(std::vector<StoredObject> all, store.List(StoreLayout::kRoot));
+  ASSIGN_OR_RETURN(const pb::Lineup lineup,
+                   HasAnyUnder(all, StoreLayout::kLineups) ? catalog.ReadLineup() : pb::Lineup());
+  const std::vector<ModelName> known = KnownModels(all, lineup);
+  RETURN_IF_ERROR(AddOtherMarkers(store, known, all));
+  std::vector<ModelName> models = known;
   std::erase_if(models,
                 [&](const ModelName& one) { return std::ranges::count(lineup.deleted(), one.text()) > 0; });
   const Ages ages(all, began, environment.Now(), memory);
@@ -334,15 +347,14 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, Sw
   if (restored.ok() || absl::IsResourceExhausted(restored)) {
     // Before the artifacts, as it reads manifests that are about to go.
     for (const ModelName& model : models)
-      status.Update(SweepBookkeeping(StoreLayout(store, model), all, ages));
-    status.Update(SweepArtifacts(catalog, environment, all));
+      status.Update(SweepBookkeeping(StoreLayout(store, model), all, ages, /*alone=*/known.size() == 1));
+    status.Update(SweepArtifacts(catalog, environment, all, known));
   }
   // This one may have been taken for dead.
   if (environment.Now() - began > kSweepLife / 2) status.Update(RestoreFromSpares(store));
   status.Update(SweepUploads(store, all, ages));
   status.Update(CompactTakedowns(catalog, all, ages));
-  const auto is_file = [](const StoredObject& object) { return object.key.starts_with(StoreLayout::kFiles); };
-  if (std::ranges::any_of(all, is_file)) status.Update(KeepBallast(store));
+  if (HasAnyUnder(all, StoreLayout::kFiles)) status.Update(KeepBallast(store));
   return status;
 }
 

@@ -165,7 +165,7 @@ TEST_F(Sweep, ACopyInAnyOrderHasTheGenerationAndTheListOfItsStart) {
     }
     const StoreLayout copied(copy);
     EXPECT_EQ(copied.ReadFence()->floor, fence.floor);
-    EXPECT_EQ(*TakedownLog(copied).NewestWhole(), began);
+    EXPECT_EQ(TakedownLog(copied).NewestWhole()->version, began);
     EXPECT_EQ(copied.ReadTakedowns(began).value_or(std::vector<int64_t>()).size(), began);
   }
   EXPECT_LT(store.List(StoreLayout::kTakedowns)->size(), fence.takedowns / 2);

@@ -6,6 +6,7 @@
 #include "absl/strings/str_format.h"
 #include "base/json.h"
 #include "base/status.h"
+#include "roles/controller/upkeep/takedown_terms.h"
 #include "rollout/operator/takedown_queue.h"
 
 namespace genpin {
@@ -66,7 +67,7 @@ absl::Status TakedownBatch::Add(std::string change) {
     RETURN_IF_ERROR(CheckFits(state_.nodes, size, named_ + added.size()));
   ids_ = before.With(step.changes);
   item_position_ = std::max(item_position_, step.item_position);
-  lease_ = step.lease.value_or(lease_);
+  if (step.lease) lease_ = step.lease;
   whole_ = whole_ || step.whole;
   named_ += added.size() + step.changes.removed.size();
   return absl::OkStatus();
@@ -88,6 +89,10 @@ absl::StatusOr<std::string> TakedownBatch::Finish(uint64_t version) {
         "left a change in the store that is not in force");
   }
   if (!whole_) RETURN_IF_ERROR(WithAdviceOnLostList(list_.status()));
+  ASSIGN_OR_RETURN(const pb::TakedownTerms before,
+                   list_.ok() ? list_->Terms() : RecallTerms(catalog_, record));
+  const int64_t lease_until = lease_ ? lease_->until : before.lease_until();
+  if (lease_ && lease_until != 0) RETURN_IF_ERROR(catalog_.Note(Milestone::kLeased));
   // The table goes first, since each copy of a long list is large.
   IdChanges changes = whole_ ? IdChanges{.added = std::exchange(ids_, IdSet()).Sorted()}
                              : std::exchange(ids_, IdSet()).Since(*list_->ids);
@@ -96,8 +101,8 @@ absl::StatusOr<std::string> TakedownBatch::Finish(uint64_t version) {
   std::ranges::sort(changes.removed);
   const uint32_t format = passes_over ? kTakedownChangeToEarlier : kTakedownChange;
   pb::TakedownEntry entry = TakedownEntryOf(whole_ ? kWholeTakedownList : format, changes);
-  entry.set_item_position(item_position_);
-  if (lease_.until != 0) entry.set_lease_until(lease_.until);
+  entry.set_item_position(std::max(item_position_, before.item_position()));
+  if (lease_until != 0) entry.set_lease_until(lease_until);
   entry.set_cluster(record.config().cluster_id());
   return entry.SerializeAsString();
 }

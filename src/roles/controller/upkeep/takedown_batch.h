@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 
 #include "rollout/log/log.h"
@@ -26,11 +27,11 @@ class TakedownBatch final : public LogComposer {
   const StoreLayout catalog_;
   const ClusterState& state_;
   const absl::StatusOr<Takedowns>& list_;
-  IdSet ids_;           // with the changes so far
-  bool whole_ = false;  // one of those replaced the list
-  uint64_t item_position_ = list_.ok() ? list_->item_position : 0;
-  TakedownLease lease_ = list_.ok() ? list_->lease : TakedownLease();
-  size_t named_ = 0;  // ids, by all of those
+  IdSet ids_;                           // with the changes so far
+  bool whole_ = false;                  // one of those replaced the list
+  uint64_t item_position_ = 0;          // the highest that they name
+  std::optional<TakedownLease> lease_;  // the last that they name
+  size_t named_ = 0;                    // ids, by all of those
 };
 
 }  // namespace genpin

@@ -4,6 +4,7 @@
 
 #include "absl/log/log.h"
 #include "base/status.h"
+#include "roles/controller/upkeep/model_records.h"
 #include "rollout/record/store/own_store.h"
 
 namespace genpin {
@@ -34,7 +35,7 @@ absl::Status TakedownKeeper::Keep(const pb::Record& record, Instant now) {
   if (now >= next_listing_) {
     next_listing_ = now + kListingInterval;
     checked_ = KeepList(log, record, now);
-    checked_.Update(KeepMarker(record));
+    checked_.Update(KeepMarker(catalog_, record));
     if (checked_.ok()) checked_ = KeepLogShort(log, record);
   }
   return followed_.ok() ? checked_ : followed_;
@@ -62,21 +63,9 @@ absl::StatusOr<Takedowns> TakedownKeeper::ListInForce(const pb::Record& record) 
   return followed_.ok() ? absl::UnavailableError("the takedown list is ahead of etcd") : followed_;
 }
 
-absl::Status TakedownKeeper::CheckHasRead(const TakedownKey& offered) const {
-  if (offered_ && offered_->key() == offered) return absl::OkStatus();
+absl::StatusOr<Takedowns> TakedownKeeper::ListOffered(const TakedownKey& offered) const {
+  if (offered_ && offered_->key() == offered) return *offered_;
   return followed_.ok() ? absl::UnavailableError("the takedown list is ahead of etcd") : followed_;
-}
-
-absl::Status TakedownKeeper::KeepMarker(const pb::Record& record) const {
-  const Fence fence = FenceOf(record);
-  if (!IsAcknowledged(record, fence)) return absl::OkStatus();  // the leader is about to write one
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
-  Fence marked;
-  for (const Fence& marker : markers) marked.Raise(marker);
-  if (!markers.empty() && marked.Covers(fence)) return absl::OkStatus();
-  RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
-  LOG(WARNING) << "the store has lost its newest marker; storing it again. " << kAdvice;
-  return catalog_.WriteMarker(fence);
 }
 
 absl::Status TakedownKeeper::KeepList(const TakedownLog& log, const pb::Record& record, Instant now) {
@@ -84,7 +73,7 @@ absl::Status TakedownKeeper::KeepList(const TakedownLog& log, const pb::Record& 
   if (list_.key().Contradicts(TakedownsInForce(record))) return absl::OkStatus();
   absl::Status stored = log.CheckStored(list_.key());
   if (stored.ok() && now >= next_reading_) {
-    stored = log.ReadSteps(list_.key(), {}).status();
+    stored = log.CheckUndamaged(list_.key());
     if (stored.ok()) next_reading_ = now + kReadingInterval;
   }
   if (!absl::IsDataLoss(stored) && !absl::IsNotFound(stored)) return stored;

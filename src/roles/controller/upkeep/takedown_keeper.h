@@ -24,11 +24,10 @@ class TakedownKeeper {
   const Takedowns& list() const { return list_; }
   // These two are about the record that it was last given, and fail with the reason why it could not read.
   absl::StatusOr<Takedowns> ListInForce(const pb::Record& record) const;
-  absl::Status CheckHasRead(const TakedownKey& offered) const;
+  absl::StatusOr<Takedowns> ListOffered(const TakedownKey& offered) const;
 
  private:
   absl::Status Follow(const TakedownLog& log, const pb::Record& record);
-  absl::Status KeepMarker(const pb::Record& record) const;
   absl::Status KeepList(const TakedownLog& log, const pb::Record& record, Instant now);
   absl::Status KeepLogShort(const TakedownLog& log, const pb::Record& record);
 

@@ -27,6 +27,8 @@ constexpr Duration kPatienceWithStore = 1s;
 constexpr size_t kMostSources = 3;
 // How long a few gateways may hold up a takedown. By then, one that has died is no longer listed.
 constexpr Duration kPatienceWithFew = 8s;
+// By then, another controller that holds a lost list has stored it again.
+constexpr Duration kPatienceWithLoss = 6s;
 // Nodes return to etcd within seconds of an outage. One that stays away may be cut off, and of any release.
 constexpr Duration kPatienceWithUpgrade = 8s;
 constexpr Duration kPatienceWithAbsent = 10min;
@@ -39,7 +41,7 @@ struct Readers {
   size_t done = 0;
   std::vector<std::string> sources;  // the peer addresses of a few of those
   std::vector<std::string> behind;   // each with its reason
-  bool any_would_stop = false;       // of those; the others lack the list in force, and have stopped already
+  size_t would_stop = 0;             // of those; the others lack the list in force, and have stopped already
 };
 
 Readers CountReaders(const ClusterState& state, const TakedownKey& offered) {
@@ -52,7 +54,7 @@ Readers CountReaders(const ClusterState& state, const TakedownKey& offered) {
       if (++readers.done <= kMostSources) readers.sources.push_back(node.member().peer_address());
       continue;
     }
-    readers.any_would_stop |= std::max(read.version, node.takedowns()) >= state.record->takedowns();
+    if (std::max(read.version, node.takedowns()) >= state.record->takedowns()) ++readers.would_stop;
     readers.behind.push_back(absl::StrCat(
         name, ": ",
         node.problem().empty() ? "has not found it in its store; check --store" : node.problem()));
@@ -117,6 +119,12 @@ absl::Status TakedownWriter::Append(const ClusterState& state) {
   const TakedownKey in_force = list.ok() ? list->key() : TakedownsInForce(record);
   if (state.queued_takedowns.empty() && !record.has_takedowns_offered() && !entry_) {
     RETURN_IF_ERROR(ShowObstacle(state, ""));
+    // As after a recovery, or a leader of 0.6.0.
+    if (list.ok() && record.takedown_terms().version() != list->version) {
+      pb::Record amended = record;
+      *amended.mutable_takedown_terms() = list->Terms();
+      return Rewrite(state, amended);
+    }
     if (environment_.Now() < next_look_) return absl::OkStatus();
     next_look_ = environment_.Now() + kIdleLookInterval;
     if (!log_.HasUncommitted(in_force).value_or(false)) return absl::OkStatus();
@@ -146,14 +154,18 @@ absl::Status TakedownWriter::PutInForce(const ClusterState& state) {
   const TakedownKey key = entry_->position;
   const Instant now = environment_.Now();
   if (std::exchange(awaited_, key) != key) awaited_since_ = now;
-  // Only a controller can store a lost list again.
-  RETURN_IF_ERROR(keeper_.CheckHasRead(key));
+  const Duration waited = now - awaited_since_;
+  // Only a controller can store a lost list again. But if the list is lost already, this version can never be
+  // read, and must not stay in the way of the `replace` that mends it.
+  const absl::StatusOr<Takedowns> list = keeper_.ListOffered(key);
+  if (!IsLost(keeper_.ListInForce(*state.record).status()) || waited < kPatienceWithLoss)
+    RETURN_IF_ERROR(list.status());
   Readers readers = CountReaders(state, key);
   const size_t behind = readers.behind.size();
   pb::Record record = *state.record;
-  const bool too_few = behind > readers.done;
-  const Duration waited = now - awaited_since_;
-  const bool waits = too_few || (readers.any_would_stop && waited < kPatienceWithFew);
+  // With no reader at all, it may be this controller that has the wrong store.
+  const bool too_few = readers.would_stop > readers.done || (list.ok() && readers.done == 0 && behind > 0);
+  const bool waits = too_few || (readers.would_stop > 0 && waited < kPatienceWithFew);
   if (waits && waited >= kPatienceWithStore &&
       !std::ranges::equal(record.takedown_sources(), readers.sources)) {
     record.mutable_takedown_sources()->Assign(readers.sources.begin(), readers.sources.end());
@@ -167,6 +179,7 @@ absl::Status TakedownWriter::PutInForce(const ClusterState& state) {
                                             absl::StrJoin(readers.behind, "; "), ")"));
   }
   SetTakedownsInForce(record, key);
+  if (list.ok()) *record.mutable_takedown_terms() = list->Terms();
   next_append_ = awaited_since_ + kBatchInterval;
   return log_.Commit(*entry_, state.record_entry, record.SerializeAsString(), readers.behind);
 }

@@ -3,9 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <bitset>
 #include <numeric>
 
+#include "absl/time/clock.h"
 #include "roles/controller/cutover/rollout_driver.h"
+#include "rollout/items/item_log.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/status/status_view.h"
 #include "rollout/record/takedowns/test_log.h"
@@ -85,6 +88,10 @@ class TakedownTest : public testing::Test, public Environment {
   void Lose(std::string_view prefix) const {
     const std::vector<StoredObject> objects = *store->List(prefix);
     for (const StoredObject& object : objects) ASSERT_TRUE(store->Delete(object.key).ok());
+  }
+  void WipeEtcdAndRecover() {
+    ASSERT_TRUE(etcd->Run({.writes = {{keys::kRecord}}}).ok());
+    ASSERT_EQ(cluster.Recover().status(), absl::OkStatus());
   }
   void AddNodeWithRoom(uint64_t mebibytes) const {
     pb::NodeStatus replica;
@@ -465,6 +472,91 @@ TEST_F(TakedownTest, WhatAnEarlierCommandLeftNeverTakesEffect) {
   ASSERT_EQ(Change({.added = {4}}), absl::OkStatus());
   EXPECT_THAT(List(), ElementsAre(1, 2, 3, 4));
   EXPECT_THAT(*store->List(StoreLayout::kTakedownCheckpoints), IsEmpty());
+}
+
+// Versions 2 to 5 set a long lease, a fence, a shorter lease and an id. Any of the five may be lost, and
+// etcd.
+class LostTerms : public TakedownTest, public testing::WithParamInterface<unsigned> {};
+INSTANTIATE_TEST_SUITE_P(, LostTerms, testing::Range(0U, 64U));
+
+TEST_P(LostTerms, AReplacementLowersNoFenceAndLengthensNoLease) {
+  const int64_t until = absl::ToUnixSeconds(absl::Now() + absl::Hours(24));
+  pb::ItemLogEntry change;
+  change.set_format(kItemLogFormat);
+  change.add_streams()->add_recent(SegmentName::After({}, 1, std::string(64, 'a')).ToString());
+  ASSERT_TRUE(store->Create(StoreLayout::NumberedKey(ItemLog::kEntries, 1), StoreLayout::Seal(change)).ok());
+  ASSERT_TRUE(cluster.LeaseTakedowns({until + 1000}).ok() && cluster.RequireItemPosition(1).ok());
+  ASSERT_TRUE(cluster.LeaseTakedowns({until}).ok() && Change({.added = {2}}).ok());
+
+  const std::bitset<6> lost(GetParam());
+  for (uint64_t version = 1; version <= 5; ++version) {
+    if (lost[version]) Lose(StoreLayout::NumberedKey(StoreLayout::kTakedowns, version));
+  }
+  StartLeader(*store);
+  if (lost[0]) WipeEtcdAndRecover();
+  ASSERT_EQ(cluster.ReplaceTakedowns({7}).status(), absl::OkStatus());
+  const Takedowns list = TakedownLog(catalog).Read(TakedownsInForce(Record())).value();
+  EXPECT_EQ(list.item_position, 1);
+  if (lost[0] && lost[5]) {
+    EXPECT_THAT(list.lease.until,
+                testing::AllOf(testing::Gt(0), testing::Le(absl::ToUnixSeconds(absl::Now()))));
+  } else {
+    EXPECT_EQ(list.lease.until, until);
+  }
+}
+
+TEST_F(TakedownTest, AClusterThatNeverHadALeaseGetsNoneByALoss) {
+  Lose(StoreLayout::kTakedowns);
+  StartLeader(*store);
+  WipeEtcdAndRecover();
+  ASSERT_EQ(cluster.ReplaceTakedowns({7}).status(), absl::OkStatus());
+  EXPECT_EQ(TakedownLog(catalog).Read(TakedownsInForce(Record()))->lease.until, 0);
+}
+
+TEST_F(TakedownTest, AVersionThatIsPendingOnALostListKeepsNoReplacementWaiting) {
+  gateways["gateway"] = false;
+  Queue({.added = {2}});
+  Pass(2s);
+  ASSERT_EQ(*TakedownLog(catalog).Newest(), 2);
+  Lose(StoreLayout::NumberedKey(StoreLayout::kTakedowns, 1));
+  StartLeader(*store);
+  sample.nodes.erase("gateway");  // It restarts, and has no list.
+  Pass(15s);
+  gateways["gateway"] = true;
+  ASSERT_EQ(cluster.ReplaceTakedowns({1, 2}).status(), absl::OkStatus());
+  EXPECT_THAT(List(), ElementsAre(1, 2));
+}
+
+TEST_F(TakedownTest, GatewaysThatHaveStoppedAlreadyBlockNothing) {
+  gateways.insert({{"stopped-a", false}, {"stopped-b", false}});
+  EXPECT_EQ(Change({.added = {2}}), absl::OkStatus());
+}
+
+TEST_F(TakedownTest, ARecoveryPassesOverALostClustersVersion) {
+  const HookedStore early = *store;
+  const int64_t snapshot = etcd->Run({})->revision;
+  ASSERT_TRUE(Change({.added = {2}}).ok() && Change({.added = {3}}).ok());
+  HookedStore late = std::exchange(*store, early);
+  for (const char* key : {"default/takedowns/0000000003", "default/takedown-heads/0000000003"})
+    ASSERT_TRUE(store->Create(key, *late.Get(key)).ok());
+  etcd->Restore(snapshot);
+  sample.nodes.erase("gateway");
+  StartLeader(*store);
+  ASSERT_EQ(Change({.added = {4}}), absl::OkStatus());
+  WipeEtcdAndRecover();
+  ASSERT_EQ(Record().takedowns(), 2);
+  EXPECT_THAT(List(), ElementsAre(1, 4));
+}
+
+TEST_F(TakedownTest, TheNewestWholeListIsOneThatCanBeRead) {
+  ASSERT_TRUE(Change({.added = {2}}).ok() && Change({.added = {3}}).ok());
+  for (uint64_t version = 3; version > 0; --version) {
+    ASSERT_TRUE(
+        store->Replace(StoreLayout::NumberedKey(StoreLayout::kTakedowns, version), std::string(100, 'x'))
+            .ok());
+    EXPECT_EQ(cluster.ListTakedowns(/*newest_whole=*/true).value_or(std::vector<int64_t>{-1}),
+              Ids(1, version - 1));
+  }
 }
 
 }  // namespace

@@ -20,6 +20,19 @@ absl::StatusOr<bool> KnowsFloor(const StoreLayout& catalog, const GenerationKey&
   return next->floor == floor || (next->floor.id > floor.id && !claim.ok());
 }
 
+absl::Status BehindError(std::string_view lack) {
+  return absl::FailedPreconditionError(
+      absl::StrCat("this store lacks ", lack,
+                   ", so it is a copy or has been set back. Check --store. If it is the one that all nodes "
+                   "use, run `genpin recover --adopt-store`"));
+}
+
+absl::Status CheckKnowsFloor(const StoreLayout& catalog, const pb::Record& record) {
+  ASSIGN_OR_RETURN(const bool current, KnowsFloor(catalog, KeyOf(record.floor())));
+  if (current) return absl::OkStatus();
+  return BehindError(absl::StrCat("generation ", record.floor().id(), ", which the cluster serves"));
+}
+
 }  // namespace
 
 absl::Status StoreWithoutCluster(std::string_view cluster) {
@@ -37,12 +50,18 @@ absl::Status CheckOwnStore(const StoreLayout& catalog, const pb::Record& record)
 
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& record) {
   RETURN_IF_ERROR(CheckOwnStore(catalog, record));
-  ASSIGN_OR_RETURN(const bool current, KnowsFloor(catalog, KeyOf(record.floor())));
-  if (current) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat(
-      "this store lacks generation ", record.floor().id(),
-      ", which the cluster serves, so it is a copy or has been set back. Check --store. If it is the one "
-      "that all nodes use, run `genpin recover --adopt-store`"));
+  return CheckKnowsFloor(catalog, record);
+}
+
+absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state) {
+  RETURN_IF_ERROR(CheckOwnStore(catalog, *state.record));
+  for (const ModelName& model : state.Models())
+    RETURN_IF_ERROR(CheckKnowsFloor(StoreLayout(catalog.store(), model), *state.Of(model).record));
+  const uint64_t version = state.record->lineup().version();
+  if (version == 0) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> stored, catalog.ListNumbers(StoreLayout::kLineups));
+  return stored.empty() || stored.back() < version ? BehindError("the cluster's newest models and routes")
+                                                   : absl::OkStatus();
 }
 
 bool IsWrongStore(const absl::Status& status) {

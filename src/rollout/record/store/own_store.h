@@ -5,6 +5,7 @@
 #pragma once
 
 #include "absl/status/status.h"
+#include "rollout/record/cluster_state.h"
 #include "rollout/record/store/store_layout.h"
 
 namespace genpin {
@@ -17,6 +18,8 @@ absl::Status CheckOwnStore(const StoreLayout& catalog, const pb::Record& record)
 // The same, and FAILED_PRECONDITION if it is behind the record, or has gone its own way. A store that has
 // lost the floor's claim or its markers, but not both, passes, and so can be repaired.
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& record);
+// The same for every model, and for the lineup. `state` must have the record of `default`.
+absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state);
 // Whether one of those found the store at fault, and did not merely fail to read it.
 bool IsWrongStore(const absl::Status& status);
 

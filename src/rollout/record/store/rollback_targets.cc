@@ -8,6 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "base/environment.h"
 #include "base/status.h"
 #include "rollout/manifest/manifest.h"
 #include "rollout/record/store/past.h"
@@ -15,7 +16,7 @@
 namespace genpin {
 namespace {
 
-constexpr char kKept[] = "kept";            // ID-SHARDS-MANIFEST
+constexpr char kKept[] = "kept";            // ID-SHARDS-MANIFEST, and the same with -RANDOM
 constexpr char kForgotten[] = "forgotten";  // ID
 
 absl::Status Mark(Store& store, std::string_view key) {
@@ -86,11 +87,18 @@ absl::StatusOr<std::optional<GenerationKey>> FindCommitted(const StoreLayout& ca
 }
 
 absl::Status MarkKept(const StoreLayout& catalog, const GenerationKey& generation, bool kept) {
+  Store& store = catalog.store();
   const std::string key = absl::StrCat(StoreLayout::NumberedKey(catalog.Own(kKept), generation.id), "-",
                                        generation.shards, "-", generation.manifest);
-  if (!kept) return catalog.store().Delete(key);
-  RETURN_IF_ERROR(Mark(catalog.store(), key));
-  return catalog.store().Delete(StoreLayout::NumberedKey(catalog.Own(kForgotten), generation.id));
+  if (!kept) {
+    ASSIGN_OR_RETURN(const std::vector<StoredObject> marks, store.List(key));
+    for (const StoredObject& mark : marks) RETURN_IF_ERROR(store.Delete(mark.key));
+    return absl::OkStatus();
+  }
+  // No deletion that is still on its way can name the first. A leader of 0.6.0 reads only the second.
+  RETURN_IF_ERROR(Mark(store, absl::StrCat(key, "-", absl::Hex(RealEnvironment().Random()))));
+  RETURN_IF_ERROR(Mark(store, key));
+  return store.Delete(StoreLayout::NumberedKey(catalog.Own(kForgotten), generation.id));
 }
 
 absl::StatusOr<std::vector<GenerationKey>> ListKept(const StoreLayout& catalog) {
@@ -100,12 +108,12 @@ absl::StatusOr<std::vector<GenerationKey>> ListKept(const StoreLayout& catalog) 
     const std::vector<std::string_view> parts =
         absl::StrSplit(absl::StripPrefix(object.key, catalog.Own(kKept)), '-');
     GenerationKey generation;
-    if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &generation.id) ||
+    if (parts.size() < 3 || parts.size() > 4 || !absl::SimpleAtoi(parts[0], &generation.id) ||
         !absl::SimpleAtoi(parts[1], &generation.shards)) {
       continue;  // another program's
     }
     generation.manifest = parts[2];
-    kept.push_back(std::move(generation));
+    if (std::ranges::count(kept, generation) == 0) kept.push_back(std::move(generation));
   }
   return kept;
 }

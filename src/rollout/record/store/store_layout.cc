@@ -20,7 +20,6 @@ namespace {
 
 constexpr char kConfig[] = "default/cluster.json";
 constexpr char kModels[] = "default/models/";
-constexpr char kLineups[] = "default/lineups/";
 constexpr std::string_view kCanary = "canary-";
 constexpr std::string_view kUnopened = "unopened";
 constexpr std::string_view kClosed = "closed";
@@ -30,6 +29,10 @@ constexpr std::string_view kDead = "dead";
 constexpr int kMostAppendAttempts = 100;
 
 std::string_view NameOf(std::string_view key) { return key.substr(key.rfind('/') + 1); }
+
+std::string_view KeyOf(Milestone milestone) {
+  return milestone == Milestone::kUpgraded ? "default/upgraded" : "default/leased";
+}
 
 absl::Status IgnoreExisting(const absl::Status& status) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
@@ -71,6 +74,18 @@ bool ParseShare(std::string_view name, CanaryShare& share) {
                 : name == kClosed ? pb::Canary::CLOSED
                                   : pb::Canary::OPEN;
   return share.phase != pb::Canary::OPEN || absl::SimpleAtod(name, &share.percent);
+}
+
+// By one model's markers and its log of the past.
+absl::StatusOr<uint64_t> HighestServed(const StoreLayout& catalog) {
+  uint64_t highest = 0;
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  for (const Fence& marker : markers) highest = std::max(highest, marker.newest());
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> logged, catalog.store().List(catalog.past()));
+  for (const StoredObject& entry : logged)
+    highest =
+        std::max(highest, StoreLayout::NumberOf(NameOf(entry.key).substr(0, NameOf(entry.key).find('-'))));
+  return highest;
 }
 
 }  // namespace
@@ -119,6 +134,14 @@ absl::StatusOr<pb::Lineup> StoreLayout::ChangeLineup(
   };
   RETURN_IF_ERROR(Append(kLineups, content).status());
   return lineup;
+}
+
+absl::Status StoreLayout::RestoreLineup(const pb::Lineup& lineup) const {
+  if (lineup.version() == 0) return absl::OkStatus();
+  const absl::StatusOr<pb::Lineup> stored = ReadLineup();
+  if (!IsLost(stored.status())) RETURN_IF_ERROR(stored.status());
+  if (stored.ok() && stored->version() >= lineup.version()) return absl::OkStatus();
+  return store_->Replace(NumberedKey(kLineups, lineup.version()), Seal(lineup));
 }
 
 std::string StoreLayout::FileKey(std::string_view sha256) { return absl::StrCat(kFiles, sha256); }
@@ -178,6 +201,16 @@ absl::StatusOr<bool> StoreLayout::HasPast() const {
   return std::ranges::any_of(markers, [](const Fence& marker) { return marker != Fence(); });
 }
 
+absl::Status StoreLayout::Note(Milestone milestone) const {
+  return IgnoreExisting(store_->Create(KeyOf(milestone), ""));
+}
+
+absl::StatusOr<bool> StoreLayout::HasReached(Milestone milestone) const {
+  const absl::Status found = store_->Get(KeyOf(milestone)).status();
+  if (!absl::IsNotFound(found)) RETURN_IF_ERROR(found);
+  return found.ok();
+}
+
 absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {
   return store_->Upload(FileKey(file.sha256()), source, file.sha256());
 }
@@ -185,8 +218,9 @@ absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) c
 absl::StatusOr<std::string> StoreLayout::PutManifest(const pb::Manifest& manifest) const {
   const std::string json = ToJson(manifest);
   std::string digest = Sha256Of(json);
-  if (absl::IsDataLoss(ReadManifest(digest).status())) RETURN_IF_ERROR(store_->Delete(ManifestKey(digest)));
-  RETURN_IF_ERROR(IgnoreExisting(store_->Create(ManifestKey(digest), json)));
+  RETURN_IF_ERROR(absl::IsDataLoss(ReadManifest(digest).status())
+                      ? store_->Replace(ManifestKey(digest), json)
+                      : IgnoreExisting(store_->Create(ManifestKey(digest), json)));
   return digest;
 }
 
@@ -231,13 +265,15 @@ absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim, uint64_t above) 
     return ToJson(claim);
   };
   // A copy of a running store may have an id's marker, verdict or log entry, and lack its claim.
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
-  for (const Fence& marker : markers) above = std::max(above, marker.newest());
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> registered, store_->List(kModels));
+  std::vector<ModelName> models = ModelsIn(registered);
+  if (std::ranges::count(models, model_) == 0) models.push_back(model_);
+  for (const ModelName& model : models) {
+    ASSIGN_OR_RETURN(const uint64_t served, HighestServed(StoreLayout(*store_, model)));
+    above = std::max(above, served);
+  }
   ASSIGN_OR_RETURN(const std::vector<uint64_t> judged, ListNumbers(kVerdicts));
   if (!judged.empty()) above = std::max(above, judged.back());
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> logged, store_->List(past()));
-  for (const StoredObject& entry : logged)
-    above = std::max(above, NumberOf(entry.key.substr(0, entry.key.find('-'))));
   RETURN_IF_ERROR(Append(kClaims, content, above).status());
   return claim;
 }
@@ -256,7 +292,7 @@ absl::Status StoreLayout::RestoreServed(const pb::Claim& claim) const {
   const uint64_t id = claim.generation().id();
   const auto restore = [&](const char* prefix, const absl::Status& found, std::string_view content) {
     if (!IsLost(found)) return found;
-    if (absl::IsDataLoss(found)) RETURN_IF_ERROR(store_->Delete(NumberedKey(prefix, id)));
+    if (absl::IsDataLoss(found)) return store_->Replace(NumberedKey(prefix, id), content);
     return IgnoreExisting(store_->Create(NumberedKey(prefix, id), content));
   };
   const absl::StatusOr<std::optional<Verdict>> verdict = ReadVerdict(id);

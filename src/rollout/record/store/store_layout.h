@@ -10,6 +10,7 @@
 // All models share these, under "default/":
 //
 //   cluster.json                        the ClusterConfig
+//   upgraded, leased                    empty; see Milestone
 //   models/NAME                         one for each model but `default`
 //   lineups/VERSION                     a sealed Lineup; see lineup.h
 //   files/SHA256, manifests/SHA256      artifacts, never changed
@@ -43,6 +44,12 @@ namespace genpin {
 
 enum class Verdict : uint8_t { kCleared, kDead };
 
+// What has once been true of a cluster. The store keeps it, since it must outlast etcd and the takedown list.
+enum class Milestone : uint8_t {
+  kUpgraded,  // releases before 0.6 have been locked out
+  kLeased,    // the takedown list has been given a lease
+};
+
 // Whether a stored object is missing or damaged, where the store itself answers.
 bool IsLost(const absl::Status& status);
 
@@ -57,6 +64,7 @@ class StoreLayout {
   static constexpr char kTakedowns[] = "default/takedowns/";
   static constexpr char kTakedownCheckpoints[] = "default/takedown-checkpoints/";
   static constexpr char kTakedownChanges[] = "default/takedown-changes/";
+  static constexpr char kLineups[] = "default/lineups/";
   static constexpr char kRuns[] = "default/runs/";
   static constexpr char kItemEntries[] = "default/items/entries/";
   // Clean-up leaves at least this many of the highest claims and takedown lists.
@@ -83,6 +91,9 @@ class StoreLayout {
   // Stores and returns what `change` makes of the newest. It may be called several times.
   absl::StatusOr<pb::Lineup> ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change) const;
 
+  // Stores etcd's copy again, if the store lacks that version and any later, or has it damaged.
+  absl::Status RestoreLineup(const pb::Lineup& lineup) const;
+
   static std::string FileKey(std::string_view sha256);
   static std::string ManifestKey(std::string_view digest);
   // The key under `prefix` of an id or a version, and back.
@@ -101,6 +112,8 @@ class StoreLayout {
   // Whether anything was ever published or taken down. If so, only `Operator::Recover` may give an
   // empty etcd its record: the cluster might still have another.
   absl::StatusOr<bool> HasPast() const;
+  absl::Status Note(Milestone milestone) const;
+  absl::StatusOr<bool> HasReached(Milestone milestone) const;
 
   // Replaces a stored copy, so publishing again repairs a damaged one. Refuses a `source` that has changed.
   absl::Status PutFile(const pb::FileRef& file, const Path& source) const;

@@ -4,6 +4,7 @@
 #include <bit>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "absl/crc/crc32c.h"
 #include "base/json.h"
@@ -49,7 +50,9 @@ absl::Status LacksError(uint64_t version) {
 
 std::string EntryKey(uint64_t version) { return StoreLayout::NumberedKey(StoreLayout::kTakedowns, version); }
 
-absl::Status IgnoreExisting(const absl::Status& status) {
+// What seems wrong may only have been misread, so it is never deleted first.
+absl::Status Put(Store& store, std::string_view key, std::string_view content, bool taken) {
+  const absl::Status status = taken ? store.Replace(key, content) : store.Create(key, content);
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
@@ -87,6 +90,14 @@ pb::TakedownEntry TakedownEntryOf(uint32_t format, const IdChanges& changes) {
   entry.mutable_added()->Assign(changes.added.begin(), changes.added.end());
   entry.mutable_removed()->Assign(changes.removed.begin(), changes.removed.end());
   return entry;
+}
+
+pb::TakedownTerms Takedowns::Terms() const {
+  pb::TakedownTerms terms;
+  terms.set_version(version);
+  terms.set_item_position(item_position);
+  terms.set_lease_until(lease.until);
+  return terms;
 }
 
 TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry) {
@@ -184,6 +195,7 @@ absl::StatusOr<pb::TakedownEntry> TakedownLog::ReadEntry(std::string_view prefix
   pb::TakedownEntry entry;
   RETURN_IF_ERROR(catalog_.Unseal(key, entry, digest));
   RETURN_IF_ERROR(CheckEntryFormat(key, entry));
+  if (digest != nullptr && prefix == StoreLayout::kTakedownCheckpoints) *digest = entry.checkpoint_of();
   if (cluster_id_.empty() || entry.cluster().empty() || entry.cluster() == cluster_id_) return entry;
   return absl::DataLossError(absl::StrCat(key, " in the store belongs to cluster ", entry.cluster()));
 }
@@ -193,23 +205,62 @@ absl::StatusOr<uint64_t> TakedownLog::Newest() const {
   return listing.newest();
 }
 
-absl::StatusOr<uint64_t> TakedownLog::NewestWhole() const {
-  ASSIGN_OR_RETURN(std::vector<uint64_t> marked, catalog_.ListNumbers(kHeads));
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
-  for (const Fence& marker : markers) marked.push_back(marker.takedowns);
-  ASSIGN_OR_RETURN(const Listing listing, List());
-  uint64_t reach = listing.checkpoint;
-  while (std::ranges::binary_search(listing.entries, reach + 1)) ++reach;
-  uint64_t newest = listing.checkpoint;
-  std::ranges::sort(marked);
-  for (const uint64_t version : marked) {
-    if (version <= reach) newest = std::max(newest, version);
+absl::StatusOr<std::map<uint64_t, std::string>> TakedownLog::FindWhole() const {
+  std::map<uint64_t, std::string> whole = {{0, ""}};
+  for (const char* prefix : {StoreLayout::kTakedownCheckpoints, StoreLayout::kTakedowns}) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, catalog_.ListNumbers(prefix));
+    for (const uint64_t version : versions) {
+      std::string digest;
+      const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(prefix, version, &digest);
+      if (IsLost(entry.status())) continue;
+      RETURN_IF_ERROR(entry.status());
+      const TakedownKey base{BaseOf(*entry, version), entry->parent()};
+      const bool follows =
+          whole.contains(base.version) && !base.Contradicts({base.version, whole[base.version]});
+      if (follows || entry->format() == kWholeTakedownList) whole.try_emplace(version, digest);
+    }
   }
-  if (marked.empty() || marked.back() <= newest) return newest;
-  // A whole list may have come after what is missing.
-  const absl::Status complete = CheckComplete(marked.back());
-  if (!IsLost(complete)) RETURN_IF_ERROR(complete);
-  return complete.ok() ? marked.back() : newest;
+  return whole;
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::NewestWhole() const {
+  std::set<uint64_t> been_in_force = {0};
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
+  for (const Fence& marker : markers) been_in_force.insert(marker.takedowns);
+  for (const char* prefix : {kHeads, StoreLayout::kTakedownCheckpoints}) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, catalog_.ListNumbers(prefix));
+    been_in_force.insert(versions.begin(), versions.end());
+  }
+  ASSIGN_OR_RETURN(TakedownKey key, Identify({*been_in_force.rbegin()}));
+  const absl::Status newest = ReadSteps(key, {}).status();
+  if (newest.ok()) return key;
+  if (!IsLost(newest)) return newest;
+  ASSIGN_OR_RETURN(const auto whole, FindWhole());
+  for (const auto& [version, digest] : whole | std::views::reverse) {
+    if (!been_in_force.contains(version)) continue;
+    ASSIGN_OR_RETURN(key, Identify({version}));
+    if (!key.Contradicts({version, digest})) return TakedownKey{version, digest};
+  }
+  return TakedownKey();
+}
+
+absl::StatusOr<pb::TakedownTerms> TakedownLog::NewestTerms(const TakedownKey& in_force) const {
+  pb::TakedownTerms terms;
+  for (const char* prefix : {StoreLayout::kTakedowns, StoreLayout::kTakedownCheckpoints}) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, catalog_.ListNumbers(prefix));
+    for (const uint64_t version : versions | std::views::reverse) {
+      if (version > in_force.version || version <= terms.version()) continue;
+      TakedownKey key{version};
+      const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(prefix, version, &key.digest);
+      if (IsLost(entry.status()) || key.Contradicts(in_force)) continue;
+      RETURN_IF_ERROR(entry.status());
+      terms =
+          Takedowns{
+              .version = version, .item_position = entry->item_position(), .lease = {entry->lease_until()}}
+              .Terms();
+    }
+  }
+  return terms;
 }
 
 absl::StatusOr<TakedownKey> TakedownLog::Identify(const TakedownKey& key) const {
@@ -299,8 +350,8 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayFromCheckpoint(uint
   return steps;
 }
 
-absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownKey& wanted,
-                                                                 const TakedownKey& known) const {
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadByNewestCheckpoint(
+    const TakedownKey& wanted, const TakedownKey& known) const {
   if (wanted.version <= known.version) return std::vector<TakedownStep>();
   ASSIGN_OR_RETURN(uint64_t checkpoint, NewestCheckpoint());
   for (;;) {
@@ -320,6 +371,27 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownK
   }
 }
 
+absl::Status TakedownLog::CheckUndamaged(const TakedownKey& key) const {
+  return ReadByNewestCheckpoint(key, {}).status();
+}
+
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownKey& wanted,
+                                                                 const TakedownKey& known) const {
+  absl::StatusOr<std::vector<TakedownStep>> usual = ReadByNewestCheckpoint(wanted, known);
+  // What lies far below a checkpoint may be a paused writer's, so only a digest can vouch for it.
+  if (!IsLost(usual.status()) || wanted.digest.empty()) return usual;
+  ASSIGN_OR_RETURN(std::vector<uint64_t> older, catalog_.ListNumbers(StoreLayout::kTakedownCheckpoints));
+  if (older.empty()) return usual;
+  older.pop_back();
+  for (const uint64_t checkpoint : older | std::views::reverse) {
+    absl::StatusOr<std::vector<TakedownStep>> steps = ReplayFromCheckpoint(checkpoint, wanted);
+    if (!IsLost(steps.status())) return steps;
+  }
+  absl::StatusOr<std::vector<TakedownStep>> steps = Replay(known, wanted);
+  if (IsLost(steps.status())) return usual;
+  return steps;
+}
+
 absl::StatusOr<Takedowns> TakedownLog::Read(const TakedownKey& wanted, const Takedowns& known) const {
   if (known.key().Contradicts(wanted)) return Read(wanted);
   const absl::StatusOr<std::vector<TakedownStep>> steps = ReadSteps(wanted, known.key());
@@ -334,20 +406,19 @@ absl::Status TakedownLog::WriteHead(const TakedownKey& key) const {
   RETURN_IF_ERROR(CheckHolds(key.digest.empty() ? head : key));
   if (key.digest.empty() || head == key) return absl::OkStatus();
   const std::string name = StoreLayout::NumberedKey(kHeads, key.version);
-  if (!head.digest.empty()) RETURN_IF_ERROR(catalog_.store().Delete(name));
-  return IgnoreExisting(catalog_.store().Create(name, StoreLayout::Seal(TakedownRefOf(key))));
+  const std::string sealed = StoreLayout::Seal(TakedownRefOf(key));
+  return Put(catalog_.store(), name, sealed, /*taken=*/!head.digest.empty());
 }
 
 absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
   const std::string key = StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, list.version);
-  if (const absl::StatusOr<pb::TakedownEntry> stored =
-          ReadEntry(StoreLayout::kTakedownCheckpoints, list.version);
-      !absl::IsNotFound(stored.status())) {
-    if (stored.ok() && !list.key().Contradicts({list.version, stored->checkpoint_of()}))
-      return absl::OkStatus();
-    if (!absl::IsDataLoss(stored.status())) RETURN_IF_ERROR(stored.status());
-    RETURN_IF_ERROR(catalog_.store().Delete(key));
-  }
+  const absl::Status found = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const pb::TakedownEntry stored,
+                     ReadEntry(StoreLayout::kTakedownCheckpoints, list.version));
+    return CheckSame({list.version, stored.checkpoint_of()}, list.key());
+  }();
+  if (found.ok()) return catalog_.store().Sync(key);
+  if (!IsLost(found)) return found;
   // In a scope of its own, since each copy of a long list is large.
   const std::string sealed = [&] {
     pb::TakedownEntry whole = TakedownEntryOf(kWholeTakedownList, {.added = list.ids->Sorted()});
@@ -357,19 +428,18 @@ absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
     whole.set_cluster(cluster_id_);
     return StoreLayout::Seal(whole);
   }();
-  return IgnoreExisting(catalog_.store().Create(key, sealed));
+  return Put(catalog_.store(), key, sealed, /*taken=*/absl::IsDataLoss(found));
 }
 
 absl::Status TakedownLog::Restore(const Takedowns& list) const {
+  // First, since the entry that is about to be replaced may be sound after all.
+  RETURN_IF_ERROR(WriteCheckpoint(list));
   // A checksum line without a message keeps a writer that was paused from taking the number, and sends
   // readers to the checkpoint.
   const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(list.version));
   if (!absl::IsNotFound(digest.status())) RETURN_IF_ERROR(digest.status());
-  if (!digest.ok() || list.key().Contradicts({list.version, *digest})) {
-    if (digest.ok()) RETURN_IF_ERROR(catalog_.store().Delete(EntryKey(list.version)));
-    RETURN_IF_ERROR(IgnoreExisting(catalog_.store().Create(EntryKey(list.version), list.digest + "\n")));
-  }
-  return WriteCheckpoint(list);
+  if (digest.ok() && !list.key().Contradicts({list.version, *digest})) return absl::OkStatus();
+  return Put(catalog_.store(), EntryKey(list.version), list.digest + "\n", /*taken=*/digest.ok());
 }
 
 absl::StatusOr<bool> TakedownLog::IsBloated(const Takedowns& list) const {

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -83,6 +84,7 @@ struct Takedowns {
   TakedownLease lease;
 
   TakedownKey key() const { return {version, digest}; }
+  pb::TakedownTerms Terms() const;
   // Stands for the digest in frames. 0 if there is none.
   uint32_t Check() const;
   bool Lacks(const TakedownKey& wanted) const {
@@ -100,9 +102,11 @@ class TakedownLog {
 
   // The highest version that is stored, in force or not.
   absl::StatusOr<uint64_t> Newest() const;
-  // The highest version that is known to have been in force, and of which nothing is missing. In a copy of a
-  // running store, that may be above or below the newest marker's.
-  absl::StatusOr<uint64_t> NewestWhole() const;
+  // The highest version that is known to have been in force, and that can be read. In a copy of a running
+  // store, that may be above or below the newest marker's.
+  absl::StatusOr<TakedownKey> NewestWhole() const;
+  // Of `in_force`, which need not be whole. If its own entry is lost, of the last before it that is not.
+  absl::StatusOr<pb::TakedownTerms> NewestTerms(const TakedownKey& in_force) const;
   absl::StatusOr<TakedownKey> KeyAt(uint64_t version) const;
   // `key` is of a version that has been in force. Adds the digest of its head, if it has none.
   absl::StatusOr<TakedownKey> Identify(const TakedownKey& key) const;
@@ -112,6 +116,8 @@ class TakedownLog {
   // The list that those steps lead to.
   absl::StatusOr<Takedowns> Read(const TakedownKey& wanted, const Takedowns& known = {}) const;
 
+  // Reads it as a new node does, but fails over damage that a reader would get round.
+  absl::Status CheckUndamaged(const TakedownKey& key) const;
   // DATA_LOSS unless the store has this very version.
   absl::Status CheckHolds(const TakedownKey& key) const;
   // DATA_LOSS if the store lacks something that a new node needs to read `version`. Goes by listings.
@@ -139,8 +145,13 @@ class TakedownLog {
 
   absl::StatusOr<Listing> List() const;
   absl::StatusOr<uint64_t> NewestCheckpoint() const;
+  // `digest` gets the version's, also from a checkpoint.
   absl::StatusOr<pb::TakedownEntry> ReadEntry(std::string_view prefix, uint64_t version,
                                               std::string* digest = nullptr) const;
+  // The digest of each version that can be read. It reads all that is stored.
+  absl::StatusOr<std::map<uint64_t, std::string>> FindWhole() const;
+  absl::StatusOr<std::vector<TakedownStep>> ReadByNewestCheckpoint(const TakedownKey& wanted,
+                                                                   const TakedownKey& known) const;
   // Returns the newest checkpoint that every copy has, or 0.
   absl::StatusOr<uint64_t> DropOldCheckpoints(uint64_t aged) const;
   // Sets `parent` to the version that the first step builds on.

@@ -239,5 +239,52 @@ TEST_F(TakedownLogTest, ACheckpointIsNotHeldBesideALaterWholeList) {
   EXPECT_EQ(steps[0].key, replaced);
 }
 
+TEST_F(TakedownLogTest, DamagedCheckpointsHideNoIntactVersions) {
+  TakedownKey key;
+  for (int64_t id = 1; id <= 60; ++id) {
+    key = Append({.added = {id}});
+    if (id % 25 == 0) CHECK_OK(log.WriteCheckpoint(*log.Read(key)));
+  }
+  for (const uint64_t checkpoint : {50, 25}) {
+    ASSERT_TRUE(
+        store.Replace(StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, checkpoint), "damaged")
+            .ok());
+    EXPECT_EQ(log.Read(key).value_or(Takedowns()).ids->Sorted(), UpTo(60));
+    EXPECT_TRUE(absl::IsDataLoss(log.CheckUndamaged(key)));
+  }
+}
+
+// It garbles what it reads, and has no room.
+class FailingStore final : public MemoryStore {
+ public:
+  explicit FailingStore(const MemoryStore& content) : MemoryStore(content) {}
+
+  absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    return MemoryStore::Read(key, offset,
+                             [&](std::string_view bytes) { return sink(garbles ? "garbled" : bytes); });
+  }
+  absl::Status Create(std::string_view, std::string_view) override {
+    return absl::ResourceExhaustedError("full");
+  }
+  absl::Status Replace(std::string_view key, std::string_view content) override {
+    return Create(key, content);
+  }
+
+  bool garbles = true;
+};
+
+TEST_F(TakedownLogTest, ARepairThatFailsAfterABadReadLosesNothing) {
+  const Takedowns list = *log.Read(Append({.added = {1}}));
+  for (const bool as_checkpoint : {false, true}) {
+    if (as_checkpoint) CHECK(store.Delete(Key(1)).ok() && log.Restore(list).ok());
+    FailingStore failing(store);
+    const TakedownLog through{StoreLayout(failing)};
+    EXPECT_FALSE(through.Restore(list).ok());
+    EXPECT_FALSE(through.WriteCheckpoint(list).ok());
+    failing.garbles = false;
+    EXPECT_EQ(through.Read(list.key()).status(), absl::OkStatus());
+  }
+}
+
 }  // namespace
 }  // namespace genpin
