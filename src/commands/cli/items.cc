@@ -1,15 +1,13 @@
 #include <iostream>
 
-#include "absl/strings/str_format.h"
-#include "absl/strings/str_join.h"
 #include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
 #include "commands/cli/progress_bar.h"
 #include "commands/input/s3_copies.h"
 #include "commands/items/add_items.h"
+#include "commands/items/repair_items.h"
 #include "commands/items/set_items.h"
 #include "commands/publish/index_position.h"
-#include "rollout/items/item_client.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/item_log.h"
 
@@ -35,24 +33,8 @@ absl::Status PrintPosition(Operator& cluster) {
 }
 
 absl::Status Repair(Operator& cluster) {
-  RETURN_IF_ERROR(cluster.ReadConfig().status());
-  const ItemLog log(cluster.catalog());
-  ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadHead(cluster.etcd()));
-  uint64_t position = head.position();
-  for (const pb::ItemStream& stream : head.entry().streams()) {
-    ASSIGN_OR_RETURN(const std::vector<uint64_t> lost, log.FindLost(stream));
-    if (lost.empty()) continue;
-    pb::ItemChange change;
-    change.set_training_run(stream.training_run());
-    change.mutable_lost()->Assign(lost.begin(), lost.end());
-    ASSIGN_OR_RETURN(position, ItemClient(cluster.etcd(), cluster.catalog(), RealEnvironment())
-                                   .Append(change, BootClock::now() + std::chrono::seconds(30)));
-    std::cerr << absl::StrFormat(
-        "Gave up the %s at these positions, and any that are missing just before them: %s. Repeat them.\n",
-        stream.training_run().empty() ? "changes of attributes" : "additions to " + stream.training_run(),
-        absl::StrJoin(lost, ", "));
-  }
-  if (position == head.position()) std::cerr << "The item log needs no repair.\n";
+  ASSIGN_OR_RETURN(const uint64_t position,
+                   RepairItems(cluster, [](const std::string& line) { std::cerr << line << '\n'; }));
   std::cout << position << '\n';
   return absl::OkStatus();
 }

@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "commands/cli/operate.h"
+#include "commands/items/repair_items.h"
 
 namespace genpin {
 namespace {
@@ -15,7 +16,8 @@ const Command kRecover(41, [](CLI::App& app) {
     std::cout << "Recovered generation " << recovery.record.floor().id() << " and takedown list "
               << recovery.record.takedowns() << ". Rollouts can go on.\n";
     for (const std::string& problem : recovery.problems) std::cerr << problem << '\n';
-    return absl::OkStatus();
+    if (adopt->empty()) return absl::OkStatus();
+    return RepairLogEnd(cluster, [](const std::string& line) { std::cerr << line << '\n'; }).status();
   });
 });
 

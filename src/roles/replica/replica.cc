@@ -39,7 +39,7 @@ class RunningReplica final : public Replica {
     options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
     follower_.emplace(*etcd_, StoreLayout(*store_), options.data_dir, std::move(peer_tls),
                       std::bind_front(&RunningReplica::takedowns, this), registry_,
-                      [this](uint64_t position) {
+                      [this](uint64_t position, const absl::Status&) {
                         if (started_) node_->ReportChangesRead(position);
                       });
     repeats_.emplace(*follower_);

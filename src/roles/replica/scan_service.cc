@@ -50,6 +50,13 @@ uint64_t PositionOf(const QueuedScan& scan) {
   return position;
 }
 
+uint64_t ChangesRead(const QueuedScan& scan) {
+  uint64_t position = UINT64_MAX;
+  for (const QueuedScan::Target& target : scan.targets)
+    position = std::min(position, target.shard->added ? target.shard->added->changes_read() : 0);
+  return position;
+}
+
 Sections OwnCorePool() {
   const std::vector<uint32_t> cpus = AllowedCpus();
   const CpuLimit quota = CpuQuota();
@@ -118,10 +125,12 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   if (is_scan && reply.shards == request.shards) {
     last_scan_ = now;
     reply.header.kind = FrameKind::kDropped;
+    const uint64_t changes_read = ChangesRead(scan);
     const uint64_t position = AddAddedItems(request, takedowns, scan);
     reply.sections = WithPosition({}, SectionId::kPosition, position);
     const LoadedShard& shard = scan.targets.front().shard->data();
-    if (const uint64_t least = PositionIn(request.sections, SectionId::kLeastPosition); position < least) {
+    if (const uint64_t least = PositionIn(request.sections, SectionId::kLeastPosition);
+        changes_read < least) {
       reply.sections = WithPosition(reply.sections, SectionId::kLeastPosition, least);
     } else {
       scan.job = ScanJob::Parse(request.payload, shard.dim(), request.sections, shard.attributes().schema());

@@ -15,10 +15,12 @@
 // A pack is a short cut through a stream's chain: one object with the content of several segments in a row,
 // which follows what the first follows, and is followed as the last is. Anyone may write one at any time.
 //
-// journal/item-log.md has the reasons.
+// segment_chain.h finds a stream's objects, and item_repair.h and log_end.h deal with a store that has lost
+// some. journal/item-log.md has the reasons.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,6 +35,14 @@ namespace genpin {
 
 inline constexpr uint32_t kItemLogFormat = 1;
 
+// Where one object of a stream ends and the next begins.
+struct Joint {
+  auto operator<=>(const Joint&) const = default;
+
+  uint64_t position = 0;
+  std::string mark;  // the start of the digest of the segment at that position
+};
+
 struct SegmentName {
   static constexpr std::string_view kPack = "pack-";  // begins a pack's name
 
@@ -42,9 +52,9 @@ struct SegmentName {
   static SegmentName After(const SegmentName& previous, uint64_t position, std::string digest);
 
   std::string ToString() const;
-  bool Follows(const SegmentName& other) const {
-    return previous_position == other.position && other.Mark() == previous_digest;
-  }
+  Joint start() const { return {previous_position, previous_digest}; }
+  Joint end() const { return {position, Mark()}; }
+  bool Follows(const SegmentName& other) const { return start() == other.end(); }
   bool is_pack() const { return !packed_digest.empty(); }
   // What the next segment has as `previous_digest`.
   std::string Mark() const;
@@ -66,17 +76,16 @@ struct ChainOptions {
   bool resuming = false;
   // These are preferred, and need no listing.
   std::span<const SegmentName> at_hand;
-  // If given, it gets the positions of those that the listing lacks, and they are passed over.
-  std::vector<uint64_t>* lost = nullptr;
+  // These have turned out to be missing or damaged.
+  std::span<const SegmentName> without;
 };
 
 // An empty one if the log has nothing for that run. The run "" has the changes of attributes.
 const pb::ItemStream& StreamOf(const pb::ItemLogHead& head, std::string_view training_run);
+// Those that the head names, oldest first.
+std::vector<SegmentName> RecentSegmentsOf(const pb::ItemStream& stream);
 // Of position 0 if it has none.
 SegmentName LastSegmentOf(const pb::ItemStream& stream);
-
-// The pack of `chain` that makes `name` needless, or null.
-const SegmentName* PackOver(std::span<const SegmentName> chain, const SegmentName& name);
 
 // The log as the store has it. Thread-safe, and cheap to copy.
 class ItemLog {
@@ -87,6 +96,8 @@ class ItemLog {
   // In etcd. These lie outside keys::kAll, whose every change wakes all of a controller's jobs.
   static constexpr char kQueueKey[] = "/genpin/.items/queue/";
   static constexpr char kHeadKey[] = "/genpin/.items/head";
+  // A store takes tens of milliseconds over each, and a run has tens of thousands.
+  static constexpr size_t kSegmentsAtOnce = 8;
 
   explicit ItemLog(StoreLayout catalog) : catalog_(catalog) {}
 
@@ -96,13 +107,17 @@ class ItemLog {
   static std::string SegmentPrefix(std::string_view training_run);
   // Of the value of kHeadKey, which is absent while the log is empty.
   static absl::StatusOr<pb::ItemLogHead> ParseHead(const std::optional<std::string>& value);
+  // etcd's head, which may be behind the store's.
+  static absl::StatusOr<pb::ItemLogHead> ReadHint(Etcd& etcd);
 
   const StoreLayout& catalog() const { return catalog_; }
 
   absl::StatusOr<pb::ItemLogHead> ReadEntry(uint64_t position) const;
-  // Lists the entries.
-  absl::StatusOr<pb::ItemLogHead> ReadNewest() const;
-  // `known`, or the store's newest if that is later, as it is after etcd was restored.
+  // The position of the newest entry, whole or not. If all are lost, that of the newest segment.
+  absl::StatusOr<uint64_t> FindEnd() const;
+  // `known`, or the store's newest if that is later, as it is after etcd was restored. Lists the entries.
+  absl::StatusOr<pb::ItemLogHead> ReadNewest(pb::ItemLogHead known = {}) const;
+  // The same, but it needs no listing if `known` is recent.
   absl::StatusOr<pb::ItemLogHead> Confirm(pb::ItemLogHead known) const;
   // It has all that was acknowledged before the call.
   absl::StatusOr<pb::ItemLogHead> ReadHead(Etcd& etcd) const;
@@ -115,19 +130,27 @@ class ItemLog {
   // All that the store has of a stream under names that begin so, whether in its chain or not.
   absl::StatusOr<std::vector<SegmentName>> ListStored(std::string_view training_run,
                                                       std::string_view start = "") const;
+  // The same of all streams, by their prefixes.
+  absl::StatusOr<std::map<std::string, std::vector<SegmentName>>> ListAllStored() const;
+
   static absl::Status Lost(std::string_view training_run, uint64_t position);
-  // Verifies it.
+  // These three read an object twice before they call it lost, since a reply may be bad.
   absl::StatusOr<pb::ItemSegment> ReadSegment(std::string_view training_run, const SegmentName& name) const;
-  // Calls `visit` for each in order. Several are fetched at a time.
+  absl::StatusOr<pb::ItemSegment> ReadSegmentUnder(const std::string& prefix, const SegmentName& name) const;
+  // Holds little of it in memory.
+  absl::Status VerifySegment(std::string_view training_run, const SegmentName& name) const;
+
+  // Calls `visit` for each of `names`, which ListSegments gave, in order. Several are fetched at a time. For
+  // one that is lost it visits what stands in for it, which may end later, but repeats no batch.
   using Visitor = absl::FunctionRef<absl::Status(const pb::ItemSegment&)>;
   absl::Status ReadSegments(const pb::ItemStream& stream, std::span<const SegmentName> names,
                             Visitor visit) const;
+  // The same, for a reader with other sources than the store.
   using Fetcher = absl::FunctionRef<absl::StatusOr<pb::ItemSegment>(const SegmentName&)>;
-  static absl::Status FetchSegments(std::span<const SegmentName> names, Fetcher fetch, Visitor visit);
-
-  // Reads all of the stream. Returns the positions that are missing or damaged, and not given up yet.
-  // Deletes what is damaged if other objects may stand in for it.
-  absl::StatusOr<std::vector<uint64_t>> FindLost(const pb::ItemStream& stream) const;
+  using NamedVisitor = absl::FunctionRef<absl::Status(const SegmentName&, const pb::ItemSegment&)>;
+  using Lister = absl::FunctionRef<std::vector<SegmentName>()>;
+  absl::Status FetchSegments(const pb::ItemStream& stream, std::span<const SegmentName> names, Fetcher fetch,
+                             NamedVisitor visit, Lister list_at_hand) const;
 
  private:
   StoreLayout catalog_;

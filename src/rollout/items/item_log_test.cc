@@ -71,10 +71,6 @@ class ItemLogTest : public testing::Test, public Environment {
   static absl::Status SweepKeeping(const std::string& run, ItemTrimmer& trimmer) {
     return trimmer.Sweep([&] { return std::vector{Serving(run)}; });
   }
-  void Damage(const std::string& key) {
-    CHECK_OK(store.Delete(key));
-    CHECK_OK(store.Create(key, "damaged"));
-  }
   std::string FirstSegment(const std::string& run) {
     return store.List(ItemLog::SegmentPrefix(run))->front().key;
   }
@@ -140,26 +136,6 @@ TEST_F(ItemLogTest, ADamagedOrMissingSegmentIsNotPassedOver) {
   CHECK_OK(store.Create(key, bytes));
   EXPECT_TRUE(absl::IsDataLoss(Read("a").status()));
   EXPECT_EQ(Read("a", 1)->size(), 19);
-}
-
-TEST_F(ItemLogTest, WhatIsGivenUpIsPassedOverAndNothingElse) {
-  std::vector<int64_t> expected;
-  while (expected.size() < 30) Add("a", {expected.emplace_back(expected.size() + 1)});
-  const std::vector<StoredObject> segments = store.List(ItemLog::kSegments).value();
-  for (const int position : {1, 5, 6, 9, 30}) {
-    CHECK_OK(store.Delete(segments[position - 1].key));
-    std::erase(expected, position);
-  }
-  CHECK_OK(store.Create(segments[8].key, "damaged"));
-  const std::vector<uint64_t> lost = log.FindLost(StreamOf(Head(), "a")).value();
-  EXPECT_THAT(lost, ElementsAre(1, 6, 9, 30));
-  pb::ItemChange repair;
-  repair.set_training_run("a");
-  repair.mutable_lost()->Assign(lost.begin(), lost.end());
-  CHECK_OK(Append(repair));
-  Add("a", {expected.emplace_back(31)});
-  EXPECT_EQ(Read("a").value(), expected);
-  EXPECT_THAT(log.FindLost(StreamOf(Head(), "a")).value(), IsEmpty());
 }
 
 TEST_F(ItemLogTest, ARefusedChangeAddsNothing) {
@@ -271,22 +247,6 @@ TEST_F(ItemLogTest, PacksKeepALongStreamShortAndReplaceItsSegmentsAfterAWhile) {
   ItemGap gap(log, Serving("a"), {.index = next});
   CHECK_OK(gap.Update(Head(), 335));
   EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(334, 335));
-}
-
-TEST_F(ItemLogTest, APackAndItsSegmentsStandInForEachOther) {
-  std::vector<int64_t> expected;
-  while (expected.size() < 50) Add("a", {expected.emplace_back(expected.size() + 1)});
-  Pack("a");
-  Damage(store.List(ItemLog::kSegments)->back().key);
-  ItemTrimmer trimmer(etcd, catalog, *this, {});
-  EXPECT_TRUE(absl::IsDataLoss(SweepKeeping("a", trimmer)));
-  EXPECT_TRUE(absl::IsDataLoss(Read("a").status()));
-  EXPECT_THAT(log.FindLost(StreamOf(Head(), "a")).value(), IsEmpty());
-  EXPECT_EQ(Read("a").value(), expected);
-  Pack("a");
-  Damage(FirstSegment("a"));
-  EXPECT_THAT(log.FindLost(StreamOf(Head(), "a")).value(), IsEmpty());
-  EXPECT_EQ(Read("a").value(), expected);
 }
 
 }  // namespace

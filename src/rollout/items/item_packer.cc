@@ -8,14 +8,16 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/items/batch_columns.h"
+#include "rollout/items/segment_chain.h"
 
 namespace genpin {
 namespace {
 
 // A relay passes so much on in good time.
 constexpr uint64_t kMostBytesOfAdditions = 8 << 20;
-// Values are dropped only within a pack, so it must have room for two of each. In a replica they take more.
-constexpr uint64_t kMostBytesOfChanges = 256 << 20;
+// Values are dropped only within a pack, so a larger one drops more. But the controller holds it several
+// times.
+constexpr uint64_t kMostBytesOfChanges = 32 << 20;
 constexpr size_t kLeastMembers = 16;
 
 // The end of `row` that is worth a pack now. A member is written again only once those after it are as large.
@@ -59,15 +61,24 @@ absl::Status WritePack(const ItemLog& log, const pb::ItemStream& stream,
   pack.set_format(kItemLogFormat);
   pack.set_training_run(stream.training_run());
   pack.set_position(members.back().position);
+  bool overtaken = false;  // a member is gone, as a longer pack has come meanwhile
   RETURN_IF_ERROR(log.ReadSegments(stream, members, [&](const pb::ItemSegment& segment) {
+    overtaken = segment.position() > pack.position();
     for (const pb::ItemBatch& batch : segment.batches())
       (*pack.add_batches() = batch).set_position(PositionOf(segment, batch));
     return absl::OkStatus();
   }));
+  if (overtaken) return absl::OkStatus();
   if (stream.training_run().empty()) RETURN_IF_ERROR(DropReplacedValues(pack));
-  const std::string bytes = pack.SerializeAsString();
-  const SegmentName name{pack.position(), Sha256Of(bytes), members.front().previous_position,
-                         members.front().previous_digest, members.back().Mark()};
+  SegmentName name{pack.position(), "", members.front().previous_position, members.front().previous_digest,
+                   members.back().Mark()};
+  std::string bytes;
+  // One that takes the place of a damaged pack needs another digest.
+  do {
+    pack.set_previous(name.digest);
+    bytes = pack.SerializeAsString();
+    name.digest = Sha256Of(bytes);
+  } while (std::ranges::count(stream.repairs().shunned(), name.ToString()) > 0);
   const absl::Status created =
       log.catalog().store().Create(ItemLog::SegmentPrefix(stream.training_run()) + name.ToString(), bytes);
   return absl::IsAlreadyExists(created) ? absl::OkStatus() : created;
@@ -76,14 +87,18 @@ absl::Status WritePack(const ItemLog& log, const pb::ItemStream& stream,
 }  // namespace
 
 absl::Status PackStream(const ItemLog& log, const pb::ItemStream& stream) {
+  if (!OpenHoles(stream).empty() || stream.repeat_through() > 0) return absl::OkStatus();
   ASSIGN_OR_RETURN(std::vector<SegmentName> chain, log.ListSegments(stream, 0));
+  // No pack spans a hole. It would hide what is restored there, and be wrong in a backup from before the
+  // loss.
+  std::erase_if(chain, [&](const SegmentName& name) { return ReachesIntoHole(stream, name); });
   // Readers go to those that the head names without a listing, so they must stay.
   while (!chain.empty() && std::ranges::count(stream.recent(), chain.back().ToString()) > 0) chain.pop_back();
   const uint64_t most = stream.training_run().empty() ? kMostBytesOfChanges : kMostBytesOfAdditions;
   auto first = chain.begin();
   uint64_t bytes = 0;
   for (auto member = first; member != chain.end(); bytes += member++->bytes) {
-    if (bytes + member->bytes <= most) continue;
+    if (member == first || (bytes + member->bytes <= most && member->Follows(*std::prev(member)))) continue;
     RETURN_IF_ERROR(WritePack(log, stream, {std::exchange(first, member), member}));
     bytes = 0;
   }

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "rollout/items/item_client.h"
+#include "rollout/items/segment_chain.h"
 
 namespace genpin {
 namespace {
@@ -44,7 +45,12 @@ absl::Status ItemTrimmer::Sweep(ReadKept read_kept) {
     if (!run.empty()) now.unused[run] = UnusedThrough(run, LastSegmentOf(stream).position, kept);
   }
   looks_.push_back(now);
-  const absl::Status unpacked = DeletePacked(head, now.at);
+  absl::Status unpacked;
+  std::map<std::string, Superseded> before = std::exchange(superseded_, {});
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    Superseded& superseded = superseded_[stream.training_run()] = std::move(before[stream.training_run()]);
+    unpacked.Update(DeleteSuperseded(stream, superseded, now.at));
+  }
   while (looks_.size() > 1 && now.at - looks_[1].at >= grace_) looks_.pop_front();
   if (now.at - looks_.front().at < grace_) return unpacked;
 
@@ -76,26 +82,26 @@ absl::Status ItemTrimmer::Trim(const pb::ItemLogHead& head, const pb::ItemStream
       .status();
 }
 
-absl::Status ItemTrimmer::DeletePacked(const pb::ItemLogHead& head, Instant now) {
-  std::map<std::string, Instant> waiting;
-  for (const pb::ItemStream& stream : head.entry().streams()) {
-    ASSIGN_OR_RETURN(const std::vector<SegmentName> stored, log_.ListStored(stream.training_run()));
-    ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, log_.ListSegments(stream, 0));
-    std::set<const SegmentName*> verified;
-    for (const SegmentName& name : stored) {
-      const SegmentName* const pack = PackOver(chain, name);
-      if (pack == nullptr) continue;
-      const std::string key = ItemLog::SegmentPrefix(stream.training_run()) + name.ToString();
-      if (const auto found = packed_since_.try_emplace(key, now).first; now - found->second < grace_) {
-        waiting.insert(*found);
-        continue;
-      }
-      if (verified.insert(pack).second)
-        RETURN_IF_ERROR(log_.ReadSegment(stream.training_run(), *pack).status());
-      RETURN_IF_ERROR(log_.catalog().store().Delete(key));
+absl::Status ItemTrimmer::DeleteSuperseded(const pb::ItemStream& stream, Superseded& since,
+                                           Instant now) const {
+  if (!OpenHoles(stream).empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> stored, log_.ListStored(stream.training_run()));
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, log_.ListSegments(stream, 0));
+  Superseded waiting;
+  std::set<const SegmentName*> verified;
+  for (const SegmentName& name : stored) {
+    const SegmentName* const successor = Superseding(chain, name);
+    if (successor == nullptr || ReachesIntoHole(stream, *successor)) continue;
+    if (const auto found = since.try_emplace(name.ToString(), now).first; now - found->second < grace_) {
+      waiting.insert(*found);
+      continue;
     }
+    if (verified.insert(successor).second)
+      RETURN_IF_ERROR(log_.VerifySegment(stream.training_run(), *successor));
+    RETURN_IF_ERROR(
+        log_.catalog().store().Delete(ItemLog::SegmentPrefix(stream.training_run()) + name.ToString()));
   }
-  packed_since_ = std::move(waiting);
+  since = std::move(waiting);
   return absl::OkStatus();
 }
 

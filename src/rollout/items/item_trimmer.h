@@ -25,6 +25,8 @@ class ItemTrimmer {
   absl::Status Sweep(ReadKept read_kept);
 
  private:
+  // Since when each object has been replaced by a pack, or known never to have been committed.
+  using Superseded = std::map<std::string, Instant>;
   struct Look {
     Instant at;
     uint64_t position = 0;
@@ -34,15 +36,15 @@ class ItemTrimmer {
 
   absl::Status Trim(const pb::ItemLogHead& head, const pb::ItemStream& stream, uint64_t through,
                     ReadKept read_kept);
-  absl::Status DeletePacked(const pb::ItemLogHead& head, Instant now);
+  absl::Status DeleteSuperseded(const pb::ItemStream& stream, Superseded& since, Instant now) const;
   absl::Status Delete(const pb::ItemLogHead& head, uint64_t aged) const;
 
   Etcd& etcd_;
   const ItemLog log_;
   Environment& environment_;
   const Duration grace_;
-  std::map<std::string, Instant> packed_since_;  // by key
-  std::deque<Look> looks_;                       // of which only the first may be older than the grace
+  std::map<std::string, Superseded> superseded_;  // by run
+  std::deque<Look> looks_;                        // of which only the first may be older than the grace
 };
 
 }  // namespace genpin

@@ -9,6 +9,10 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/items/batch_columns.h"
+#include "rollout/items/hole_finder.h"
+#include "rollout/items/log_end.h"
+#include "rollout/items/segment_chain.h"
+#include "rollout/record/store/recoveries.h"
 
 namespace genpin {
 namespace {
@@ -32,7 +36,8 @@ class EntryComposer final : public LogComposer {
     pb::ItemChange change;
     if (!change.ParseFromString(bytes)) return absl::InvalidArgumentError("the change is malformed");
     RETURN_IF_ERROR(CheckFormat("the change", change.format(), kItemLogFormat));
-    if (change.trim() > 0 || !change.lost().empty()) return Trim(change);
+    if (change.has_repairs() || !change.lost().empty()) return Repair(change);
+    if (change.trim() > 0) return Trim(change);
     const pb::ItemStream* const known = Find(change.training_run());
     if (change.training_run().empty() != (change.dim() == 0) || (known && known->dim() != change.dim()))
       return absl::InvalidArgumentError("the change's vectors have the wrong size");
@@ -58,6 +63,7 @@ class EntryComposer final : public LogComposer {
     return absl::OkStatus();
   }
 
+  const pb::ItemLogEntry& entry() const { return entry_; }
   bool IsFull() const override { return bytes_ >= kBytesForAnEntry; }
 
   absl::StatusOr<std::string> Finish(uint64_t position) override {
@@ -81,9 +87,22 @@ class EntryComposer final : public LogComposer {
     if (pb::ItemStream* const stream = Find(change.training_run())) {
       const uint64_t through = std::min(change.trim(), LastSegmentOf(*stream).position);
       stream->set_trimmed(std::max(stream->trimmed(), through));
-      stream->mutable_lost()->MergeFrom(change.lost());
     }
     if (change.forget()) forgotten_.insert(change.training_run());
+    return absl::OkStatus();
+  }
+
+  absl::Status Repair(const pb::ItemChange& change) {
+    pb::ItemStream* const stream = Find(change.training_run());
+    if (stream == nullptr) return absl::OkStatus();
+    if (change.has_repairs()) {
+      if (change.repairs().SerializeAsString() == stream->repairs().SerializeAsString())
+        return absl::OkStatus();
+      if (std::cmp_not_equal(change.repairs().lost_count(), stream->lost_size() + change.lost_size()))
+        return absl::AbortedError("another repair has come between; run this one again");
+      *stream->mutable_repairs() = change.repairs();
+    }
+    stream->mutable_lost()->MergeFrom(change.lost());
     return absl::OkStatus();
   }
 
@@ -112,6 +131,34 @@ class EntryComposer final : public LogComposer {
   size_t bytes_ = 0;
 };
 
+// The next part of the stream that is to be appended again, which it moves past. What is lost is passed over,
+// since a repair would wait behind it. The repair still finds it.
+absl::StatusOr<pb::ItemChange> TakeRepeat(const ItemLog& log, pb::ItemStream& stream) {
+  HoleFinder finder(log, stream);
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> names,
+                   WalkChain(log, stream, stream.repeat_after(), {},
+                             [&](const Joint& end) { return finder.FindStart(end); }));
+  pb::ItemChange change;
+  change.set_format(kItemLogFormat);
+  change.set_training_run(stream.training_run());
+  change.set_dim(stream.dim());
+  for (size_t bytes = 0; const SegmentName& name : names) {
+    if (name.position > stream.repeat_through()) break;
+    if (bytes >= kBytesForAnEntry) return change;
+    const absl::StatusOr<pb::ItemSegment> segment = log.ReadSegment(stream.training_run(), name);
+    if (absl::IsDataLoss(segment.status())) continue;
+    RETURN_IF_ERROR(segment.status());
+    for (const pb::ItemBatch& batch : segment->batches()) {
+      if (PositionOf(*segment, batch) > stream.repeat_after()) *change.add_batches() = batch;
+    }
+    bytes += segment->ByteSizeLong();
+    stream.set_repeat_after(name.position);
+  }
+  stream.clear_repeat_after();
+  stream.clear_repeat_through();
+  return change;
+}
+
 }  // namespace
 
 absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
@@ -120,16 +167,12 @@ absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
   const Etcd::Entry source{ItemLog::kHeadKey, found.Find(ItemLog::kHeadKey)};
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ParseHead(source.value));
   if (std::exchange(expected_, std::nullopt) != head.position()) {
-    // The entries after a head that has gone back may be deleted, and their numbers must not be used again.
-    // One that only lacks its commit goes the usual way, so that its clients get their receipts.
-    ASSIGN_OR_RETURN(const pb::ItemLogHead newest, log_.Confirm(head));
-    if (newest.position() > head.position() + 1) {
-      RETURN_IF_ERROR(
-          etcd_.Run({.expect = {source}, .writes = {{source.key, newest.SerializeAsString()}}}, kEtcdTimeout)
-              .status());
-      return true;
-    }
+    ASSIGN_OR_RETURN(const bool lifted, CatchUp(head, source));
+    if (lifted) return true;
   }
+  ASSIGN_OR_RETURN(const bool skipped, SkipAhead(head));
+  if (skipped) return true;
+  RETURN_IF_ERROR(Repeat(head));
   head_ = head;
   EntryComposer composer(log_, head, staged, admit, recent_);
   ASSIGN_OR_RETURN(const std::optional<LogWriter::Entry> entry,
@@ -142,8 +185,64 @@ absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
   ASSIGN_OR_RETURN(pb::ItemLogHead next, log_.ReadEntry(entry->position.version));
   next.mutable_relays()->Assign(relays.begin(), relays.end());
   RETURN_IF_ERROR(writer_.Commit(*entry, source, next.SerializeAsString(), {}));
-  expected_ = next.position();
+  expected_ = confirmed_ = next.position();
   return true;
+}
+
+absl::StatusOr<bool> ItemWriter::CatchUp(const pb::ItemLogHead& head, const Etcd::Entry& source) {
+  RETURN_IF_ERROR(CheckStoreReaches(log_, head));
+  if (head.position() == 0) {
+    // A backup of a log that has just begun may have segments and no entry.
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> entries, log_.catalog().ListNumbers(ItemLog::kEntries));
+    ASSIGN_OR_RETURN(const MendedEnd end, entries.empty() ? MendEnd(log_, head) : MendedEnd());
+    adopted_ = std::max(adopted_, end.rebuilt_through);
+  }
+  // The entries after a head that has gone back may be deleted or lost, and their numbers must not be used
+  // again.
+  const bool recent = 0 < confirmed_ && confirmed_ <= head.position();
+  ASSIGN_OR_RETURN(const pb::ItemLogHead newest, recent ? log_.Confirm(head) : log_.ReadNewest(head));
+  confirmed_ = newest.position();
+  // An entry that only lacks its commit goes the usual way, so that its clients get their receipts.
+  if (newest.position() <= head.position() + 1) return false;
+  RETURN_IF_ERROR(
+      etcd_.Run({.expect = {source}, .writes = {{source.key, newest.SerializeAsString()}}}, kEtcdTimeout)
+          .status());
+  return true;
+}
+
+// Readers and other writers look only at the next number, so the entry there announces the gap.
+absl::StatusOr<bool> ItemWriter::SkipAhead(const pb::ItemLogHead& head) const {
+  pb::ItemLogEntry entry = head.entry();
+  if (std::max(entry.resumes_at(), start_after_) <= head.position()) return false;
+  const uint64_t position = std::max(entry.resumes_at(), head.position() + 1);
+  if (entry.resumes_at() == 0 && head.position() < built_) RETURN_IF_ERROR(PlanRepeats(entry));
+  entry.set_resumes_at(start_after_ > position ? start_after_ : 0);
+  RETURN_IF_ERROR(StoreEntry(log_, position, head, entry));
+  return position > head.position() + 1;
+}
+
+absl::Status ItemWriter::PlanRepeats(pb::ItemLogEntry& entry) const {
+  ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(log_.catalog()));
+  if (recoveries.empty()) return absl::OkStatus();
+  const uint64_t restored = std::max(recoveries.back().position, adopted_);
+  for (pb::ItemStream& stream : *entry.mutable_streams()) {
+    if (LastSegmentOf(stream).position <= restored) continue;
+    stream.set_repeat_after(restored);
+    stream.set_repeat_through(LastSegmentOf(stream).position);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ItemWriter::Repeat(pb::ItemLogHead head) {
+  auto& streams = *head.mutable_entry()->mutable_streams();
+  const auto stream = std::ranges::find_if(streams, &pb::ItemStream::repeat_through);
+  if (stream == streams.end()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const pb::ItemChange change, TakeRepeat(log_, *stream));
+  const auto admit_all = [](const pb::ItemChange&) { return absl::OkStatus(); };
+  EntryComposer composer(log_, head, head.entry().staged(), admit_all, recent_);
+  if (!change.batches().empty()) RETURN_IF_ERROR(composer.Add(change.SerializeAsString()));
+  RETURN_IF_ERROR(composer.Finish(head.position() + 1).status());
+  return StoreEntry(log_, head.position() + 1, head, composer.entry());
 }
 
 }  // namespace genpin

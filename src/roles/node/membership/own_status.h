@@ -33,6 +33,7 @@ class OwnStatus {
     kTakedowns,
     kTakedownLog,
     kTakedownLease,
+    kItemLog,
     kStall
   };
 

@@ -10,6 +10,7 @@
 #include "roles/node/files/disk_cache.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
+#include "rollout/items/segment_chain.h"
 
 namespace genpin {
 namespace {
@@ -87,18 +88,18 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   // What an error has left over would miss the next changes.
   if (taken_.size() > 0) RETURN_IF_ERROR(Show(view()->position, takedowns));
   if (!index().attributes().empty()) RETURN_IF_ERROR(ReadChanges(StreamOf(head, "")));
+  changes_read_ = head.position();
   const pb::ItemStream& stream = StreamOf(head, index().training_run());
   ASSIGN_OR_RETURN(const std::vector<SegmentName> unread, ListUnread(stream));
   if (!unread.empty() && stream.dim() != index().dim())
     return absl::DataLossError("the item log has vectors of another size for this training run");
   if (!unread.empty()) RETURN_IF_ERROR(ReadCatalog());
-  auto next = unread.begin();
-  const auto fetch = [&](const SegmentName& name) { return Fetch(stream.training_run(), name); };
-  RETURN_IF_ERROR(ItemLog::FetchSegments(unread, fetch, [&](const pb::ItemSegment& segment) {
+  RETURN_IF_ERROR(Fetch(stream, unread, [&](const SegmentName& name, const pb::ItemSegment& segment) {
     advancing_.AssertHeld();
     RETURN_IF_ERROR(Take(segment, std::max(index().position(), stream.trimmed())));
-    last_ = *next++;
-    return taken_.size() >= kItemsAtOnce ? Show(last_.position, takedowns) : absl::OkStatus();
+    last_ = name;
+    return taken_.size() >= kItemsAtOnce ? Show(std::max(last_.position, view()->position), takedowns)
+                                         : absl::OkStatus();
   }));
   return Show(head.position(), takedowns);
 }
@@ -150,12 +151,23 @@ bool AddedShards::MayBeAdded(int64_t id) const {
   return Holds(id) && !(in_catalog_ && std::ranges::binary_search(*in_catalog_, id));
 }
 
-absl::StatusOr<pb::ItemSegment> AddedShards::Fetch(std::string_view run, const SegmentName& name) const {
+absl::Status AddedShards::Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names,
+                                ItemLog::NamedVisitor visit) const {
+  const std::string& run = stream.training_run();
   const SegmentShelf& shelf = run.empty() ? changes_shelf_ : shelf_;
-  if (std::optional<pb::ItemSegment> kept = shelf.Read(name)) return *std::move(kept);
-  absl::StatusOr<pb::ItemSegment> segment = reader_->Read(run, name, run.empty() ? 0 : held_.size(), shards_);
-  if (segment.ok()) shelf.Write(name, *segment);
-  return segment;
+  const auto fetch = [&](const SegmentName& name) -> absl::StatusOr<pb::ItemSegment> {
+    if (std::optional<pb::ItemSegment> kept = shelf.Read(name)) return *std::move(kept);
+    absl::StatusOr<pb::ItemSegment> segment =
+        reader_->Read(run, name, run.empty() ? 0 : held_.size(), shards_);
+    if (segment.ok()) shelf.Write(name, *segment);
+    return segment;
+  };
+  return log_.FetchSegments(stream, names, fetch, visit, [&] { return shelf.Names(); });
+}
+
+bool AddedShards::HasRegained(const pb::ItemStream& stream) {
+  const uint32_t regains = stream.repairs().regains();
+  return regains > 0 && std::exchange(regains_[stream.training_run()], regains) != regains;
 }
 
 // The store's packs are shorter than what the disk has gathered, so they come first.
@@ -168,6 +180,7 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListAllChanges(const pb::I
 }
 
 absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
+  if (HasRegained(stream)) last_change_ = {};
   std::vector<SegmentName> unread;
   if (last_change_.position > 0) {
     ASSIGN_OR_RETURN(unread, log_.ListSegments(stream, last_change_.position, {.resuming = true}));
@@ -182,17 +195,19 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
     ReadCatalog().IgnoreError();  // here it only saves memory
   }
   AttributeChanges later(index().attributes());
-  const auto fetch = [&](const SegmentName& name) { return Fetch("", name); };
-  RETURN_IF_ERROR(ItemLog::FetchSegments(unread, fetch, [&](const pb::ItemSegment& segment) -> absl::Status {
-    for (const pb::ItemBatch& batch : segment.batches()) {
-      ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
-      const uint64_t position = PositionOf(segment, batch);
-      recent_.Note(position, batch.ids());
-      later.Note(position, batch.ids(), attributes,
-                 [&](int64_t id) { return position > index().position() || MayBeAdded(id); });
-    }
-    return absl::OkStatus();
-  }));
+  std::vector<SegmentName> read;
+  RETURN_IF_ERROR(
+      Fetch(stream, unread, [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
+        read.push_back(name);
+        for (const pb::ItemBatch& batch : segment.batches()) {
+          ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
+          const uint64_t position = PositionOf(segment, batch);
+          recent_.Note(position, batch.ids());
+          later.Note(position, batch.ids(), attributes,
+                     [&](int64_t id) { return position > index().position() || MayBeAdded(id); });
+        }
+        return absl::OkStatus();
+      }));
   std::vector<std::shared_ptr<const LoadedShard>> held;
   std::vector<ShardAttributes*> shards;
   for (const auto& one : attached_) {
@@ -206,11 +221,12 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
   changes_.Absorb(std::move(later));
   changed_values_ = changes_.size();
   last_change_ = unread.back();
-  if (unread.front().is_pack()) changes_shelf_.DropPacked(unread);
+  if (std::ranges::any_of(read, &SegmentName::is_pack)) changes_shelf_.DropPacked(read);
   return absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemStream& stream) {
+  if (HasRegained(stream)) last_ = {};
   const uint64_t after = std::max(index().position(), last_.position);
   const std::vector<SegmentName> on_disk = last_.position == 0 ? shelf_.Names() : std::vector<SegmentName>();
   ASSIGN_OR_RETURN(std::vector<SegmentName> unread,

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -65,6 +66,8 @@ class AddedShards {
   std::shared_ptr<const View> view() const;
   const RecentIds& recent() const { return recent_; }
   const SegmentShelf& shelf() const { return shelf_; }
+  // It has all changes of attributes up to here, even while it is stuck on its additions.
+  uint64_t changes_read() const { return changes_read_; }
   size_t items() const;
   uint64_t bytes() const;
 
@@ -92,7 +95,10 @@ class AddedShards {
   absl::Status ReadCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // False if it belongs elsewhere, or is known to be in the catalog. Needs `advancing_`.
   bool MayBeAdded(int64_t id) const;
-  absl::StatusOr<pb::ItemSegment> Fetch(std::string_view run, const SegmentName& name) const;
+  absl::Status Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names,
+                     ItemLog::NamedVisitor visit) const;
+  // Whether a repair has brought back a part of the stream since the last call.
+  bool HasRegained(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListAllChanges(const pb::ItemStream& stream) const;
   absl::Status ReadChanges(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListUnread(const pb::ItemStream& stream)
@@ -122,6 +128,8 @@ class AddedShards {
   AttributeChanges changes_ ABSL_GUARDED_BY(advancing_){index().attributes()};
   SegmentName last_change_ ABSL_GUARDED_BY(advancing_);
   std::vector<Attached> attached_ ABSL_GUARDED_BY(advancing_);
+  std::map<std::string, uint32_t> regains_ ABSL_GUARDED_BY(advancing_);  // by run; see pb::ItemRepairs
+  std::atomic<uint64_t> changes_read_ = 0;
   std::atomic<size_t> changed_values_ = 0;
   RecentIds recent_;
 

@@ -36,7 +36,7 @@ pb::ItemLogHead WithoutNewestEntry(pb::ItemLogHead head) {
 
 ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
                            std::function<Takedowns()> takedowns, prometheus::Registry& registry,
-                           std::function<void(uint64_t)> on_read)
+                           OnRead on_read)
     : etcd_(etcd),
       log_(catalog),
       data_dir_(std::move(data_dir)),
@@ -88,13 +88,22 @@ absl::StatusOr<pb::ItemLogHead> ItemFollower::ReadHead() {
   const absl::StatusOr<Etcd::Result> found = etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout);
   ASSIGN_OR_RETURN(pb::ItemLogHead head,
                    ItemLog::ParseHead(found.ok() ? found->Find(ItemLog::kHeadKey) : std::nullopt));
-  if (!has_asked_store_.exchange(true) || !found.ok()) {
+  if (!found.ok()) {
+    const absl::StatusOr<pb::ItemLogHead> stored = log_.Confirm(KnownHead());
+    RETURN_IF_ERROR(Annotate(stored.status(), "cannot find the end of the item log"));
+    head = *stored;
+  } else if (!has_asked_store_) {
     const StoreDeadline deadline(kStoreTimeout);
     const absl::StatusOr<pb::ItemLogHead> stored = log_.Confirm(head);
-    if (!found.ok()) RETURN_IF_ERROR(Annotate(stored.status(), "cannot find the end of the item log"));
+    if (absl::IsDataLoss(stored.status())) return stored.status();
+    has_asked_store_ = true;
     head = stored.value_or(head);
   }
   Raise(std::move(head));
+  return KnownHead();
+}
+
+pb::ItemLogHead ItemFollower::KnownHead() const {
   const absl::MutexLock lock(mutex_);
   return head_;
 }
@@ -175,6 +184,8 @@ void ItemFollower::Follow(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       absl::Status status = FindHead();
       status.Update(Advance());
+      // An outage of the store shows by itself.
+      on_read_(ChangesRead(), absl::IsDataLoss(status) ? status : absl::OkStatus());
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
           << "cannot follow the item log: " << status.message();
       follower_wakeup_.Wait(stop, status.ok() ? kIdleInterval : kRetryInterval);
@@ -210,11 +221,14 @@ absl::Status ItemFollower::Advance() {
   pb::ItemLogHead head;
   absl::Status status;
   for (const auto& added : All(&head)) status.Update(added->Advance(head, takedowns_()));
-  uint64_t read = LastSegmentOf(StreamOf(head, "")).position;
-  for (const auto& added : All()) read = std::min(read, added->view()->position);
-  on_read_(read);
   merger_wakeup_.Notify();
   return status;
+}
+
+uint64_t ItemFollower::ChangesRead() const {
+  uint64_t read = LastSegmentOf(StreamOf(KnownHead(), "")).position;
+  for (const auto& added : All()) read = std::min(read, added->changes_read());
+  return read;
 }
 
 void ItemFollower::KeepMerging(const std::stop_token& stop) {

@@ -19,10 +19,12 @@ namespace genpin {
 // Thread-safe. What it is given must outlive it.
 class ItemFollower {
  public:
-  // `on_read` is told, again and again, up to where all shards have the changes of attributes.
+  // It is told, again and again, up to where all shards have the changes of attributes, and what part of the
+  // log is lost, if one stops them.
+  using OnRead = std::function<void(uint64_t, const absl::Status&)>;
   ItemFollower(
       Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls, std::function<Takedowns()> takedowns,
-      prometheus::Registry& registry, std::function<void(uint64_t)> on_read = [](uint64_t) {});
+      prometheus::Registry& registry, OnRead on_read = [](uint64_t, const absl::Status&) {});
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
   // as long as anyone holds them.
@@ -49,9 +51,11 @@ class ItemFollower {
   void Raise(pb::ItemLogHead head);
   void Hear(const EtcdMirror::News& news);
   absl::StatusOr<pb::ItemLogHead> ReadHead();
+  pb::ItemLogHead KnownHead() const;
   void Follow(const std::stop_token& stop);
   absl::Status FindHead();
   absl::Status Advance();
+  uint64_t ChangesRead() const;
   void KeepMerging(const std::stop_token& stop);
 
   Etcd& etcd_;
@@ -59,7 +63,7 @@ class ItemFollower {
   const Path data_dir_;
   const std::shared_ptr<SegmentReader> reader_;
   const std::function<Takedowns()> takedowns_;
-  const std::function<void(uint64_t)> on_read_;
+  const OnRead on_read_;
   prometheus::Gauge& position_;
   prometheus::Gauge& lag_;
   prometheus::Gauge& items_;

@@ -8,6 +8,7 @@
 #include "absl/log/log.h"
 #include "absl/strings/str_join.h"
 #include "base/sha256.h"
+#include "rollout/items/segment_chain.h"
 
 namespace genpin {
 namespace {
@@ -97,7 +98,7 @@ void SegmentShelf::Write(const SegmentName& name, const pb::ItemSegment& segment
 
 void SegmentShelf::DropPacked(std::span<const SegmentName> chain) const {
   for (const SegmentName& name : Names()) {
-    if (PackOver(chain, name) != nullptr) Remove(directory_ / name.ToString());
+    if (Superseding(chain, name) != nullptr) Remove(directory_ / name.ToString());
   }
 }
 

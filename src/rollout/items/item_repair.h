@@ -1,0 +1,26 @@
+// Lets readers of the item log pass what the store has lost.
+//
+// A repair deletes nothing. It records holes in the log, and a hole only permits a reader to pass: what can
+// be read there after all, is read. So a repair that was wrong about an object costs nothing.
+#pragma once
+
+#include <vector>
+
+#include "rollout/items/item_log.h"
+
+namespace genpin {
+
+struct StreamRepair {
+  bool changed = false;
+  bool regained = false;               // readers get something that they did not
+  std::vector<pb::ItemHole> given_up;  // by this repair; ascending
+  std::vector<pb::ItemHole> earlier;   // by earlier ones, and still lost
+};
+
+enum class OnLoss : uint8_t { kGiveUp, kFail };
+
+// Reads all of the stream, and records what it finds in the log.
+absl::StatusOr<StreamRepair> RepairStream(Etcd& etcd, const ItemLog& log, Environment& environment,
+                                          const pb::ItemStream& stream, OnLoss on_loss);
+
+}  // namespace genpin

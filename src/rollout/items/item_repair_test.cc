@@ -1,0 +1,304 @@
+#include "rollout/items/item_repair.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "absl/log/check.h"
+#include "rollout/items/item_client.h"
+#include "rollout/items/item_packer.h"
+#include "rollout/items/item_trimmer.h"
+#include "rollout/items/item_writer.h"
+#include "rollout/items/log_end.h"
+#include "rollout/items/test_items.h"
+#include "rollout/record/store/recoveries.h"
+#include "testing/memory_etcd.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Range = std::pair<int64_t, int64_t>;  // the first and the last
+
+std::vector<int64_t> Numbers(std::initializer_list<Range> ranges) {
+  std::vector<int64_t> numbers;
+  for (const auto& [first, last] : ranges) {
+    for (int64_t number = first; number <= last; ++number) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+// The leader takes a step whenever a client sleeps.
+class ItemRepairTest : public testing::Test, public Environment {
+ protected:
+  Instant Now() override { return now; }
+  uint64_t Random() override { return ++draws; }
+  void Sleep(Duration duration) override {
+    now += duration;
+    stepped = writer->Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }).status();
+  }
+
+  void Elect() { writer = std::make_unique<ItemWriter>(etcd, catalog, *this); }
+  absl::StatusOr<uint64_t> Append(const pb::ItemChange& change) {
+    return ItemClient(etcd, catalog, *this).Append(change, now + std::chrono::seconds(2));
+  }
+  void Add(Range range) {
+    for (const int64_t number : Numbers({range})) CHECK_OK(Append(NumberedChange("a", number)));
+  }
+  pb::ItemStream Stream() { return StreamOf(log.ReadHead(etcd).value(), "a"); }
+  absl::StatusOr<std::vector<int64_t>> Read() { return NumbersIn(log, Stream()); }
+  void Pack() { CHECK_OK(PackStream(log, Stream())); }
+  // As after six hours.
+  absl::Status Sweep() {
+    std::vector<KeptGeneration> kept(1);
+    kept[0].index.set_training_run("a");
+    return ItemTrimmer(etcd, catalog, *this, {}).Sweep([&] { return kept; });
+  }
+
+  std::string Key(uint64_t position, std::string_view kind = "") {
+    return store.List(absl::StrFormat("%s%s%010d", ItemLog::SegmentPrefix("a"), kind, position))->at(0).key;
+  }
+  std::string PackKey(uint64_t position) { return Key(position, SegmentName::kPack); }
+  static std::string EntryKey(uint64_t position) {
+    return StoreLayout::NumberedKey(ItemLog::kEntries, position);
+  }
+  void Lose(Range range) {
+    for (const int64_t position : Numbers({range})) CHECK_OK(store.Delete(Key(position)));
+  }
+  void LoseEntries(Range range) {
+    for (const int64_t position : Numbers({range})) CHECK_OK(store.Delete(EntryKey(position)));
+  }
+  // Returns what was there.
+  std::string Overwrite(const std::string& key, std::string_view content = "damaged") {
+    std::string before = store.Stored(key).value();
+    CHECK_OK(store.Delete(key));
+    CHECK_OK(store.Create(key, content));
+    return before;
+  }
+
+  absl::StatusOr<StreamRepair> TryToRepair(OnLoss on_loss = OnLoss::kGiveUp) {
+    return RepairStream(etcd, log, *this, Stream(), on_loss);
+  }
+  std::vector<Range> Repair() {
+    std::vector<Range> ranges;
+    for (const StreamRepair repair = TryToRepair().value(); const pb::ItemHole& hole : repair.given_up)
+      ranges.emplace_back(hole.after() + 1, hole.through());
+    return ranges;
+  }
+  void RepairAsVersion060(std::initializer_list<uint64_t> lost) {
+    pb::ItemChange change;
+    change.set_training_run("a");
+    change.mutable_lost()->Assign(lost.begin(), lost.end());
+    CHECK_OK(Append(change));
+  }
+
+  // Packs end at 40, 60 and 76, and their segments and entries are deleted.
+  void WriteThreePacks() {
+    for (const Range& range : {Range{1, 56}, {57, 76}, {77, 92}}) {
+      Add(range);
+      Pack();
+    }
+    CHECK_OK(Sweep());
+  }
+  // The store has a lost cluster's segments at 2 to 21. This one's at 11 to 13 are lost.
+  void LoseSomeBesideALostClustersLog() {
+    Add({1, 1});
+    Add({802, 821});
+    LoseEntries({2, 21});
+    etcd.Restore(0);
+    Add({2, 13});
+    const std::vector<SegmentName> own = RecentSegmentsOf(Stream());
+    for (const SegmentName& name : std::span(own).last(3))
+      CHECK_OK(store.Delete(ItemLog::SegmentPrefix("a") + name.ToString()));
+    Add({14, 40});
+  }
+
+  Instant now;
+  uint64_t draws = 0;
+  absl::Status stepped;
+  MemoryEtcd etcd;
+  UnsoundStore store;
+  StoreLayout catalog{store};
+  ItemLog log{catalog};
+  std::unique_ptr<ItemWriter> writer = std::make_unique<ItemWriter>(etcd, catalog, *this);
+};
+
+TEST_F(ItemRepairTest, ThePacksBeforeALostOneStay) {
+  WriteThreePacks();
+  CHECK_OK(store.Delete(PackKey(76)));
+  EXPECT_THAT(Repair(), ElementsAre(Range{61, 76}));
+  EXPECT_EQ(Read().value(), Numbers({{1, 60}, {77, 92}}));
+  EXPECT_FALSE(TryToRepair()->changed);
+}
+
+TEST_F(ItemRepairTest, WhatIsGivenUpIsPassedOverAndNothingElse) {
+  Add({1, 30});
+  for (const Range& range : {Range{1, 1}, {5, 6}, {30, 30}}) Lose(range);
+  Overwrite(Key(9));
+  EXPECT_THAT(Repair(), ElementsAre(Range{1, 1}, Range{5, 6}, Range{9, 9}, Range{30, 30}));
+  Add({31, 80});
+  Pack();
+  EXPECT_EQ(Sweep(), absl::OkStatus());
+  EXPECT_EQ(Read().value(), Numbers({{2, 4}, {7, 8}, {10, 29}, {31, 80}}));
+  EXPECT_THAT(Repair(), IsEmpty());
+}
+
+TEST_F(ItemRepairTest, BadRepliesCostNothing) {
+  WriteThreePacks();
+  for (const int replies : {1, 2}) {
+    for (const std::string& key : {PackKey(60), Key(80)}) store.SpoilReplies(key, replies);
+    EXPECT_EQ(Repair().empty(), replies == 1);
+    EXPECT_EQ(Read().value(), Numbers({{1, 92}}));
+  }
+}
+
+TEST_F(ItemRepairTest, APackAndItsSegmentsStandInForEachOther) {
+  Add({1, 50});
+  Pack();
+  Overwrite(PackKey(34));
+  EXPECT_TRUE(absl::IsDataLoss(Sweep()));
+  EXPECT_EQ(Read().value(), Numbers({{1, 50}}));
+  EXPECT_THAT(Repair(), IsEmpty());
+  Pack();
+  Overwrite(Key(1));
+  EXPECT_THAT(Repair(), IsEmpty());
+  EXPECT_EQ(Sweep(), absl::OkStatus());
+  EXPECT_EQ(Read().value(), Numbers({{1, 50}}));
+  EXPECT_EQ(log.ListStored("a")->size(), 17);
+}
+
+TEST_F(ItemRepairTest, ALaterLossBesideAHoleStopsReaders) {
+  Add({1, 28});
+  Lose({10, 10});
+  EXPECT_THAT(Repair(), ElementsAre(Range{10, 10}));
+  Lose({5, 9});
+  EXPECT_THAT(Read().status().message(), HasSubstr("position 9"));
+  EXPECT_THAT(Repair(), ElementsAre(Range{5, 9}));
+  EXPECT_EQ(Read().value(), Numbers({{1, 4}, {11, 28}}));
+}
+
+TEST_F(ItemRepairTest, WhatIsRestoredAfterARepairIsReadAgain) {
+  Add({1, 60});
+  const std::string backup = Overwrite(Key(20));
+  EXPECT_THAT(Repair(), ElementsAre(Range{20, 20}));
+  Pack();
+  CHECK_OK(Sweep());
+  Overwrite(Key(20), backup);
+  EXPECT_EQ(Read().value(), Numbers({{1, 60}}));
+  EXPECT_TRUE(TryToRepair()->regained);
+}
+
+TEST_F(ItemRepairTest, AReaderWithAllAtHandPassesAHoleWithoutTheStore) {
+  Add({1, 28});
+  Lose({10, 10});
+  Repair();
+  UnsoundStore empty;
+  const std::vector<SegmentName> names = log.ListStored("a").value();
+  EXPECT_EQ(ItemLog(StoreLayout(empty)).ListSegments(Stream(), 0, {.at_hand = names})->size(), 27);
+}
+
+TEST_F(ItemRepairTest, TheEntriesTellWhichChainWasCommitted) {
+  LoseSomeBesideALostClustersLog();
+  EXPECT_THAT(Repair(), ElementsAre(Range{11, 13}));
+  CHECK_OK(Sweep());
+  EXPECT_EQ(Read().value(), Numbers({{1, 10}, {14, 40}}));
+  Lose({7, 9});
+  EXPECT_THAT(Repair(), ElementsAre(Range{7, 9}));
+  EXPECT_EQ(Read().value(), Numbers({{1, 6}, {10, 10}, {14, 40}}));
+}
+
+TEST_F(ItemRepairTest, WithoutEntriesItDoesNotChooseBetweenTwoChains) {
+  LoseSomeBesideALostClustersLog();
+  LoseEntries({1, 39});
+  EXPECT_THAT(TryToRepair().status().message(), HasSubstr("whether this cluster wrote"));
+}
+
+TEST_F(ItemRepairTest, WhatAnEarlierReleaseGaveUpWronglyComesBack) {
+  WriteThreePacks();
+  CHECK_OK(store.Delete(PackKey(76)));
+  RepairAsVersion060({40, 60, 76, 80});
+  EXPECT_EQ(Read().value(), Numbers({{1, 60}, {77, 92}}));
+  CHECK_OK(TryToRepair(OnLoss::kFail));
+  CHECK_OK(store.Delete(PackKey(60)));
+  EXPECT_THAT(Read().status().message(), HasSubstr("position 60"));
+  EXPECT_THAT(TryToRepair(OnLoss::kFail).status().message(), HasSubstr("position 60"));
+}
+
+TEST_F(ItemRepairTest, ThatHoldsAlsoIfTheEarlierReleasePackedAcrossIt) {
+  Add({1, 60});
+  Pack();
+  SegmentName name = log.ListStored("a", SegmentName::kPack)->front();
+  pb::ItemSegment pack = log.ReadSegment("a", name).value();
+  pack.mutable_batches()->DeleteSubrange(23, 2);
+  name.digest = Sha256Of(pack.SerializeAsString());
+  CHECK_OK(store.Delete(PackKey(44)));
+  CHECK_OK(store.Create(ItemLog::SegmentPrefix("a") + name.ToString(), pack.SerializeAsString()));
+  Lose({25, 25});
+  RepairAsVersion060({25, 24});
+  EXPECT_TRUE(TryToRepair(OnLoss::kFail)->regained);
+  EXPECT_EQ(Read().value(), Numbers({{1, 24}, {26, 60}}));
+}
+
+TEST_F(ItemRepairTest, ADamagedLastEntryIsMadeAnewFromTheSegments) {
+  Add({1, 10});
+  Overwrite(EntryKey(9));
+  Overwrite(EntryKey(10));
+  etcd.Restore(0);
+  EXPECT_THAT(log.ReadHead(etcd).status().message(), HasSubstr(EntryKey(10)));
+  EXPECT_EQ(MendEnd(log, {})->rebuilt_after, 8);
+  Add({11, 11});
+  EXPECT_EQ(Read().value(), Numbers({{1, 11}}));
+}
+
+TEST_F(ItemRepairTest, ALogThatLacksEntriesDoesNotBeginAgain) {
+  Add({1, 10});
+  for (int64_t next = 11; const Range& lost : {Range{2, 2}, {1, 11}}) {
+    LoseEntries(lost);
+    etcd.Restore(0);
+    Add({next, next});
+    EXPECT_EQ(Read().value(), Numbers({{1, next++}}));
+  }
+}
+
+TEST_F(ItemRepairTest, NothingIsConfirmedIntoAStoreThatLacksTheHeadOrHasAnother) {
+  Add({1, 5});
+  for (const bool has_another : {false, true}) {
+    const pb::ItemLogHead head = ItemLog::ReadHint(etcd).value();
+    CHECK_OK(store.Delete(EntryKey(head.position())));
+    if (has_another) CHECK_OK(StoreEntry(log, head.position(), {}, {}));
+    Elect();
+    EXPECT_FALSE(Append(NumberedChange("b", 1)).ok());
+    EXPECT_THAT(stepped.message(), HasSubstr("Check --store"));
+    EXPECT_TRUE(MendEnd(log, head)->changed);
+    EXPECT_TRUE(Append(NumberedChange("b", 1)).ok());
+    EXPECT_EQ(Read().value(), Numbers({{1, 5}}));
+  }
+}
+
+TEST_F(ItemRepairTest, ALogThatIsBehindAGenerationSkipsAheadForEveryWriterAndReader) {
+  Add({1, 2});
+  const pb::ItemLogHead before = ItemLog::ReadHint(etcd).value();
+  pb::IndexDescription index = StoreCatalog(store, {});
+  index.set_position(100'000);
+  StoreManifest(catalog, index);
+  writer->StartAfter(BuiltPositions(catalog).ReadHighest().value());
+  Sleep({});
+  Elect();
+  EXPECT_EQ(Append(NumberedChange("a", 3)).value(), 100'001);
+  EXPECT_EQ(log.Confirm(before)->position(), 100'001);
+  EXPECT_EQ(Read().value(), Numbers({{1, 3}}));
+}
+
+TEST_F(ItemRepairTest, WhatAnEarlierReleaseConfirmedBehindAGenerationIsAppendedAgain) {
+  Add({1, 2});
+  CHECK_OK(NoteRecovery(catalog, 1));
+  Add({3, 40});
+  Pack();
+  writer->StartAfter(50);
+  Add({41, 41});
+  EXPECT_EQ(NumbersIn(log, Stream(), 50).value(), Numbers({{3, 41}}));
+}
+
+}  // namespace
+}  // namespace genpin

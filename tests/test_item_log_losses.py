@@ -1,0 +1,73 @@
+"""The item log in a store that has lost a part of it, is a copy, or was restored.
+
+stored/repaired-item-log.tar.xz is a store of 0.6.0. The items 1001 to 1043 were added at the positions 1 to 43,
+and the store lost position 25. That release's `items repair` then gave up the intact pack of 1 to 24 too.
+"""
+
+import shutil
+
+import numpy as np
+import pytest
+from test_stored_formats import STORED, unpack
+
+from harness import faults, program
+from harness.cluster import Cluster, local_cluster
+from harness.uploads import add_items, items_of, without
+
+PASSING = shutil.ignore_patterns(".*", "rosters", "sweeps", "room-check")
+
+
+@pytest.fixture(scope="module")
+def late(attributed):
+    return np.intersect1d(*(np.load(one.ids) for one in attributed))[:8]
+
+
+@pytest.fixture(scope="module")
+def catalog(attributed, late, tmp_path_factory):
+    return without(attributed[0], late, tmp_path_factory.mktemp("late") / "catalog")
+
+
+@pytest.fixture
+def add(attributed, late, tmp_path_factory):
+    return lambda cluster, row: add_items(
+        cluster, items_of(attributed[0], late[[row]], tmp_path_factory.mktemp("upload") / "items")
+    )
+
+
+def serves(cluster, item):
+    code, answer = cluster.query({"explain_item_id": int(item)})
+    return code == 200 and answer["explanation"]["reason"] != "UNKNOWN"
+
+
+def await_problem(cluster, words):
+    cluster.wait_for_status(words, lambda status: words in str(status["problems"]))
+
+
+def test_what_an_earlier_repair_gave_up_wrongly_is_served_again(tmp_path):
+    with local_cluster(unpack(STORED / "repaired-item-log.tar.xz", tmp_path), 2, 1) as cluster:
+        cluster.wait_until_ready()
+        _, answer = cluster.query({"item_ids": [1], "count": 500, "require_complete": True})
+        assert {int(item) for item in answer["itemIds"]} >= set(range(1001, 1044)) - {1025}
+        assert "has given up the additions to a at: 25." in cluster.run("items repair").stderr
+
+
+def test_a_damaged_last_entry_in_a_backup_is_named_and_mended(tmp_path, indexes, catalog, late, add):
+    with local_cluster(tmp_path / "lost", 1, 1, indexes=indexes) as lost:
+        lost.publish(catalog)
+        for row in range(3):
+            add(lost, row)
+    store = shutil.copytree(lost.directory / "store", tmp_path / "restored/store")
+    faults.flip_byte(store / "default/items/entries/0000000003")
+    restored = Cluster(store.parent, 1)
+    starting = program.start("cluster", "up", "--dir", restored.directory)
+    try:
+        program.wait_until(
+            lambda: "entries/0000000003" in restored.run("status", check=False).stdout, "the damage to show"
+        )
+        assert restored.query({"require_complete": True})[0] != 200
+        restored.run("items repair")
+        add(restored, 3)
+        program.wait_until(lambda: all(serves(restored, item) for item in late[:4]), "all additions")
+    finally:
+        program.finish(starting, check=False)
+        restored.down()
