@@ -14,6 +14,7 @@ class ScriptedGateway:
     def __init__(self, refuse=lambda request: None, host="127.0.0.1", port=0):
         self.refuse, self.seen, self.deadlines = refuse, [], []
         self.generation, self.takedown_version, self.current_ms = 7, 0, 4000  # None before 0.5
+        self.peers = set()
         self.amend = lambda request, response: None
         methods = {
             "GetCandidates": grpc.unary_unary_rpc_method_handler(
@@ -29,6 +30,7 @@ class ScriptedGateway:
         self.server.start()
 
     def answer(self, requests, context):
+        self.peers.add(context.peer())
         self.deadlines.append(context.time_remaining())
         batch = pb.ResponseBatch()
         for request in reversed(requests):

@@ -1,6 +1,7 @@
 """The Python client's retries and deadline rule, against scripted gateways."""
 
 import asyncio
+import itertools
 import random
 import subprocess
 import sys
@@ -114,11 +115,12 @@ def test_a_silent_gateway_gets_no_caller_until_it_has_answered_a_probe(gateway, 
 
     def callers():
         client.get(Request([1]))
-        return sum(len(request.item_ids) for request in silent.seen)
+        return sum(request.tag != _gateways.PROBE_TAG for request in silent.seen)
 
     try:
         wait_until(lambda: callers() and len(silent.seen) > 1, "a probe")
         assert callers() == 1
+        assert all(request.item_ids == [1] for request in silent.seen)  # A trial takes a probe for traffic.
     finally:
         wake.set()
     wait_until(lambda: callers() > 1, "the gateway to be used again")
@@ -152,6 +154,59 @@ def test_a_requests_own_demand_is_retried_and_benches_no_gateway(gateway, connec
     for _ in range(8):
         client.get(Request([2]))
     assert [sum(request.item_ids == [2] for request in server.seen) for server in servers] == [2] * 4
+
+
+def test_a_lost_gateway_hides_no_reason(gateway, connect):
+    dead = gateway()
+    dead.server.stop(None).wait()
+    client, request = connect(gateway(), gateway(), dead), Request([1], min_generation=8)
+    for _ in range(4):
+        with pytest.raises(Refused) as refused:
+            client.get(request)
+        assert refused.value.reason == client.get_many([request])[0].reason == "MIN_GENERATION"
+
+
+def test_a_retry_avoids_gateways_that_have_given_its_reason():
+    gateways = _gateways.Gateways(grpc, [f"127.0.0.1:{port}" for port in range(1, 7)], None)  # never called
+
+    def choose(reason):
+        with gateways.borrow([], reason) as chosen:
+            return chosen
+
+    for lacking in (unable := {choose("") for _ in range(3)}):
+        lacking.could_not_meet("MODEL")
+    assert unable.isdisjoint(choose("MODEL") for _ in range(12))
+
+
+def test_the_first_gateway_may_still_answer_once_a_second_is_asked(gateway, connect, monkeypatch):
+    monkeypatch.setattr(_exchange, "PATIENCE", 0.05)
+    arrivals, joined, done = itertools.count(), threading.Event(), threading.Event()
+
+    def answer_only_the_first(_):
+        if next(arrivals) > 0:
+            joined.set()
+            done.wait()
+        joined.wait()
+
+    client = connect(gateway(answer_only_the_first), gateway(answer_only_the_first))
+    try:
+        assert client.get(Request([1])).item_ids == [1]
+    finally:
+        joined.set()
+        done.set()
+
+
+def test_a_list_tells_how_fast_its_gateway_is(gateway, connect, monkeypatch):
+    times = []
+    monkeypatch.setattr(_gateways.Gateways, "took", lambda *told: times.append(told))
+    connect(gateway()).get_many([Request([1])] * 40)
+    assert len(times) == 1
+
+
+def test_a_connection_that_serves_nothing_is_replaced(gateway, connect):
+    server = gateway(lambda _: len(server.peers) == 1 and StatusCode.UNAVAILABLE)
+    client = connect(server)
+    wait_until(lambda: not isinstance(client.get_many([Request([1])])[0], Refused), "a new connection")
 
 
 def test_a_proxys_reset_is_retried_at_the_only_address(gateway, connect):
@@ -258,6 +313,17 @@ def test_an_answer_is_kept_no_longer_than_its_gateway_allows(gateway, connect):
     assert connect(server).get_many([Request([1])])[0].code == StatusCode.DEADLINE_EXCEEDED
 
 
+def test_a_request_of_iterators_is_the_same_each_time(gateway, connect):
+    server, history = gateway(), map(int, "12")
+    request = Request(history, iter([1, 2]), exclude_item_ids=history, features={"tags": iter([3])})
+    client = connect(server)
+    for _ in range(2):
+        client.get(request)
+        sent = server.seen[-1]
+        assert (sent.item_ids, sent.weights, sent.exclude_item_ids) == ([1, 2],) * 3
+        assert sent.features["tags"].ints == [3]
+
+
 def test_absent_lists_may_be_none(gateway, connect):
     assert connect(gateway()).get(Request([1], weights=None, exclude_item_ids=None)).item_ids == [1]
 
@@ -291,7 +357,7 @@ def test_a_request_that_is_refused_on_renewal_costs_no_other(gateway, connect, p
 
 
 def test_answers_that_were_read_before_a_pause_are_asked_for_again(gateway, connect, pause, monkeypatch):
-    server, receive = gateway(), _exchange.Exchange.receive_batch
+    server, receive = gateway(), _exchange.Exchange.hear
 
     def receive_and_sleep_through_a_cutover(exchange, batch):
         receive(exchange, batch)
@@ -299,7 +365,7 @@ def test_answers_that_were_read_before_a_pause_are_asked_for_again(gateway, conn
             server.generation = 8
             pause()
 
-    monkeypatch.setattr(_exchange.Exchange, "receive_batch", receive_and_sleep_through_a_cutover)
+    monkeypatch.setattr(_exchange.Exchange, "hear", receive_and_sleep_through_a_cutover)
     assert [each.generation for each in connect(server).get_many([Request([1])] * 10)] == [8] * 10
 
 
@@ -344,6 +410,9 @@ def test_numpy_booleans_are_integers(gateway, connect):
         *({"features": {"user": value}} for raw in RAW_BYTES for value in (raw, [raw])),
         {"weights": {1: 0.5, 2: 0.25}},
         {"weights": {0.5, 0.25}},
+        {"weights": np.array([1, 2], "m8[ns]")},
+        {"weights": list(np.array([1, 2], "m8[ns]"))},
+        {"features": {"now": np.datetime64(1, "ns")}},
         {"features": {"user": {1: 0.5}}},
     ],
 )

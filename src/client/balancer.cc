@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kShortestAvoidance = std::chrono::milliseconds(500);
 constexpr Duration kLongestAvoidance = std::chrono::seconds(8);
+constexpr Duration kReasonsKept = std::chrono::seconds(30);
 // About the time in which a gateway answers what it has admitted.
 constexpr Duration kFullFor = std::chrono::milliseconds(20);
 // A request that gave a gateway less than this to answer says nothing of the gateway.
@@ -59,14 +60,18 @@ void Balancer::Took(size_t index, Instant sent, Instant now) {
                                              : gateway.share.Answered(sent, now, *usual_);
 }
 
-size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
+size_t Balancer::Choose(std::span<const size_t> tried, Instant now, int reason) {
   const auto rank = [&](size_t index) {
     const Gateway& gateway = gateways_[index];
     const bool failed = now < gateway.avoid_until || gateway.avoid_for > Duration::zero();
     const bool hopeless = gateway.kind == Kind::kReserve ? gateway.silent : gateway.kind == Kind::kBehindName;
     const bool full = now < gateway.full_until;
-    return std::tuple(!gateway.listed(), failed && hopeless, std::ranges::count(tried, index), failed,
-                      gateway.kind == Kind::kReserve, full);
+    const auto unmet = gateway.last_unmet.find(reason);
+    const Instant last_unmet = unmet == gateway.last_unmet.end() ? Instant::min() : unmet->second;
+    // A caller who can act on a reason should not wait out a silent gateway for it.
+    const bool in_vain = failed && (hopeless || (reason != 0 && gateway.silent));
+    return std::tuple(!gateway.listed(), in_vain, std::ranges::count(tried, index), failed,
+                      gateway.kind == Kind::kReserve, std::max(last_unmet, now - kReasonsKept), full);
   };
   const auto all = std::views::iota(size_t{0}, gateways_.size());
   const auto lowest = rank(std::ranges::min(all, {}, rank));

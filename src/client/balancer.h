@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -28,8 +29,10 @@ class Balancer {
   // It is not chosen again. Once this has returned true, it has no requests left and its number is free.
   bool Remove(size_t gateway);
 
-  // The one that `tried` names least often.
-  size_t Choose(std::span<const size_t> tried, Instant now);
+  // The one that `tried` names least often. After a refusal with a `reason`, one that has not given it
+  // lately.
+  size_t Choose(std::span<const size_t> tried, Instant now, int reason = 0);
+  void CouldNotMeet(size_t gateway, int reason, Instant now) { gateways_[gateway].last_unmet[reason] = now; }
 
   // A gateway that failed or is far slower than most, and is due to be tested. No caller should wait for it.
   std::optional<size_t> ToProbe(Instant now) const;
@@ -60,6 +63,7 @@ class Balancer {
     PeerShare share;
     Instant silent_since;  // the sending of the first request to time out after that answer
     Instant full_until;
+    std::map<int, Instant> last_unmet;  // by reason
     Instant avoid_until;
     Duration avoid_for{};  // zero once it has answered
   };

@@ -91,6 +91,42 @@ TEST_P(ClientTest, ARequestsOwnDemandIsRetriedAndBenchesNoGateway) {
               testing::Each(3));
 }
 
+TEST_P(ClientTest, ALostGatewayHidesNoReason) {
+  second.Stop();
+  const auto client = Connect({first.grpc, second.grpc, second.grpc});
+  v1::CandidatesRequest request;
+  request.set_min_generation(TestGateway::kGeneration + 1);
+  for (int i = 0; i < 6; ++i) EXPECT_EQ(ReasonOf(client->Get(request).status()), v1::Refusal::MIN_GENERATION);
+}
+
+TEST_P(ClientTest, AConnectionThatServesNothingIsReplaced) {
+  first.refuse_with = StatusCode::kUnavailable;
+  second.Hold();
+  for (const TestGateway* gateway : {&first, &second}) {
+    const auto client = Connect({gateway->grpc});
+    EXPECT_TRUE(Eventually([&] { return !client->Get({}).ok() && gateway->connections > 1; }));
+  }
+  second.Release();
+}
+
+TEST_P(ClientTest, ALinkByNameLooksItUpAgain) {
+  const auto ignore = [](uint64_t, const auto&) {};
+  const auto link =
+      MakeGrpcLink({.name = HostPort::Parse(first.grpc).value()}, nullptr, GetParam(), {ignore, ignore});
+  EXPECT_TRUE(Eventually([&] {
+    link->Send({{.request = std::make_shared<std::string>(), .deadline = BootClock::now() + 1s}});
+    return first.connections > 1;
+  }));
+  link->Close();
+}
+
+TEST(Balancer, ARetryAvoidsThoseThatHaveGivenItsReason) {
+  Balancer balancer(6);
+  const Instant now = BootClock::now();
+  for (const size_t gateway : {0, 1, 2}) balancer.CouldNotMeet(gateway, v1::Refusal::MODEL, now);
+  for (int i = 0; i < 20; ++i) EXPECT_GT(balancer.Choose(std::array{size_t{0}}, now, v1::Refusal::MODEL), 2);
+}
+
 TEST_P(ClientTest, LosesNothingWhenAGatewayStops) {
   const auto client = Connect({first.grpc, second.grpc});
   std::atomic<bool> stopped = false;
@@ -177,11 +213,13 @@ TEST_P(ClientTest, RefusesAHugeRequestWithoutSendingIt) {
 
 TEST_P(ClientTest, RefusesARequestWithBrokenTextAlone) {
   const auto client = Connect({first.grpc});
-  std::vector<v1::CandidatesRequest> requests(4);
+  std::vector<v1::CandidatesRequest> requests(6);
   requests[0].set_model("caf\xc3");
   (*requests[1].mutable_features())["caf\xc3"].add_ints(1);
   (*requests[2].mutable_features())["place"].add_strings("caf\xc3");
   (*requests[3].mutable_features())["place"].add_strings("café");
+  requests[4].set_cluster_id("caf\xc3");
+  requests[5].add_query_vectors()->set_training_run("caf\xc3");
   std::vector<StatusCode> codes(requests.size());
   std::atomic<size_t> ended = 0;
   std::vector<ClientQuery> queries;
@@ -193,7 +231,7 @@ TEST_P(ClientTest, RefusesARequestWithBrokenTextAlone) {
   client->Send(std::move(queries));
   ASSERT_TRUE(Eventually([&] { return ended == codes.size(); }));
   constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
-  EXPECT_THAT(codes, ElementsAre(kInvalid, kInvalid, kInvalid, StatusCode::kOk));
+  EXPECT_THAT(codes, ElementsAre(kInvalid, kInvalid, kInvalid, StatusCode::kOk, kInvalid, kInvalid));
 }
 
 TEST_P(ClientTest, TrustsOnlyItsAuthorityAndTheNamedHost) {

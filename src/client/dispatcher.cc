@@ -29,24 +29,27 @@ Instant DeadlineOf(const v1::CandidatesRequest& request, Instant now) {
   return now + (timeout.count() == 0 ? kLongestTimeout : std::min(timeout, kLongestTimeout));
 }
 
-// Overload is not among these: sending again would feed it.
-bool MayRetry(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsUnknown(status) ||
-         absl::IsInternal(status);
-}
-
 // A gateway cannot read a message with such a string, and would end the stream for the other requests too.
-bool HasBrokenText(const v1::CandidatesRequest& request) {
-  const auto broken = [](const std::string& text) { return ValidUtf8(text) != text; };
-  const auto in_condition = [&](const v1::Condition& condition) {
-    return broken(condition.attribute()) || std::ranges::any_of(condition.any_of(), broken) ||
-           std::ranges::any_of(condition.none_of(), broken);
-  };
-  return broken(request.model()) || std::ranges::any_of(request.filter(), in_condition) ||
-         (request.has_cap() && broken(request.cap().attribute())) ||
-         std::ranges::any_of(request.features(), [&](const auto& feature) {
-           return broken(feature.first) || std::ranges::any_of(feature.second.strings(), broken);
-         });
+bool HasBrokenText(const google::protobuf::Message& message) {
+  using Field = google::protobuf::FieldDescriptor;
+  const google::protobuf::Reflection& of = *message.GetReflection();
+  std::vector<const Field*> fields;
+  of.ListFields(message, &fields);
+  for (const Field* field : fields) {
+    if (field->type() != Field::TYPE_STRING && field->type() != Field::TYPE_MESSAGE) continue;
+    const bool list = field->is_repeated();
+    for (int i = 0; i < (list ? of.FieldSize(message, field) : 1); ++i) {
+      if (field->type() == Field::TYPE_STRING) {
+        const std::string text =
+            list ? of.GetRepeatedString(message, field, i) : of.GetString(message, field);
+        if (ValidUtf8(text) != text) return true;
+      } else if (HasBrokenText(list ? of.GetRepeatedMessage(message, field, i)
+                                    : of.GetMessage(message, field))) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 absl::Status Closed() { return absl::CancelledError("the client was closed"); }
@@ -207,9 +210,7 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
 
 absl::Status Dispatcher::CheckRoomFor(const Attempt& attempt) const {
   if (closing_) return Closed();
-  if (attempt.request == nullptr)
-    return absl::InvalidArgumentError(
-        "a string in the model, the features, the filter or the cap is not UTF-8");
+  if (attempt.request == nullptr) return absl::InvalidArgumentError("a string in the request is not UTF-8");
   if (attempt.request->size() > kMaxRequestBytes)
     return absl::InvalidArgumentError("the request is over 4 MB");
   if (flights_.size() >= kMaxFlights) return absl::ResourceExhaustedError("too many requests in flight");
@@ -267,7 +268,11 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
   std::optional<Flight> flight = Take(tag);
   if (!flight) return;
   const size_t gateway = flight->tried.back();
-  if (MayRetry(status) && !HasReason(status)) {
+  if (HasReason(status)) {
+    flight->unmet = status;
+    balancer_.CouldNotMeet(gateway, ReasonOf(status), now);
+  }
+  if (IsGatewaysFault(status)) {
     balancer_.Failed(gateway, now);
     failed_ = true;
   } else if (absl::IsDeadlineExceeded(status)) {
@@ -279,14 +284,16 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
   }
 
   if (MayRetry(status) && now < flight->attempt.deadline && flight->tried.size() < kMaxAttempts) {
-    const size_t next = balancer_.Choose(flight->tried, now);
+    const size_t next = balancer_.Choose(flight->tried, now, ReasonOf(flight->unmet));
     Attempt attempt = Launch(*std::move(flight), next, now);
     const std::shared_ptr<Link> link = gateways_[next].link;
     lock.Release();
     return link->Send({std::move(attempt)});
   }
   lock.Release();
-  flight->done({.status = status, .gateway = flight->name, .received = absl::Now()});
+  const bool says_less = !flight->unmet.ok() && (IsGatewaysFault(status) || absl::IsDeadlineExceeded(status));
+  flight->done(
+      {.status = says_less ? flight->unmet : status, .gateway = flight->name, .received = absl::Now()});
 }
 
 void Dispatcher::ExpireFlights() {
@@ -307,6 +314,7 @@ void Dispatcher::ExpireFlights() {
 }
 
 absl::Status Dispatcher::TimedOut(const Flight& flight) const {
+  if (!flight.unmet.ok()) return flight.unmet;
   return absl::DeadlineExceededError(
       absl::StrCat("no answer from ", names_[flight.name].ToString(), " before the deadline"));
 }

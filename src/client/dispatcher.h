@@ -39,6 +39,7 @@ class Dispatcher final : public Client {
     Instant sent;
     absl::InlinedVector<size_t, 3> tried;  // gateways; the last one has the attempt
     size_t name = 0;                       // of that one
+    absl::Status unmet;                    // the last refusal that had a reason
   };
 
   struct Gateway {

@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "io/grpc/client_connection.h"
 #include "io/net/event_loop.h"
+#include "io/net/timer.h"
 
 namespace genpin {
 namespace {
@@ -13,6 +14,13 @@ constexpr size_t kMessageBytes = size_t{1} << 20;
 constexpr size_t kMessageRequests = 256;  // a gateway serves a larger batch behind other requests
 // HTTP/2 sends all waiting headers before any data, so of many more calls none would arrive whole in time.
 constexpr size_t kMostUnwrittenCalls = 256;
+
+// A balancer sends only new connections elsewhere, so one that has served nothing for so long is replaced.
+constexpr Duration kLongestInVain = std::chrono::seconds(3);
+// So is one that was dialled by name, at this age, since its gateway may have left the name.
+constexpr Duration kLifeOfALookUp = std::chrono::seconds(5);
+// Every request on a replaced connection has ended by then.
+constexpr Duration kLastCalls = std::chrono::seconds(2);
 
 // The newest attempts leave first, so that a backlog delays only itself. This bounds it.
 void DropExpired(std::deque<Attempt>& unsent) {
@@ -124,12 +132,13 @@ class GrpcLink final : public Link {
       : gateway_(std::move(gateway)),
         tls_(std::move(tls)),
         transport_(transport),
-        reports_(std::move(reports)) {
+        reports_(Watched(std::move(reports))) {
     if (!gateway_.address.empty()) loop_.Post([this] { Connect(); });
   }
 
   void Send(std::vector<Attempt> attempts) override {
     loop_.Post([this, attempts = std::move(attempts)]() mutable {
+      RetireIfStale();
       if (transport_ == ClientOptions::Transport::kStream) return SendOnStream(std::move(attempts));
       std::ranges::move(attempts, std::back_inserter(unsent_));
       BeginCalls();
@@ -139,11 +148,37 @@ class GrpcLink final : public Link {
   void Close() override { loop_.Stop(); }
 
  private:
+  LinkReports Watched(LinkReports reports) {
+    return {.answered =
+                [this, report = std::move(reports.answered)](uint64_t tag, v1::CandidatesResponse& response) {
+                  in_vain_since_.reset();
+                  report(tag, response);
+                },
+            .failed =
+                [this, report = std::move(reports.failed)](uint64_t tag, const absl::Status& why) {
+                  if (!IsGatewaysFault(why) && !absl::IsDeadlineExceeded(why)) in_vain_since_.reset();
+                  report(tag, why);
+                }};
+  }
+
+  void RetireIfStale() {
+    const Instant now = BootClock::now();
+    const bool stale = now > in_vain_since_.value_or(now) + kLongestInVain ||
+                       (gateway_.address.empty() && now > dialled_ + kLifeOfALookUp);
+    if (stale && connection_) {
+      RunAfter(loop_.io(), kLastCalls, [old = std::exchange(connection_, nullptr)] {
+        old->Close(absl::UnavailableError("the connection was replaced"));
+      });
+    }
+    if (stale || !in_vain_since_) in_vain_since_ = now;
+  }
+
   // A connection that is replaced lives on until its calls have ended.
   void Connect() {
     if (connection_ && connection_->TakesCalls()) return;
     connection_ = rpc::ClientConnection::Open(loop_.io(), gateway_.name, tls_, Dialing::kNamedHost, dials_++,
                                               gateway_.address);
+    dialled_ = BootClock::now();
     stream_call_.reset();
   }
 
@@ -181,6 +216,8 @@ class GrpcLink final : public Link {
   size_t unwritten_ = 0;
   int32_t stream_ = 0;
   size_t dials_ = 0;
+  Instant dialled_;
+  std::optional<Instant> in_vain_since_;  // the first send after the last sound reply
 };
 
 }  // namespace

@@ -20,6 +20,14 @@ struct Endpoint {
   HostPort Dialled() const { return {address.empty() ? name.host : address, name.port}; }
 };
 
+// Overload is not among these: sending again would feed it.
+inline bool MayRetry(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsUnknown(status) ||
+         absl::IsInternal(status);
+}
+
+inline bool IsGatewaysFault(const absl::Status& status) { return MayRetry(status) && !HasReason(status); }
+
 // A link calls these from any thread, holding none of its locks. Unknown tags are ignored.
 struct LinkReports {
   std::function<void(uint64_t tag, v1::CandidatesResponse&)> answered;

@@ -1,14 +1,41 @@
 """The asyncio client."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import ExitStack, suppress
+from typing import Any
 
 import grpc
 
 from genpin._answer_list import AnswerList
 from genpin._client_base import ClientBase
-from genpin._exchange import Exchange, prepare
+from genpin._exchange import Attempt, Exchange, News, prepare
 from genpin._messages import Candidates, Refused, Request
+
+
+async def _unary(attempt: Attempt) -> AsyncIterator[Any]:
+    yield await attempt.gateway.unary(attempt.requests[0], timeout=attempt.seconds)
+
+
+async def _carry_out(exchange: Exchange, call: Callable[[Attempt], Any]) -> None:
+    news = asyncio.Queue[News]()
+
+    async def make(attempt: Attempt) -> None:
+        end = None
+        try:
+            async for message in call(attempt):
+                news.put_nowait((attempt, message))
+        except Exception as error:
+            end = error
+        finally:
+            news.put_nowait((attempt, end))
+
+    with exchange, ExitStack() as tasks:
+        while not exchange.is_over():
+            if attempt := exchange.due_attempt():
+                tasks.callback(asyncio.create_task(make(attempt)).cancel)
+            with suppress(asyncio.TimeoutError):
+                exchange.hear(await asyncio.wait_for(news.get(), exchange.patience()))
 
 
 class AsyncClient(ClientBase):
@@ -19,23 +46,14 @@ class AsyncClient(ClientBase):
     async def get(self, request: Request) -> Candidates:
         """Answers one request, or raises Refused."""
         exchange = Exchange(self._gateways, [prepare(request)], self._timeout)
-        for gateway, seconds in exchange.attempts():
-            try:
-                exchange.receive(await gateway.unary(exchange.only_request(), timeout=seconds))
-            except grpc.RpcError as error:
-                exchange.fail(error)
+        await _carry_out(exchange, _unary)
         return exchange.only_answer()
 
     async def get_many(self, requests: Iterable[Request]) -> list[Candidates | Refused]:
         """Answers in order, over the stream. Every answer is current when the list is returned."""
         answers = AnswerList(self._gateways, self._timeout)
         for exchange in answers.exchanges(requests):
-            for gateway, seconds in exchange.attempts():
-                try:
-                    async for batch in gateway.stream(iter(exchange.batches()), timeout=seconds):
-                        exchange.receive_batch(batch)
-                except grpc.RpcError as error:
-                    exchange.fail(error)
+            await _carry_out(exchange, Attempt.stream)
         return answers.outcomes()
 
     async def close(self) -> None:

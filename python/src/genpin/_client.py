@@ -1,13 +1,46 @@
 """The blocking client."""
 
-from collections.abc import Iterable
+import queue
+import threading
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import Any
 
 import grpc
 
 from genpin._answer_list import AnswerList
 from genpin._client_base import ClientBase
-from genpin._exchange import Exchange, prepare
+from genpin._exchange import Attempt, Exchange, News, prepare
 from genpin._messages import Candidates, Refused, Request
+
+
+def _unary(attempt: Attempt) -> Any:
+    return [attempt.gateway.unary(attempt.requests[0], timeout=attempt.seconds)]
+
+
+def _carry_out(exchange: Exchange, call: Callable[[Attempt], Any]) -> None:
+    news = queue.SimpleQueue[News]()
+
+    def make(attempt: Attempt) -> None:
+        try:
+            for message in call(attempt):
+                news.put((attempt, message))
+            news.put((attempt, None))
+        except Exception as error:
+            news.put((attempt, error))
+
+    def start(attempt: Attempt) -> None:
+        if attempt.may_be_joined:
+            with suppress(RuntimeError):  # There is no thread to be had.
+                return threading.Thread(target=make, args=[attempt]).start()
+        return make(attempt)
+
+    with exchange:
+        while not exchange.is_over():
+            if attempt := exchange.due_attempt():
+                start(attempt)
+            with suppress(queue.Empty):
+                exchange.hear(news.get(timeout=exchange.patience()))
 
 
 class Client(ClientBase):
@@ -18,23 +51,14 @@ class Client(ClientBase):
     def get(self, request: Request) -> Candidates:
         """Answers one request, or raises Refused."""
         exchange = Exchange(self._gateways, [prepare(request)], self._timeout)
-        for gateway, seconds in exchange.attempts():
-            try:
-                exchange.receive(gateway.unary(exchange.only_request(), timeout=seconds))
-            except grpc.RpcError as error:
-                exchange.fail(error)
+        _carry_out(exchange, _unary)
         return exchange.only_answer()
 
     def get_many(self, requests: Iterable[Request]) -> list[Candidates | Refused]:
         """Answers in order, over the stream. Every answer is current when the list is returned."""
         answers = AnswerList(self._gateways, self._timeout)
         for exchange in answers.exchanges(requests):
-            for gateway, seconds in exchange.attempts():
-                try:
-                    for batch in gateway.stream(iter(exchange.batches()), timeout=seconds):
-                        exchange.receive_batch(batch)
-                except grpc.RpcError as error:
-                    exchange.fail(error)
+            _carry_out(exchange, Attempt.stream)
         return answers.outcomes()
 
     def close(self) -> None:

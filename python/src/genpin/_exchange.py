@@ -1,12 +1,13 @@
-"""Deadlines and retries for a group of requests. No I/O, so both clients share it."""
+"""Deadlines and retries for a group of requests. It never waits, so both clients share it."""
 
 import time
-from collections.abc import Iterator
-from typing import NamedTuple
+from contextlib import ExitStack
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import grpc
 
-from genpin._gateways import GATEWAY_FAULTS, Gateway, Gateways
+from genpin._gateways import GATEWAY_FAULTS, Gateway, Gateways, is_gateways_fault
 from genpin._messages import (
     Candidates,
     Outcome,
@@ -24,7 +25,7 @@ from genpin.v1 import candidates_pb2 as pb
 # never receives a retired generation.
 MAX_TIMEOUT = 1.0
 MAX_ATTEMPTS = 3
-PATIENCE = 0.5  # seconds after which a silent gateway is given up for another
+PATIENCE = 0.5  # seconds after which a silent gateway is joined by another
 REQUESTS_PER_MESSAGE = 16
 MESSAGE_BYTES = 4_000_000  # One over gRPC's 4 MiB would end the stream for the other requests too.
 
@@ -78,13 +79,45 @@ def prepare(request: Request) -> Prepared:
     return message
 
 
+@dataclass(eq=False)
+class Attempt:
+    """One call to one gateway."""
+
+    gateway: Gateway
+    requests: list[pb.CandidatesRequest]
+    began: float
+    seconds: float  # to allow
+    may_be_joined: bool  # by another attempt, before it ends
+    has_answered: bool = False
+
+    def stream(self) -> Any:
+        return self.gateway.stream(iter(self._batches()), timeout=self.seconds)
+
+    def _batches(self) -> list[pb.RequestBatch]:
+        batches: list[pb.RequestBatch] = []
+        room = 0
+        for message in self.requests:
+            size = message.ByteSize()
+            if size > room or len(batches[-1].requests) == REQUESTS_PER_MESSAGE:
+                batches.append(pb.RequestBatch())
+                room = MESSAGE_BYTES
+            batches[-1].requests.append(message)
+            room -= size
+        return batches
+
+
+# What a call yields. An error or None is its end.
+News = tuple[Attempt, pb.CandidatesResponse | pb.ResponseBatch | Exception | None]
+
+
 class Exchange:
-    """For each of `attempts()`, send the pending requests and report what comes back."""
+    """Within `with`, and until it `is_over`: start each `due_attempt`, and let it `hear` what comes back."""
 
     def __init__(self, gateways: Gateways, requests: list[Prepared], timeout: float) -> None:
-        self._gateways = gateways
+        self._gateways, self._borrowed = gateways, ExitStack()
         self._tried: list[Gateway] = []
-        self._has_answered = False  # the last of them
+        self._open: list[Attempt] = []
+        self._reason = ""  # the last that a gateway gave
         self._pending = {tag: each for tag, each in enumerate(requests) if not isinstance(each, Refused)}
         for tag, message in self._pending.items():
             message.tag = tag
@@ -96,65 +129,87 @@ class Exchange:
         self._began = now()
         self._deadline = self._began + timeout
 
-    def attempts(self) -> Iterator[tuple[Gateway, float]]:
-        """Yields where to send, and the seconds to allow."""
-        while self._pending and len(self._tried) < MAX_ATTEMPTS and (left := self._deadline - now()) > 0:
-            with self._gateways.borrow(self._tried) as gateway:
-                self._tried.append(gateway)
-                self._has_answered = False
-                has_fallback = len(self._tried) < MAX_ATTEMPTS and self._gateways.has_several()
-                yield gateway, min(left, PATIENCE) if has_fallback else left
+    def __enter__(self) -> None:
+        pass
 
-    def batches(self) -> list[pb.RequestBatch]:
-        batches: list[pb.RequestBatch] = []
-        room = 0
-        for message in self._pending.values():
-            size = message.ByteSize()
-            if size > room or len(batches[-1].requests) == REQUESTS_PER_MESSAGE:
-                batches.append(pb.RequestBatch())
-                room = MESSAGE_BYTES
-            batches[-1].requests.append(message)
-            room -= size
-        return batches
+    def __exit__(self, *_: object) -> None:
+        for attempt in self._open:
+            if not attempt.has_answered and now() > attempt.began + PATIENCE:
+                self._gateways.failed(attempt.gateway, silent=True)
+        self._borrowed.close()
 
-    def only_request(self) -> pb.CandidatesRequest:
-        return self._pending[0]
+    def is_over(self) -> bool:
+        if self._pending:
+            return not self._open and not self._may_try()
+        return not any(attempt.has_answered for attempt in self._open)  # Those end without being cancelled.
+
+    def patience(self) -> float | None:
+        """For how long to wait for news. None means until some comes."""
+        if not self._open:
+            return 0
+        latest = self._open[-1]
+        return max(0, latest.began + PATIENCE - now()) if latest.may_be_joined and self._may_try() else None
+
+    def due_attempt(self) -> Attempt | None:
+        if self.patience() != 0 or not self._may_try():
+            return None
+        requests, began = list(self._pending.values()), now()
+        gateway = self._borrowed.enter_context(self._gateways.borrow(self._tried, self._reason, requests[0]))
+        self._tried.append(gateway)
+        left = self._deadline - began
+        may_be_joined = left > PATIENCE and self._may_try() and self._gateways.has_several()
+        self._open.append(Attempt(gateway, requests, began, left, may_be_joined))
+        return self._open[-1]
+
+    def hear(self, news: News) -> None:
+        attempt, told = news
+        if isinstance(told, pb.CandidatesResponse):
+            self._receive(attempt, told)
+        elif isinstance(told, pb.ResponseBatch):
+            for response in told.responses:
+                self._receive(attempt, response)
+            for refusal in told.refusals:
+                self._refuse(attempt, [refusal.tag], decode_refusal(refusal))
+        else:
+            self._open.remove(attempt)
+            if isinstance(told, grpc.RpcError):
+                self._refuse(attempt, list(self._pending), decode_error(told))
+            elif told:
+                raise told
 
     def only_answer(self) -> Candidates:
         if isinstance(self.outcomes[0], Refused):
             raise self.outcomes[0]
         return self.outcomes[0]
 
-    def receive(self, response: pb.CandidatesResponse) -> None:
+    def _may_try(self) -> bool:
+        return len(self._tried) < MAX_ATTEMPTS and now() < self._deadline
+
+    def _receive(self, attempt: Attempt, response: pb.CandidatesResponse) -> None:
         request = self._pending.get(response.tag)
         if request is not None and (refusal := ignored_field(request, response)):
-            self._refuse([response.tag], refusal)
+            self._refuse(attempt, [response.tag], refusal)
         answer = decode(response)
         # gRPC checked the deadline too, but this process may have been paused since.
         if now() <= self._deadline and self._pending.pop(response.tag, None) is not None:
             self.outcomes[response.tag] = answer
             self.currencies[response.tag] = _currency_of(response, self._began)
-            self._tried[-1].rest_until = 0
-            self._has_answered = True
-            if len(self.outcomes) == len(self._tried) == 1:
-                self._gateways.took(self._tried[0], now() - self._began)
+            attempt.gateway.proved_sound()
+            if not attempt.has_answered:
+                self._gateways.took(attempt.gateway, now() - attempt.began)
+            attempt.has_answered = True
 
-    def receive_batch(self, batch: pb.ResponseBatch) -> None:
-        for response in batch.responses:
-            self.receive(response)
-        for refusal in batch.refusals:
-            self._refuse([refusal.tag], decode_refusal(refusal))
-
-    def fail(self, error: grpc.RpcError) -> None:
-        """The call as a whole ended in `error`."""
-        self._refuse(list(self._pending), decode_error(error))
-
-    def _refuse(self, tags: list[int], refusal: Refused) -> None:
+    def _refuse(self, attempt: Attempt, tags: list[int], refusal: Refused) -> None:
         late = refusal.code == grpc.StatusCode.DEADLINE_EXCEEDED
         # One that has answered some of the requests was busy, and not silent.
-        if refusal.code in GATEWAY_FAULTS and not refusal.reason and not (late and self._has_answered):
-            self._gateways.failed(self._tried[-1], silent=late)
+        if is_gateways_fault(refusal) and not (late and attempt.has_answered):
+            self._gateways.failed(attempt.gateway, silent=late)
+        if refusal.reason:
+            self._reason = refusal.reason
+            attempt.gateway.could_not_meet(refusal.reason)
         for tag in tags & self._pending.keys():
-            self.outcomes[tag] = refusal
+            # A caller can act on a reason, so another gateway's fault must not hide it.
+            if not (is_gateways_fault(refusal) and getattr(self.outcomes[tag], "reason", "")):
+                self.outcomes[tag] = refusal
             if refusal.code not in GATEWAY_FAULTS:
                 del self._pending[tag]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import importlib
+import math
 import sys
 import threading
 import time
@@ -15,7 +16,7 @@ from typing import Any
 import grpc
 
 from genpin import _forks
-from genpin._messages import Refused
+from genpin._messages import Refused, decode_error
 from genpin._names import Names
 from genpin._shares import Share, UsualLatency, next_in_turn
 from genpin._tls_files import TlsFiles
@@ -23,6 +24,10 @@ from genpin.v1 import candidates_pb2 as pb
 
 REST_SECONDS = 2.0  # between tests of a gateway that failed
 REFRESH_SECONDS = 1.0
+# A balancer sends only new connections elsewhere, so one that has served nothing for so long is replaced.
+LONGEST_IN_VAIN = 3.0
+REASONS_KEPT_SECONDS = 30.0
+PROBE_TAG = 2**64 - 1
 
 # The last two are what gRPC makes of a proxy's reset or error page.
 # RESOURCE_EXHAUSTED is absent: a retry would feed the overload.
@@ -36,6 +41,7 @@ GATEWAY_FAULTS = {
 
 CHANNEL_OPTIONS = {
     "grpc.lb_policy_name": "round_robin",
+    "grpc.use_local_subchannel_pool": 1,  # Else a new channel would share the old one's connection.
     "grpc.dns_min_time_between_resolutions_ms": 1000,
     "grpc.max_receive_message_length": 64 << 20,
     "grpc.initial_reconnect_backoff_ms": 100,
@@ -57,6 +63,10 @@ def _adapt_to_gevent() -> None:
     """gRPC sends a stream from a thread. Under gevent that is a greenlet, which runs only if gRPC yields."""
     if (monkey := sys.modules.get("gevent.monkey")) and monkey.is_module_patched("threading"):
         importlib.import_module("grpc.experimental.gevent").init_gevent()
+
+
+def is_gateways_fault(refusal: Refused) -> bool:
+    return refusal.code in GATEWAY_FAULTS and not refusal.reason
 
 
 def split_addresses(addresses: str | Sequence[str], role: str) -> list[str]:
@@ -102,37 +112,48 @@ class Gateway:
         )
         self.reserve, self.has_reserve = reserve, address is not None
         self.rest_until = 0.0  # 0 while it is answering
+        self.failing_since = math.inf
+        self._last_unmet: dict[str, float] = {}  # by reason
         self.silent = False  # when it last failed
         self.share = Share()
         self._blocking = api is grpc
         self._background: Any = None  # kept, or it would be cancelled
 
-    def rank(self, tried: Sequence["Gateway"]) -> tuple[bool, int, bool, bool]:
+    def rank(self, tried: Sequence["Gateway"], reason: str) -> tuple[bool, int, bool, bool, float]:
         """The lowest is chosen. A reserve that failed aloud dials anew, so it beats a failed address."""
         resting = self.rest_until > 0
-        return (
-            resting and (self.silent if self.reserve else self.has_reserve),
-            tried.count(self),
-            resting,
-            self.reserve,
-        )
+        # A caller who can act on a reason should not wait out a silent gateway for it.
+        hopeless = self.has_reserve or (self.silent and (self.reserve or reason != ""))
+        unmet = self._last_unmet.get(reason, 0.0)
+        is_recent = unmet and unmet > time.monotonic() - REASONS_KEPT_SECONDS
+        return resting and hopeless, tried.count(self), resting, self.reserve, unmet if is_recent else 0
 
     def rest(self) -> None:
+        self.failing_since = min(self.failing_since, time.monotonic())
         self.rest_until = time.monotonic() + REST_SECONDS
 
-    def probe(self) -> None:
-        """It may still be silent, so no caller waits for this."""
+    def proved_sound(self) -> None:
+        self.rest_until, self.failing_since = 0, math.inf
+
+    def could_not_meet(self, reason: str) -> None:
+        self._last_unmet[reason] = time.monotonic()
+
+    def probe(self, request: pb.CandidatesRequest) -> None:
+        """It may still be silent, so no caller waits for this. A trial takes it for traffic, so it is a caller's."""
         self.rest()
+        probe = pb.CandidatesRequest()
+        probe.CopyFrom(request)
+        probe.tag = PROBE_TAG
         send = self.unary.future if self._blocking else self.unary
-        call = send(pb.CandidatesRequest(count=1), timeout=REFRESH_SECONDS)
+        call = send(probe, timeout=REFRESH_SECONDS)
         self._background = call if self._blocking else asyncio.ensure_future(call)
         self._background.add_done_callback(self._on_probed)
 
     def _on_probed(self, call: Any) -> None:
-        if not call.cancelled() and (
-            call.exception() is None or call.exception().code() not in GATEWAY_FAULTS
+        if not call.cancelled() and not (
+            call.exception() and is_gateways_fault(decode_error(call.exception()))
         ):
-            self.rest_until = 0
+            self.proved_sound()
 
     def close_soon(self) -> None:
         closing = self.channel.close()
@@ -162,8 +183,13 @@ class Gateways:
         return bool(self._calls)
 
     @contextlib.contextmanager
-    def borrow(self, tried: Sequence[Gateway]) -> Iterator[Gateway]:
-        """Chooses the gateway for a call, and keeps its channel open meanwhile."""
+    def borrow(
+        self, tried: Sequence[Gateway], reason: str = "", request: pb.CandidatesRequest | None = None
+    ) -> Iterator[Gateway]:
+        """Chooses the gateway for a call, and keeps its channel open meanwhile.
+
+        `reason` is that of the call's last refusal. Gateways that have rested are tested with `request`.
+        """
         _forks.claim_grpc()
         with self._lock:
             if self._closed:
@@ -173,7 +199,10 @@ class Gateways:
                 or time.monotonic() > self._refreshed + REFRESH_SECONDS
             ):
                 self._refresh()
-            ranks = {each: each.rank(tried) for each in self._current.values()}
+            for gateway in self._current.values():
+                if request is not None and 0 < gateway.rest_until < time.monotonic():
+                    gateway.probe(request)
+            ranks = {each: each.rank(tried, reason) for each in self._current.values()}
             lowest = min(ranks.values())
             best = [each for each, rank in ranks.items() if rank == lowest]
             turn = next_in_turn([each.share for each in best], time.monotonic())
@@ -204,15 +233,24 @@ class Gateways:
         return [gateway.channel for gateway in gateways]
 
     def _refresh(self) -> None:
-        """Follows the names and the TLS files, and tests the gateways that have rested."""
+        """Follows the names and the TLS files, and dials anew where calls keep failing."""
         self._refreshed = now = time.monotonic()
         self._names.start()
         kept = {} if self._tls and self._tls.reread() else self._current
         pems = self._tls.pems if self._tls else []
         self._named = named = self._names.addresses
+
+        def gateway_for(target: str, address: str | None) -> Gateway:
+            old = kept.get((target, address))
+            if old and now < old.failing_since + LONGEST_IN_VAIN:
+                return old
+            new = Gateway(self._api, target, address, pems, reserve=target in named and not address)
+            if old:
+                new.rest_until, new.silent = now, old.silent
+            return new
+
         current = {
-            (target, address): kept.get((target, address))
-            or Gateway(self._api, target, address, pems, reserve=target in named and not address)
+            (target, address): gateway_for(target, address)
             for target in self._targets
             for address in (None, *named.get(target, ()))
         }
@@ -221,6 +259,3 @@ class Gateways:
         for gateway in [each for each in self._leaving if each not in self._calls]:
             self._leaving.remove(gateway)
             gateway.close_soon()
-        for gateway in current.values():
-            if 0 < gateway.rest_until < now:
-                gateway.probe()

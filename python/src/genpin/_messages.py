@@ -10,7 +10,7 @@ import grpc
 from genpin._filters import Cap, Condition, encode_bloom, encode_cap, encode_filter
 from genpin._packed_ids import packed_ids, request_of
 from genpin._seen import SeenFilter
-from genpin._values import as_list, in_order, int64s, plain_value
+from genpin._values import as_list, floats, in_order, int64s, lasting, plain_value
 from genpin.v1 import candidates_pb2 as pb
 
 Feature = int | float | str | Collection[int] | Collection[float] | Collection[str]
@@ -22,6 +22,9 @@ class Vector:
 
     values: Collection[float] = field(repr=False)
     training_run: str
+
+    def __post_init__(self) -> None:
+        vars(self)["values"] = lasting(self.values, {})
 
 
 @dataclass(frozen=True)
@@ -48,6 +51,14 @@ class Request:
     explain_item_id: int | None = None
     routing_key: str | bytes = b""  # such as the user's id
     cluster_id: str = ""  # whose numbers min_generation and min_position are
+
+    def __post_init__(self) -> None:
+        own, copies = vars(self), dict[Any, list[Any]]()
+        for name in "item_ids", "weights", "exclude_item_ids", "query_vectors", "like_item_ids":
+            own[name] = lasting(own[name], copies)
+        if isinstance(self.features, Mapping):
+            features = {name: lasting(feature, copies) for name, feature in self.features.items()}
+            own["features"] = features if copies else self.features
 
     def __repr__(self) -> str:
         # Requests end up in logs and tracebacks, where a viewing history must not.
@@ -121,7 +132,7 @@ def _encode_features(features: Mapping[str, Feature] | None) -> dict[str, pb.Fea
 
 def _encode_vectors(vectors: Collection[Vector] | None) -> list[pb.Vector]:
     return [
-        pb.Vector(values=in_order(each.values), training_run=each.training_run) for each in in_order(vectors)
+        pb.Vector(values=floats(each.values), training_run=each.training_run) for each in in_order(vectors)
     ]
 
 
@@ -130,7 +141,7 @@ _IDS = "a list of 64-bit integers, not bytes or text; floats lose ids above 2^53
 # For each field, its conversion and what it takes.
 _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "item_ids": (packed_ids, _IDS),
-    "weights": (in_order, "a list of numbers, not bytes or text"),
+    "weights": (floats, "a list of numbers, not bytes or text"),
     "count": (plain_value, "a whole number"),
     "exclude_item_ids": (packed_ids, _IDS),
     "features": (
@@ -144,7 +155,7 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "filter": (
         encode_filter,
         "a list of Conditions, whose lists hold strings or 64-bit integers, whose any_of is not empty, "
-        "and whose min and max are datetimes with a zone, or numbers that a float holds exactly",
+        "and whose min and max are datetimes with a zone, NumPy times, or numbers that a float holds exactly",
     ),
     "min_position": (plain_value, "a whole number"),
     "cap": (encode_cap, "a Cap with a whole number"),

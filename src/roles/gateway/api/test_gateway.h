@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -39,6 +40,8 @@ class TestGateway final : public CandidateSource {
     received += call->requests().size();
     last_deadline = call->deadline;
     const absl::MutexLock lock(mutex_);
+    senders_.insert(call->sender.connection);
+    connections = senders_.size();
     if (holding_) return held_.push_back(std::move(call));
     Answer(*call);
   }
@@ -67,6 +70,7 @@ class TestGateway final : public CandidateSource {
   std::atomic<bool> too_late = false;  // delivers answers whose time has passed
   std::atomic<absl::StatusCode> refuse_with = absl::StatusCode::kOk;
   std::atomic<size_t> received = 0;
+  std::atomic<size_t> connections = 0;  // on which requests have come
   std::atomic<Instant> last_deadline;
 
  private:
@@ -100,6 +104,7 @@ class TestGateway final : public CandidateSource {
 
   absl::Mutex mutex_;
   bool holding_ = false;
+  std::set<uint64_t> senders_;
   std::vector<std::shared_ptr<Call>> held_;
   prometheus::Registry metrics_;
   std::unique_ptr<Frontend> frontend_;
