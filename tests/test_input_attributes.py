@@ -6,6 +6,7 @@ from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -120,6 +121,43 @@ def test_sparks_partitions_and_times_are_attributes(tmp_path):
     }
 
 
+def test_ids_that_pandas_saved_as_floats_are_integers(tmp_path):
+    table = pa.table({"item_id": IDS, "creator_id": [5.0, None, 6.0, 5.0], "bid": [1.0] * 4})
+    assert stored(tmp_path, build(tmp_path, table)) == {
+        "creator_id": ("INT64", [[5], [], [6], [5]]),
+        "bid": ("FLOAT", [[1]] * 4),
+    }
+
+
+def test_the_vectors_id_column_does_not_override_the_attributes_own(tmp_path):
+    pq.write_table(pa.table({"id": IDS, "embedding": np.eye(4).tolist()}), tmp_path / "items.parquet")
+    table = pa.table({"id": IDS, "item_id": IDS[::-1], "a": [1, 2, 3, 4]})
+    result = build(tmp_path, table, "--vectors", tmp_path / "items.parquet", "--id-column", "id")
+    assert "the ids could be in id, which --id-column names, or in item_id" in result.stderr
+
+
+def test_a_footer_is_not_read_again_for_each_row_group(tmp_path):
+    def bytes_read(group_rows):
+        pq.write_table(pa.table({"item_id": range(1000), "a": range(1000)}), tmp_path / "a", group_rows)
+        before = psutil.Process().io_counters().read_chars  # also by the children that have ended
+        assert build(tmp_path, tmp_path / "a").returncode == 0
+        return psutil.Process().io_counters().read_chars - before
+
+    few, many = bytes_read(1000), bytes_read(1)
+    assert many - few < 200 * (tmp_path / "a").stat().st_size
+
+
+def test_ordinary_text_is_not_doubted(tmp_path):
+    (tmp_path / "a.csv").write_text(
+        "item_id,title,views,rating\n0,May the 4th,43831,none\n77,Mars 2020,51136,PG"
+    )
+    assert stored(tmp_path, build(tmp_path, tmp_path / "a.csv"), [77]) == {
+        "title": ("STRING", [text("Mars 2020")]),
+        "views": ("INT64", [[51136]]),
+        "rating": ("STRING", [text("PG")]),
+    }
+
+
 def test_one_table_may_hold_the_vectors_too(tmp_path):
     path = tmp_path / "items.parquet"
     pq.write_table(pa.table({"key": IDS, "embedding": np.eye(4).tolist(), "creator": [5, 6, 7, 8]}), path)
@@ -141,6 +179,7 @@ def test_one_table_may_hold_the_vectors_too(tmp_path):
         ({"item_id": IDS, "a": [{"b": 1}] * 4}, "column a is struct"),
         ({"item_id": IDS, "a": [b"\xff"] * 4}, "column a cannot be read as a string"),
         ({"item_id": IDS, "a": [Decimal(2**70)] * 4}, "column a cannot be read as an int64"),
+        ({"item_id": IDS, "creator_id": [None] + [2.0**60] * 3}, "the dtype Int64"),
         ({"item_id": IDS} | {f"a{n}": IDS for n in range(65)}, "there are 65 attributes"),
     ],
 )
@@ -176,6 +215,8 @@ def test_feather_reads_as_parquet_does(tmp_path):
         "lang": ("STRING", [text("de"), [], text("é"), text("de")]),
         "tags": ("INT64S", [[1, 2], [], [], [3]]),
     }
+    (tmp_path / "joined").write_bytes(path.read_bytes() * 2)
+    assert "joined end to end" in build(tmp_path, tmp_path / "joined").stderr
     path.write_bytes(path.read_bytes()[:-20])
     assert "cannot read it as Feather" in build(tmp_path, path).stderr
 
@@ -228,6 +269,18 @@ def test_csv_has_the_types_that_its_cells_leave_no_doubt_of(tmp_path):
         (b"item_id,a\n0,007", "would lose digits"),
         (b"item_id,a\n0,9007199254740993.0", "would lose digits"),
         (b"item_id,a\n0,DE\n77,NULL", "could be text or no value"),
+        (b"item_id,a\n0,G\n77,None\n", "could be text or no value"),
+        (b"item_id,a\n0,G\n77,N/A\n", "could be text or no value"),
+        (b"item_id,a\n0,4.81516E+11\n", "may have lost digits"),
+        (b"item_id;a\n0;12.000\n77;5\n", "a fraction or thousands"),
+        (b"item_id,releaseDate\n0,43831\n77,\n-1,51136.5\n", "count of days"),
+        *(
+            (b'item_id,a\n0,"%b"\n' % cell, "should be a number or a time")
+            for cell in (b"01-Jan-2020", b"Monday, March 2nd, 2020", b"1/5/27 9:30 PM", b"0 days 00:00:20")
+        ),
+        (b'item_id, a\n0, "D E"\n', "line 2: a quote follows a space"),
+        (b"item_id,,a\n0,18,1\n", "column 2 has values, but no name"),
+        (b"item_id,a\n0,18\n77,1", "line 3 has no line end"),
         (b"item_id,a\n0,\xe9", "is not UTF-8"),
         (b"item_id,a\n0,DE,FR", "line 2 has 3 cells"),
         (b'item_id,a\n0,"DE\n77,FR"', "could hide a row"),

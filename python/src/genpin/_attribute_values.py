@@ -1,49 +1,54 @@
 """Attributes as the service Items takes them. Cells mean what they do in Parquet."""
 
+import json
+import re
 from collections.abc import Iterable, Mapping
-from datetime import date, datetime, time, timedelta, timezone
-from decimal import Decimal
 from typing import Any
 
 import numpy as np
 
-from genpin._values import in_order, int64s, plain_value
+from genpin._values import attribute_value, in_order, int64s
 from genpin.v1 import items_pb2 as pb
 
 # A cell for each id, by the attribute's name. A data frame or an Arrow table will do.
 Attributes = Mapping[str, Any]
 
 
-def _is_missing(value: Any) -> bool:
-    return value is None or type(value).__name__ == "NAType" or value != value
+# As for a file's column.
+_NAME_OF_IDS = re.compile(r"(item|video)[-_ ]?ids?", re.IGNORECASE)
+# Below these, the floats of NumPy, Arrow, Polars and PyTorch hold every integer.
+_NARROW_FLOATS = {"float16|halffloat": 2**11, r"float32|float\b": 2**24}
 
 
-def _number_or_text(value: Any) -> Any:
-    if isinstance(value, date) and not isinstance(value, datetime):
-        value = datetime.combine(value, time())
-    if isinstance(value, datetime):
-        value = value.replace(tzinfo=value.tzinfo or timezone.utc).timestamp()
-    if isinstance(value, timedelta):
-        value = value.total_seconds()
-    if isinstance(value, Decimal):
-        return int(value) if value == int(value) else float(value)
+def _type_of(values: Any) -> str:
+    return str(getattr(values, "dtype", getattr(values, "type", ""))).lower()
+
+
+def _exact_below(values: Any) -> int:
+    kind = _type_of(values)
+    return next((limit for name, limit in _NARROW_FLOATS.items() if kind and re.search(name, kind)), 2**53)
+
+
+def _member(member: Any, exact_below: int) -> Any:
+    value = attribute_value(member)
     # pandas turns integers with gaps into floats. A float attribute takes integers too.
-    return int(value) if isinstance(value, float) and value.is_integer() and abs(value) < 2**53 else value
+    if (
+        isinstance(value, float)
+        and value.is_integer()
+        and abs(value) < min(exact_below, _exact_below(member))
+    ):
+        return int(value)
+    return value
 
 
-def _plain(value: Any) -> Any:
-    """NumPy would give a time in nanoseconds as a bare integer."""
-    if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "mM":
-        value = value.astype(f"{value.dtype.kind}8[us]")
-    return plain_value(value)
-
-
-def _encode_cell(cell: Any) -> pb.AttributeValue:
-    cell = _plain(cell)
-    if isinstance(cell, bytes | Mapping):
+def _encode_cell(cell: Any, exact_below: int) -> pb.AttributeValue:
+    if isinstance(cell, bytes | bytearray | Mapping):
         raise TypeError
-    members = map(_plain, cell) if isinstance(cell, Iterable) and not isinstance(cell, str) else [cell]
-    values = [_number_or_text(member) for member in members if not _is_missing(member)]
+    if isinstance(cell, Iterable) and not isinstance(cell, str) and getattr(cell, "ndim", 1):
+        members = [_member(member, min(exact_below, _exact_below(cell))) for member in cell]
+    else:
+        members = [_member(cell, exact_below)]
+    values = [member for member in members if member is not None]
     if all(isinstance(value, int) for value in values):
         return pb.AttributeValue(ints=int64s(values))
     return (
@@ -51,13 +56,43 @@ def _encode_cell(cell: Any) -> pb.AttributeValue:
     )
 
 
+def _cells(column: Any) -> list[Any]:
+    if isinstance(column, str):
+        raise TypeError
+    if isinstance(column, np.ndarray):
+        return list(column) if column.dtype.kind in "mM" else in_order(column.tolist())
+    cells = in_order(column)
+    if "arrow.json" not in _type_of(column):
+        return cells
+    lists = [json.loads(cell) if isinstance(cell, str) else None for cell in cells]
+    if not all(isinstance(each, list | None) for each in lists):
+        raise TypeError
+    return lists
+
+
 def _by_name(table: Any) -> Any:
-    if hasattr(table, "to_pydict"):  # Arrow
-        return table.to_pydict()
+    if hasattr(table, "column_names"):  # Arrow
+        return dict(zip(table.column_names, table.columns, strict=True))
     if hasattr(table, "get_columns"):  # Polars
         return {column.name: column for column in table.get_columns()}
-    # The index of pandas may say which item each row is.
-    return table.reset_index() if "item_id" in getattr(getattr(table, "index", None), "names", ()) else table
+    return table
+
+
+def _check_labels(name: str, column: Any, ids: list[int]) -> None:
+    """The index of pandas may say which item each row is, by its name or by holding the ids."""
+    index = getattr(column, "index", None)
+    if index is None or not hasattr(index, "nlevels"):
+        return
+    for level in map(index.get_level_values, range(index.nlevels)):
+        labels = int64s(level) if level.dtype.kind in "iu" else level.tolist()
+        only_counts = level.name is None and labels == list(range(len(labels)))
+        names_items = _NAME_OF_IDS.fullmatch(str(level.name)) and (
+            level.name == "item_id" or level.dtype.kind in "iuf"
+        )
+        if labels != ids and (names_items or (set(labels) == set(ids) and not only_counts)):
+            raise ValueError(
+                f"the attribute {name} has an index of ids, which must be the ids given, in their order"
+            )
 
 
 def encode_attributes(attributes: Attributes | None, ids: np.ndarray) -> dict[str, list[pb.AttributeValue]]:
@@ -65,12 +100,11 @@ def encode_attributes(attributes: Attributes | None, ids: np.ndarray) -> dict[st
         return {}
     encoded = {}
     for name, column in _by_name(attributes).items():
+        _check_labels(name, column, ids.tolist())
         try:
-            if isinstance(column, str):
-                raise TypeError
-            cells = in_order(_plain(column) if isinstance(column, np.ndarray) else column)
+            cells, exact_below = _cells(column), _exact_below(column)
             if name != "item_id":
-                encoded[name] = list(map(_encode_cell, cells))
+                encoded[name] = [_encode_cell(cell, exact_below) for cell in cells]
             elif int64s(cells) != ids.tolist():
                 raise ValueError
         except (TypeError, ValueError, OverflowError):

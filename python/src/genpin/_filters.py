@@ -2,11 +2,11 @@
 
 from collections.abc import Collection, Iterator
 from dataclasses import KW_ONLY, dataclass
-from datetime import datetime
+from datetime import date, datetime
 from typing import Any
 
 from genpin._seen import SeenFilter
-from genpin._values import as_list, int64s, plain_value
+from genpin._values import as_list, attribute_value, int64s, plain_value
 from genpin.v1 import candidates_pb2 as pb
 
 Values = str | int | Collection[str] | Collection[int]
@@ -50,16 +50,18 @@ def _listed(name: str, values: Values | None) -> dict[str, list[Any]]:
     return {name: members} if members and isinstance(members[0], str) else {f"{name}_ints": int64s(members)}
 
 
-def _bound(value: float | datetime | None) -> float | None:
+def _bound(value: Any) -> float | None:
     if value is None:
         return None
-    if isinstance(value, datetime) and value.tzinfo:  # Without one it could be local time or UTC.
-        return value.timestamp()
-    if isinstance(value, datetime):
+    number = attribute_value(value)
+    is_vague = isinstance(value, date) and not getattr(
+        value, "tzinfo", None
+    )  # It could be local time or UTC.
+    if is_vague or not isinstance(number, int | float):
         raise ValueError
-    if float(value) != plain_value(value):  # such as text, NaN, or an integer that would be rounded
+    if float(number) != number and -(2**63) < number < 2**63 - 1:  # Callers give those ends for no bound.
         raise ValueError
-    return float(value)
+    return float(number)
 
 
 def encode_filter(conditions: Collection[Condition] | None) -> list[pb.Condition]:

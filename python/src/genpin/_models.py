@@ -232,6 +232,8 @@ def only_weights_of(model: Any) -> AbstractContextManager[object]:
 
 
 def as_array(values: Any) -> np.ndarray:
+    if isinstance(values, np.ma.MaskedArray) and values.mask.any():
+        raise ValueError("some ids or values are masked: drop their rows")
     if _is_torch(values, "Tensor"):
         values = values.detach().cpu()
         values = (values.float() if values.dtype == sys.modules["torch"].bfloat16 else values).numpy()

@@ -11,8 +11,8 @@ def hash_id(name: str) -> int:
 
 def hash_catalog(names: Iterable[str]) -> dict[int, str]:
     """Each string by its id, in their order. Refuses two with one id, which would serve one for the other."""
-    if isinstance(names, str):
-        raise TypeError("names is one string: pass all of the catalog's")
+    if isinstance(names, str) or getattr(names, "ndim", 1) != 1:  # A table yields its headings.
+        raise TypeError("names is one string, or a table: pass a list of all of the catalog's")
     catalog: dict[int, str] = {}
     for name in names:
         if (item_id := hash_id(name)) in catalog:

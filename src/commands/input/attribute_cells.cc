@@ -6,6 +6,7 @@
 #include <arrow/json/from_string.h>
 #include <arrow/type.h>
 #include <arrow/type_traits.h>
+#include <arrow/util/decimal.h>
 #include <re2/re2.h>
 
 #include <array>
@@ -55,9 +56,10 @@ ArrayPtr Cast(const ArrayPtr& array, const std::shared_ptr<arrow::DataType>& to,
 }
 
 ArrayPtr Plain(const ArrayPtr& array) {
-  if (array->type_id() == arrow::Type::EXTENSION)
-    return static_cast<const arrow::ExtensionArray&>(*array).storage();
-  return WithoutDictionary(array);
+  if (array->type_id() != arrow::Type::EXTENSION) return WithoutDictionary(array);
+  const auto& extended = static_cast<const arrow::ExtensionArray&>(*array);
+  const bool is_boolean = extended.extension_type()->extension_name() == "arrow.bool8";  // true unless 0
+  return is_boolean ? Cast(extended.storage(), arrow::boolean()) : extended.storage();
 }
 
 template <typename Array, typename Convert>
@@ -78,36 +80,59 @@ Cells Strings(const ArrayPtr& array) {
   });
 }
 
-Cells Integers(const ArrayPtr& array) {
-  if (!arrow::is_floating(array->type_id())) {
-    const bool wraps = array->type_id() == arrow::Type::UINT64;  // as ids do
-    return Each<arrow::Int64Array>(Cast(array, arrow::int64(), wraps), std::identity());
-  }
-  const double limit = array->type_id() == arrow::Type::DOUBLE ? 0x1p53 : 0x1p24;
-  return Each<arrow::DoubleArray>(Cast(array, arrow::float64()), [&](double number) -> std::optional<Value> {
-    if (std::isnan(number)) return std::nullopt;
-    if (number == std::trunc(number) && std::abs(number) < limit) return static_cast<Value>(number);
-    throw std::invalid_argument(
-        absl::StrFormat("the float %.17g is no whole number, or has lost digits", number));
-  });
-}
-
-Cells Seconds(const ArrayPtr& array) {
+// `convert` takes a time in its own ticks, and the ticks in a second.
+Cells Times(const ArrayPtr& array, Value (*convert)(int64_t time, int64_t second)) {
   const arrow::DataType& type = *array->type();
-  if (arrow::is_date(type.id())) return Seconds(Cast(array, arrow::timestamp(arrow::TimeUnit::MILLI)));
-  if (type.id() == arrow::Type::TIME32) return Seconds(Cast(array, arrow::time64(arrow::TimeUnit::MICRO)));
+  if (arrow::is_date(type.id())) return Times(Cast(array, arrow::timestamp(arrow::TimeUnit::MILLI)), convert);
+  if (type.id() == arrow::Type::TIME32)
+    return Times(Cast(array, arrow::time64(arrow::TimeUnit::MICRO)), convert);
   const arrow::TimeUnit::type unit =
       type.id() == arrow::Type::TIMESTAMP  ? static_cast<const arrow::TimestampType&>(type).unit()
       : type.id() == arrow::Type::DURATION ? static_cast<const arrow::DurationType&>(type).unit()
                                            : static_cast<const arrow::TimeType&>(type).unit();
-  const int64_t ticks = std::to_array<int64_t>({1, 1'000, 1'000'000, 1'000'000'000})[unit];
-  return Each<arrow::Int64Array>(Cast(array, arrow::int64()), [&](int64_t time) {
-    return FloatValue(static_cast<double>(static_cast<long double>(time) / ticks));
+  const int64_t second = std::to_array<int64_t>({1, 1'000, 1'000'000, 1'000'000'000})[unit];
+  return Each<arrow::Int64Array>(Cast(array, arrow::int64()),
+                                 [&](int64_t time) { return convert(time, second); });
+}
+
+Value Seconds(int64_t time, int64_t second) {
+  return FloatValue(static_cast<double>(static_cast<long double>(time) / second));
+}
+
+Value WholeSeconds(int64_t time, int64_t second) {
+  if (time % second != 0) throw std::invalid_argument("a time is no whole number of seconds");
+  return time / second;
+}
+
+Value WholeDecimal(const uint8_t* bytes) {
+  const std::string digits = arrow::Decimal256(bytes).ToIntegerString();
+  if (const absl::StatusOr<Id> id = ParseId(digits); id.ok()) return id->value;
+  throw std::invalid_argument(digits + " has over 64 bits");
+}
+
+// From 2^63 they wrap, as ids do.
+Cells Integers(const ArrayPtr& array) {
+  const arrow::Type::type type = array->type_id();
+  if (IsTime(type)) return Times(array, WholeSeconds);
+  if (arrow::is_decimal(type)) {
+    return Each<arrow::Decimal256Array>(
+        Cast(array, arrow::decimal256(arrow::Decimal256Type::kMaxPrecision, 0)), WholeDecimal);
+  }
+  if (!arrow::is_floating(type))
+    return Each<arrow::Int64Array>(Cast(array, arrow::int64(), type == arrow::Type::UINT64), std::identity());
+  const double limit = type == arrow::Type::DOUBLE ? 0x1p53 : type == arrow::Type::FLOAT ? 0x1p24 : 0x1p11;
+  return Each<arrow::DoubleArray>(Cast(array, arrow::float64()), [&](double number) -> std::optional<Value> {
+    if (std::isnan(number)) return std::nullopt;
+    if (number == std::trunc(number) && std::abs(number) < limit) return static_cast<Value>(number);
+    throw std::invalid_argument(
+        absl::StrFormat("the float %.17g is no whole number, or has lost digits; in pandas, give integers "
+                        "with gaps the dtype Int64",
+                        number));
   });
 }
 
 Cells Floats(const ArrayPtr& array) {
-  if (IsTime(array->type_id())) return Seconds(array);
+  if (IsTime(array->type_id())) return Times(array, Seconds);
   // By way of its digits, 4.70 becomes the same double as a request's 4.7.
   const ArrayPtr numbers = arrow::is_decimal(array->type_id()) ? Cast(array, arrow::utf8()) : array;
   return Each<arrow::DoubleArray>(Cast(numbers, arrow::float64()), [](double number) {
@@ -157,7 +182,11 @@ absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& fie
   }
   pb::Attribute attribute;
   attribute.set_name(field.name());
-  attribute.set_type(*type);
+  // pandas saves integers with gaps as floats.
+  attribute.set_type(arrow::is_floating(inner.id()) && NamesIds(field.name()) &&
+                             PlainName(field.name()).ends_with("id")
+                         ? pb::Attribute::INT64
+                         : *type);
   attribute.set_list(IsList(outer));
   return attribute;
 }
@@ -168,8 +197,7 @@ bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted) {
 }
 
 std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, std::span<uint32_t> counts) {
-  ArrayPtr members = IsJson(*cells->type()) ? ParseJsonLists(cells) : Plain(cells);
-  if (members == nullptr) throw std::invalid_argument("its JSON is not lists");
+  ArrayPtr members = Plain(cells);
   std::shared_ptr<arrow::LargeListArray> lists;
   if (IsList(*members->type())) {
     lists = std::static_pointer_cast<arrow::LargeListArray>(

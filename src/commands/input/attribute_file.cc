@@ -31,6 +31,11 @@
 namespace genpin {
 namespace {
 
+absl::Status OtherType(const pb::Attribute& stored, std::string_view where, const pb::Attribute& wanted) {
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "column %s is %s, but %s it is %s; cast it", stored.name(), TypeName(stored), where, TypeName(wanted)));
+}
+
 // What the parts' schemas say together.
 class Layout {
  public:
@@ -60,11 +65,9 @@ class Layout {
     const bool known = in_cluster != nullptr;
     if (!type) type = known ? *in_cluster : stored;
     if (type) type->set_name(field.name());
-    if (!stored || !type || (known ? ReadsAs(*stored, *type) : Alike(*stored, *type)))
-      return absl::OkStatus();
-    return absl::InvalidArgumentError(
-        absl::StrFormat("column %s is %s, but %s it is %s; cast it", field.name(), TypeName(*stored),
-                        known ? "in the cluster" : "in an earlier part", TypeName(*type)));
+    // The cluster's type is compared only with cells that have values.
+    if (!stored || !type || known || Alike(*stored, *type)) return absl::OkStatus();
+    return OtherType(*stored, "in an earlier part", *type);
   }
 
   absl::Status AddJsonCells(const Table& table) {
@@ -96,7 +99,16 @@ class Layout {
   // Any other column of numbers could be an attribute, so only its name tells.
   absl::StatusOr<std::string> IdColumnOf(const arrow::Schema& part) const {
     const std::vector<std::string> names = part.field_names();
-    if (std::ranges::count(names, options_.id_column) > 0) return ChooseIdColumn(part, options_.id_column);
+    if (const std::string& named = options_.id_column; std::ranges::count(names, named) > 0) {
+      // The flag may be meant for the vectors' table, and here name the rows' own key.
+      const auto rival =
+          std::ranges::find_if(names, [&](const auto& name) { return name != named && NamesItems(name); });
+      if (rival == names.end() || options_.holds_vectors || PlainName(named) == "itemid")
+        return ChooseIdColumn(part, named);
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "the ids could be in %s, which --id-column names, or in %s; drop or rename the other column", named,
+          *rival));
+    }
     if (std::ranges::count_if(names, NamesItems) == 1)
       return ChooseIdColumn(part, *std::ranges::find_if(names, NamesItems));
     absl::StatusOr<std::string> chosen = ChooseIdColumn(part, "");
@@ -118,7 +130,15 @@ class ColumnReader {
   ColumnReader(pb::Attribute attribute, size_t rows) : attribute_(std::move(attribute)), starts_(rows + 1) {}
 
   absl::Status Add(size_t first, const std::shared_ptr<arrow::Array>& cells) try {
-    std::vector<Value> values = DecodeCells(cells, attribute_, std::span(starts_).subspan(first + 1));
+    const std::shared_ptr<arrow::Array> typed = IsJson(*cells->type()) ? ParseJsonLists(cells) : cells;
+    if (typed == nullptr) throw std::invalid_argument("its JSON is not lists");
+    ASSIGN_OR_RETURN(const std::optional<pb::Attribute> own,
+                     AttributeOf(arrow::Field(name(), typed->type())));
+    const pb::Attribute stored = own.value_or(attribute_);
+    const bool fits = ReadsAs(stored, attribute_);
+    std::vector<Value> values =
+        DecodeCells(typed, fits ? attribute_ : stored, std::span(starts_).subspan(first + 1));
+    if (!fits && !values.empty()) return OtherType(stored, "in the cluster", attribute_);
     const absl::MutexLock lock(mutex_);
     total_ += values.size();
     batches_[first] = std::move(values);

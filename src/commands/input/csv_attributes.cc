@@ -2,118 +2,35 @@
 
 #include <arrow/array.h>
 #include <arrow/array/builder_binary.h>
-#include <arrow/compute/cast.h>
 #include <arrow/record_batch.h>
-#include <re2/re2.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/strip.h"
 #include "base/status.h"
 #include "base/text.h"
-#include "commands/input/attribute_cells.h"
+#include "commands/input/csv_column.h"
 #include "commands/input/csv_rows.h"
 #include "commands/input/ids.h"
+#include "search/filter/spelling.h"
 
 namespace genpin {
 namespace {
 
 using ArrayPtr = std::shared_ptr<arrow::Array>;
 
-ArrayPtr AsNumbers(const ArrayPtr& cells) {
-  using arrow::TimeUnit;
-  for (const auto& type : {arrow::int64(), arrow::uint64(), arrow::boolean(), arrow::float64(),
-                           arrow::timestamp(TimeUnit::MICRO), arrow::timestamp(TimeUnit::MICRO, "UTC"),
-                           arrow::timestamp(TimeUnit::NANO), arrow::timestamp(TimeUnit::NANO, "UTC")}) {
-    if (const auto cast = arrow::compute::Cast(*cells, type); cast.ok()) return *cast;
-  }
-  return nullptr;
-}
-
-ArrayPtr AsText(const ArrayPtr& cells) { return cells->ValidateFull().ok() ? cells : nullptr; }
-
-class TextColumn {
- public:
-  TextColumn(std::string_view name, ArrayPtr cells, std::span<const size_t> lines)
-      : name_(name), cells_(std::move(cells)), lines_(lines) {}
-
-  absl::StatusOr<ArrayPtr> Typed(const pb::Attribute* known) const {
-    static const LazyRE2 kList = {R"(\[.*\]|\{.*\}|\('.*\))"};
-    static const LazyRE2 kNumber = {
-        R"([-+(\x{2212}\p{Sc}\p{Zs}.']*\d[-+\d.,:/'%)\p{Sc}\p{Zs}]*([eET][-+]?\d[-+\d:.Z]*)?)"};
-    static const LazyRE2 kCode = {R"(0[\dx]\w*)"};
-    static const LazyRE2 kLong = {R"([-+]?\d{16,}(\.0*)?)"};
-    if (cells_->null_count() == cells_->length()) return std::make_shared<arrow::NullArray>(cells_->length());
-    if (known != nullptr) {
-      if (known->list()) return Lists();
-      return known->type() == pb::Attribute::STRING ? Text() : Numbers();
-    }
-    const ArrayPtr numbers = AsNumbers(cells_);
-    if (numbers == nullptr) {
-      if (Find(*kList)) return Lists();
-      return Find(*kNumber) ? Numbers() : Text();
-    }
-    std::optional<int64_t> code = Find(*kCode);
-    if (!code && numbers->type_id() == arrow::Type::DOUBLE) code = Find(*kLong);
-    if (code) return Bad(*code, "would lose digits as a number; write it plainly");
-    return numbers;
-  }
-
- private:
-  absl::StatusOr<ArrayPtr> Lists() const {
-    return Convert(ParseJsonLists, R"(is no list like the others in JSON; write such as ["DE", "FR"])");
-  }
-
-  absl::StatusOr<ArrayPtr> Numbers() const {
-    return Convert(AsNumbers,
-                   "should be a number or a time, all in one form; write such as 1234.5 or 2027-01-31 "
-                   "12:00:00, and nothing for no value");
-  }
-
-  absl::StatusOr<ArrayPtr> Text() const {
-    // NA is Namibia.
-    static const LazyRE2 kNull = {R"(NULL|null|\\N|nan|NaN|<NA>|#N/A)"};
-    if (const auto row = Find(*kNull)) return Bad(*row, "could be text or no value; leave the cell empty");
-    return Convert(AsText, "is not UTF-8; save the file as that");
-  }
-
-  // `as` gives null unless it can convert all the cells.
-  absl::StatusOr<ArrayPtr> Convert(ArrayPtr (*as)(const ArrayPtr&), std::string_view problem) const {
-    if (ArrayPtr converted = as(cells_)) return converted;
-    const auto rows = std::views::iota(int64_t{0}, cells_->length());
-    const auto converts_up_to = [&](int64_t row) { return as(cells_->Slice(0, row + 1)) != nullptr; };
-    return Bad(*std::ranges::partition_point(rows, converts_up_to), problem);
-  }
-
-  std::optional<int64_t> Find(const RE2& pattern) const {
-    for (int64_t row = 0; row < cells_->length(); ++row) {
-      if (RE2::FullMatch(At(row), pattern)) return row;
-    }
-    return std::nullopt;
-  }
-
-  absl::Status Bad(int64_t row, std::string_view problem) const {
-    constexpr size_t kMostQuoted = 60;
-    return absl::InvalidArgumentError(
-        absl::StrFormat("line %d: \"%s\" in column %s %s, or use Parquet, whose columns have types",
-                        lines_[row], ValidUtf8(At(row).substr(0, kMostQuoted)), name_, problem));
-  }
-
-  std::string_view At(int64_t row) const {
-    return static_cast<const arrow::LargeStringArray&>(*cells_).Value(row);
-  }
-
-  const std::string_view name_;
-  const ArrayPtr cells_;
-  const std::span<const size_t> lines_;
-};
-
 bool IsBlank(const CsvRow& row) { return std::ranges::all_of(row.cells, &std::string::empty); }
 
+absl::Status CheckQuotes(const CsvRow& row) {
+  if (!row.has_late_quote) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "line %d: a quote follows a space, so it could be part of the value; delete the space", row.line));
+}
+
 absl::Status CheckShape(const CsvRow& row, const CsvRow& header) {
+  RETURN_IF_ERROR(CheckQuotes(row));
   if (row.cells.size() != header.cells.size()) {
     return absl::InvalidArgumentError(
         absl::StrFormat("line %d has %d cells, but the header has %d; quote a cell that holds the separator",
@@ -124,6 +41,22 @@ absl::Status CheckShape(const CsvRow& row, const CsvRow& header) {
       "line %d: a quoted cell runs over several lines, so it could hide a row; close the quote", row.line));
 }
 
+// Many programs end no last line. But a last cell that is only the start of the others' values looks cut.
+absl::Status CheckNotCut(const CsvColumn& last) {
+  const auto& cells = static_cast<const arrow::LargeStringArray&>(*last.cells);
+  const std::string_view end = cells.Value(cells.length() - 1);
+  bool starts_another = false;
+  for (int64_t row = 0; row + 1 < cells.length(); ++row) {
+    if (cells.Value(row) == end) return absl::OkStatus();
+    starts_another |= cells.Value(row).starts_with(end);
+  }
+  if (!starts_another) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("line %d has no line end, and its last cell may be cut short; copy the file again, or "
+                      "if it is whole, end the line",
+                      last.lines.back()));
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::string text,
@@ -131,6 +64,7 @@ absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::stri
                                                                        const Schema& known) {
   if (text.starts_with('{') || text.starts_with('['))
     return absl::InvalidArgumentError("it is JSON; save the attributes as Parquet, Feather or CSV");
+  const bool ended = text.ends_with('\n') || text.ends_with('"');
   text += '\n';
   CsvRows rows(absl::StripPrefix(text, "# "));  // numpy.savetxt marks its header so
   CsvRow header;
@@ -148,14 +82,16 @@ absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::stri
                         "the ids' column with --id-column",
                         header.line));
   }
+  RETURN_IF_ERROR(CheckQuotes(header));
   std::vector<arrow::LargeStringBuilder> builders(header.cells.size());
   std::vector<size_t> lines;
   while (!rows.done()) {
-    ASSIGN_OR_RETURN(const CsvRow row, rows.Next(delimiter));
+    ASSIGN_OR_RETURN(CsvRow row, rows.Next(delimiter));
     // Files that were joined repeat their header.
     if (IsBlank(row) || row.cells == header.cells) continue;
     RETURN_IF_ERROR(CheckShape(row, header));
     lines.push_back(row.line);
+    for (const auto& [place, whole] : row.padded) row.cells[place] = whole;
     for (size_t i = 0; i < builders.size(); ++i)
       CHECK((row.cells[i].empty() ? builders[i].AppendNull() : builders[i].Append(row.cells[i])).ok());
   }
@@ -163,12 +99,18 @@ absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::stri
   arrow::ArrayVector columns;
   for (size_t i = 0; i < builders.size(); ++i) {
     const std::string& name = header.cells[i];
-    if (name.empty()) continue;  // the row numbers of pandas
+    // The first may be the row numbers of pandas.
+    if (name.empty() && (fields.empty() || builders[i].null_count() == builders[i].length())) continue;
+    if (name.empty())
+      return absl::InvalidArgumentError(
+          absl::StrFormat("column %d has values, but no name; name or drop it", i + 1));
     if (name != ValidUtf8(name))
       return absl::InvalidArgumentError("its header is not UTF-8; save it as that");
     ArrayPtr cells = builders[i].Finish().ValueOrDie();
+    const CsvColumn column{name, cells, lines, delimiter};
+    if (!ended && !lines.empty() && i + 1 == builders.size()) RETURN_IF_ERROR(CheckNotCut(column));
     if (!holds_ids(name)) {
-      ASSIGN_OR_RETURN(cells, TextColumn(name, cells, lines).Typed(KnownAttribute(known, name)));
+      ASSIGN_OR_RETURN(cells, TypedCells(column, KnownAttribute(known, name)));
     }
     fields.push_back(arrow::field(name, cells->type()));
     columns.push_back(std::move(cells));

@@ -7,7 +7,9 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 
 namespace genpin {
@@ -35,9 +37,16 @@ absl::StatusOr<CsvRow> CsvRows::Next(char delimiter) {
     uint32_t used = 0;
     if (!parser.Parse(lines, &used).ok() || parser.num_rows() != 1) continue;
     Take(used);
-    (void)parser.VisitLastRow([&](const uint8_t* data, uint32_t size, bool) {
+    (void)parser.VisitLastRow([&](const uint8_t* data, uint32_t size, bool quoted) {
       const std::string_view cell(reinterpret_cast<const char*>(data), size);
-      row.cells.emplace_back(absl::StripAsciiWhitespace(cell));
+      const std::string_view bare = absl::StripAsciiWhitespace(cell);
+      // The parser also keeps what follows the closing quote.
+      const bool enclosed =
+          quoted && bare != cell &&
+          absl::StrContains(lines, absl::StrCat("\"", absl::StrReplaceAll(cell, {{"\"", "\"\""}}), "\""));
+      if (enclosed && !bare.empty()) row.padded.emplace(row.cells.size(), cell);
+      row.has_late_quote |= !quoted && bare.starts_with('"');
+      row.cells.emplace_back(bare);
       if (absl::StrContains(cell, '\n')) row.cells_of_several_lines.emplace_back(cell);
       return arrow::Status::OK();
     });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,9 @@ struct CsvRow {
   size_t line = 0;                 // on which it begins
   std::vector<std::string> cells;  // without white space around them
   std::vector<std::string> cells_of_several_lines;
+  std::map<size_t, std::string>
+      padded;                   // by place: the whole of each cell whose quotes hold such white space
+  bool has_late_quote = false;  // after a cell's leading space, where it quotes nothing
 };
 
 // Takes CSV apart a row at a time, since the lines above a header need not have its width. A copy reads on

@@ -23,6 +23,8 @@ std::shared_ptr<arrow::ipc::RecordBatchFileReader> OpenReader(const Path& file, 
 
 // It is one group, since Arrow does not tell a batch's size without reading it.
 TablePart OpenFeatherPart(const Path& file) {
+  // The last one's footer would lead to the first one's rows.
+  CheckNoSeam(file, static_cast<int64_t>(std::filesystem::file_size(file)), "ARROW1ARROW1");
   const auto whole = OpenReader(file, {});
   PARQUET_ASSIGN_OR_THROW(const int64_t rows, whole->CountRows());
   if (rows < 0 || rows > UINT32_MAX) throw parquet::ParquetException("it has an impossible size");

@@ -69,6 +69,14 @@ bool IsName(const std::string& cell) {
   return RE2::FullMatch(cell, *kWords) && !RE2::FullMatch(cell, *kLostNumber);
 }
 
+// Their numbers would take down whichever videos happen to have them.
+bool NamesOthers(const std::string& cell) {
+  static const LazyRE2 kOthers = {
+      "(creator|uploader|author|owner|channel|publisher|artist|user|account|playlist|category|comment|ticket|"
+      "case|claim|report)s?(ids?|number|no)?$"};
+  return RE2::PartialMatch(PlainName(cell), *kOthers);
+}
+
 // For a list in which no row names the ids. Moves `rows` past the first, if that is a header all the same.
 absl::StatusOr<Header> ReadUnusualHeader(CsvRows& rows, const std::string& wanted) {
   for (CsvRows ahead = rows; !ahead.done();) {
@@ -76,7 +84,8 @@ absl::StatusOr<Header> ReadUnusualHeader(CsvRows& rows, const std::string& wante
     ASSIGN_OR_RETURN(const CsvRow row, NextRow(ahead, delimiter));
     if (FilledCells(row.cells) == 0) continue;
     if (wanted.empty() && !std::ranges::all_of(row.cells, IsName)) return Header{.delimiter = delimiter};
-    if (!wanted.empty() || FilledCells(row.cells) > 1) return CannotTell(row);
+    if (!wanted.empty() || FilledCells(row.cells) > 1 || std::ranges::any_of(row.cells, NamesOthers))
+      return CannotTell(row);
     rows = ahead;
     const size_t column = std::ranges::find_if_not(row.cells, &std::string::empty) - row.cells.begin();
     return Header{row.cells, column, delimiter};

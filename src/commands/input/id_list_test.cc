@@ -89,9 +89,10 @@ TEST(ParseIdList, AndAColumnBesideIdsOfAnotherName) {
 }
 
 TEST(ParseIdList, NeverChoosesBetweenColumnsThatCouldBeTheIds) {
-  for (const char* text : {"url,reports\nx,3\n", ",movie_id\n0,5077\n", "\"\",\"movieId\"\n\"1\",5077\n",
-                           "clip,\n1,5077\n", "id,video_id\n1,3\n", "Tickets\nID;movieId\n31;abc\n",
-                           "item_id,item_id\n1,2\n", "Video IDs,,\n1,5001,spam\n"}) {
+  for (const char* text :
+       {"url,reports\nx,3\n", ",movie_id\n0,5077\n", "\"\",\"movieId\"\n\"1\",5077\n", "clip,\n1,5077\n",
+        "id,video_id\n1,3\n", "Tickets\nID;movieId\n31;abc\n", "item_id,item_id\n1,2\n",
+        "Video IDs,,\n1,5001,spam\n", "creator_id\n7\n", "Banned users\n7\n"}) {
     ExpectRefused(text, "--id-column");
   }
   EXPECT_THAT(Ids("id,clip\n1,3\n", "clip"), ElementsAre(3));

@@ -49,8 +49,12 @@ std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const
   if (!wanted.empty()) return where([&](const std::string& column) { return column == wanted; });
   std::vector<size_t> found = among({"itemid", "itemids"});
   if (!found.empty() || among({"id", "ids", "videoid", "videoids"}).empty()) return found;
+  return where(NamesIds);
+}
+
+bool NamesIds(std::string_view name) {
   static const LazyRE2 kIdWord = {"(?i:(^|[^a-z]|video)ids?($|[^a-z]))|[a-z]I[dD]s?$"};
-  return where([](const std::string& column) { return RE2::PartialMatch(column, *kIdWord); });
+  return RE2::PartialMatch(name, *kIdWord);
 }
 
 bool NamesItems(std::string_view name) {

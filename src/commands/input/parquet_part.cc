@@ -1,4 +1,3 @@
-#include <arrow/io/file.h>
 #include <arrow/record_batch.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/exception.h>
@@ -8,7 +7,6 @@
 #include <algorithm>
 
 #include "absl/algorithm/container.h"
-#include "absl/strings/match.h"
 #include "commands/input/table_part.h"
 
 namespace genpin {
@@ -16,7 +14,11 @@ namespace {
 
 constexpr size_t kBatchRows = 4096;
 
-std::unique_ptr<parquet::arrow::FileReader> OpenReader(const Path& file, size_t batch_rows = kBatchRows) {
+using Footer = std::shared_ptr<parquet::FileMetaData>;
+
+// Without a `footer` it parses the file's, which describes every group.
+std::unique_ptr<parquet::arrow::FileReader> OpenReader(const Path& file, const Footer& footer = nullptr,
+                                                       size_t batch_rows = kBatchRows) {
   parquet::ReaderProperties properties;
   properties.enable_buffered_stream();
   properties.set_buffer_size(1 << 20);
@@ -28,7 +30,7 @@ std::unique_ptr<parquet::arrow::FileReader> OpenReader(const Path& file, size_t 
   streaming.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
   streaming.set_batch_size(static_cast<int64_t>(batch_rows));
   parquet::arrow::FileReaderBuilder builder;
-  PARQUET_THROW_NOT_OK(builder.OpenFile(file, /*memory_map=*/false, properties));
+  PARQUET_THROW_NOT_OK(builder.OpenFile(file, /*memory_map=*/false, properties, footer));
   PARQUET_ASSIGN_OR_THROW(auto reader, builder.properties(streaming)->Build());
   return reader;
 }
@@ -57,19 +59,13 @@ void CheckRowCounts(const parquet::FileMetaData& footer) {
 // Files joined end to end, as by cat or getmerge, can read as the first of them under the last one's footer.
 // The last file then starts within as many bytes as that footer does not account for.
 void CheckNotJoined(const Path& file, const parquet::FileMetaData& footer) {
-  constexpr std::string_view kSeam = "PAR1PAR1";
-  PARQUET_ASSIGN_OR_THROW(const auto mapped,
-                          arrow::io::MemoryMappedFile::Open(file, arrow::io::FileMode::READ));
-  PARQUET_ASSIGN_OR_THROW(int64_t spare, mapped->GetSize());
+  auto spare = static_cast<int64_t>(std::filesystem::file_size(file));
   for (int i = 0; i < footer.num_row_groups(); ++i) {
     for (int leaf = 0; leaf < footer.num_columns(); ++leaf) {
       spare -= std::clamp<int64_t>(footer.RowGroup(i)->ColumnChunk(leaf)->total_compressed_size(), 0, spare);
     }
   }
-  PARQUET_ASSIGN_OR_THROW(const auto start, mapped->ReadAt(0, spare));
-  if (absl::StrContains(std::string_view(*start), kSeam)) {
-    throw parquet::ParquetException("it is several files joined end to end, which belong in a directory");
-  }
+  CheckNoSeam(file, spare, "PAR1PAR1");
 }
 
 std::vector<int> LeavesOf(const parquet::SchemaDescriptor& schema, const std::vector<std::string>& names) {
@@ -80,15 +76,15 @@ std::vector<int> LeavesOf(const parquet::SchemaDescriptor& schema, const std::ve
   return leaves;
 }
 
-TablePart::NextBatch ReadGroup(const Path& file, int group, const std::vector<std::string>& columns,
-                               size_t rows) {
+TablePart::NextBatch ReadGroup(const Path& file, const Footer& footer, int group,
+                               const std::vector<std::string>& columns, size_t rows) {
   struct Readers {
     std::unique_ptr<parquet::arrow::FileReader> file;
     std::unique_ptr<arrow::RecordBatchReader> batches;  // refers to `file`
   };
   const auto readers = std::make_shared<Readers>();
-  readers->file = OpenReader(file, std::min(rows, kBatchRows));
-  const std::vector<int> leaves = LeavesOf(*readers->file->parquet_reader()->metadata()->schema(), columns);
+  readers->file = OpenReader(file, footer, std::min(rows, kBatchRows));
+  const std::vector<int> leaves = LeavesOf(*footer->schema(), columns);
   PARQUET_ASSIGN_OR_THROW(readers->batches, readers->file->GetRecordBatchReader({group}, leaves));
   return [readers] {
     PARQUET_ASSIGN_OR_THROW(auto batch, readers->batches->Next());
@@ -103,7 +99,7 @@ TablePart OpenParquetPart(const Path& file) {
   const auto footer = reader->parquet_reader()->metadata();
   CheckNotJoined(file, *footer);
   CheckRowCounts(*footer);
-  TablePart part{.read = std::bind_front(ReadGroup, file)};
+  TablePart part{.read = std::bind_front(ReadGroup, file, footer)};
   // An empty partition's columns may have no type.
   if (footer->num_rows() > 0) PARQUET_THROW_NOT_OK(reader->GetSchema(&part.schema));
   for (int i = 0; i < footer->num_row_groups(); ++i)

@@ -22,6 +22,9 @@ struct TablePart {
   std::function<NextBatch(int group, const std::vector<std::string>& columns, size_t rows)> read;
 };
 
+// Refuses a file whose first `bytes` have the `seam`, where one file ends and the next begins.
+void CheckNoSeam(const Path& file, int64_t bytes, std::string_view seam);
+
 TablePart OpenParquetPart(const Path& file);
 // Feather is Arrow's IPC file.
 TablePart OpenFeatherPart(const Path& file);

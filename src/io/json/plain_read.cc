@@ -10,6 +10,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/container/inlined_vector.h"
 #include "absl/strings/escaping.h"
+#include "io/json/conditions.h"
 
 namespace genpin {
 namespace {
@@ -74,7 +75,9 @@ class Filler {
     return at_.field != nullptr && at_.field->is_repeated() && !at_.field->is_map() &&
            !std::exchange(at_.inside, true);
   }
-  bool on_array_end(size_t, Error&) { return std::exchange(at_.inside, false); }
+  bool on_array_end(size_t size, Error&) {
+    return std::exchange(at_.inside, false) && (size > 0 || !IsAnyOf(*at_.field));
+  }
 
   bool on_string(Text text, size_t, Error&) {
     if (Expected() == Field::CPPTYPE_STRING) {
@@ -86,7 +89,9 @@ class Filler {
     uint64_t large = 0;
     return ParseWhole(text, large) && PutInteger(large);
   }
-  bool on_int64(int64_t number, Text text, Error&) { return PutInteger(number) || PutReal(text); }
+  bool on_int64(int64_t number, Text text, Error&) {
+    return PutInteger(number) || (PutReal(text) && !RoundsBound(*at_.field, number));
+  }
   bool on_uint64(uint64_t number, Text text, Error&) { return PutInteger(number) || PutReal(text); }
   bool on_double(double /*imprecise*/, Text text, Error&) { return PutReal(text); }
   bool on_bool(bool value, Error&) {

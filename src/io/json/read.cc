@@ -9,6 +9,7 @@
 #include "absl/strings/str_split.h"
 #include "base/status.h"
 #include "google/protobuf/json/json.h"
+#include "io/json/conditions.h"
 #include "io/json/plain_read.h"
 
 namespace genpin {
@@ -70,6 +71,7 @@ absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::prot
   options.allow_legacy_nonconformant_behavior = false;
   message.Clear();
   RETURN_IF_ERROR(google::protobuf::json::JsonStringToMessage(json, &message, options));
+  RETURN_IF_ERROR(CheckConditions(json, *message.GetDescriptor()));
   return CheckNothingRounded(json, message);
 }
 

@@ -33,6 +33,22 @@ TEST(ReadJson, RefusesAnIntegerThatADoubleMayHaveRounded) {
   }
 }
 
+TEST(ReadJson, RefusesAConditionThatWouldArriveAsAnother) {
+  // An escape sends the request to protobuf's parser.
+  for (const std::string start :
+       {R"({"filter": [{"attribute": "a", )", R"({"filter": [{"attribute": "\u0061", )"}) {
+    v1::CandidatesRequest request;
+    for (const char* tests : {R"("any_of_ints": [], "none_of_ints": [5])", R"("anyOf": [], "noneOf": ["x"])",
+                              R"("min": 9007199254740993)", R"("max": "-9007199254740993")"})
+      EXPECT_FALSE(ReadJson(start + tests + "}]}", UnknownFields::kRefuse, request).ok()) << tests;
+    for (const char* tests :
+         {R"("any_of": [], "any_of_ints": [5])", R"("none_of_ints": [], "min": 9007199254740994)",
+          R"("anyOf": [], "noneOf": [], "anyOfInts": [], "noneOfInts": [], "max": 1e300)",
+          R"("min": -9223372036854775808, "max": 9223372036854775807)"})
+      EXPECT_EQ(ReadJson(start + tests + "}]}", UnknownFields::kRefuse, request), absl::OkStatus()) << tests;
+  }
+}
+
 TEST(ReadJson, TakesExactIntegersBesideLargeFloats) {
   constexpr std::string_view kJson = R"({"item_ids": [1e3, 9007199254740991.0, 9007199254740992],
       "weights": [1e17], "features": {"a": {"doubles": [9007199254740996.0]}}, "tag": 9007199254740993})";

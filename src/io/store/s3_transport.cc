@@ -108,6 +108,7 @@ class Client final : public http::CurlHttpClient {
 
  protected:
   void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
+    transfer.began = transfer.moved = BootClock::now();  // The wait for a connection was not the server's.
     curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
     curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, OnProgress);
     curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, OnSend);

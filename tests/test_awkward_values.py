@@ -1,0 +1,167 @@
+"""Each value means the same by every way into the cluster and every way of asking, or is refused."""
+
+import asyncio
+import itertools
+import json
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from arms import model
+from pyarrow import feather
+from towers import DIM
+
+from genpin import AsyncClient, Client, Condition, Refused, Request, Writer
+from genpin._attribute_values import encode_attributes
+from harness.cluster import local_cluster
+from harness.program import wait_until
+
+TYPES = {"whole": -7, "real": -0.5, "word": "-", "words": ["-"]}
+THEN, SECONDS = datetime(2020, 1, 31, 12, tzinfo=UTC), 1_580_472_000
+NEW_IDS = itertools.count(10**6)
+
+# The attribute, the value with a type and in CSV, and what it means. None means that it must be refused.
+VALUES = [
+    ("whole", pa.array([THEN], pa.timestamp("ns")), "2020-01-31 12:00:00", [SECONDS]),
+    ("whole", pa.array([THEN + timedelta(seconds=0.5)]), "2020-01-31 12:00:00.5", None),
+    ("whole", pa.array([date(1970, 1, 2)]), "1970-01-02", [86_400]),
+    ("whole", pa.array([timedelta(seconds=20)]), "20.0", [20]),
+    ("whole", pa.array([Decimal(2**63 + 5)]), f"{2**63 + 5}", [5 - 2**63]),
+    ("whole", pa.array([7], pa.decimal32(5, 0)), "7", [7]),
+    ("whole", pa.array([2**60 + 1]), f"{2**60 + 1}", [2**60 + 1]),
+    ("whole", pa.array([2], pa.int8()).view(pa.bool8()), "true", [1]),
+    ("whole", pa.array([2.0**60]), "4.81516E+11", None),
+    ("whole", pa.array([123456789.0], pa.float32()), "12.000", None),
+    (
+        "real",
+        pa.array([SECONDS * 10**9 + 5 * 10**8], "timestamp[ns]"),
+        "2020-01-31 13:00:00.5+01",
+        [SECONDS + 0.5],
+    ),
+    ("real", pa.array([Decimal("4.70")], pa.decimal32(3, 2)), "4.70", [4.7]),
+    ("word", pa.array([" DE"]).dictionary_encode(), '" DE"', [" DE"]),
+    ("word", pa.array(["NA"]), '"NA" ', ["NA"]),
+    ("word", pa.array([np.nan]), "", []),
+    ("word", pa.array([["US", "DE"]]), '"[""US"", ""DE""]"', None),
+    ("words", pa.array(['["US", "DE"]'], pa.json_()), '"[""US"", ""DE""]"', ["US", "DE"]),
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    export = model(tmp_path_factory.mktemp("awkward"), 0)
+    pq.write_table(pa.table({"item_id": [0]} | {name: [it] for name, it in TYPES.items()}), export.attributes)
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 1, 1) as cluster:
+        cluster.publish(export)
+        cluster.wait_until_ready()
+        yield cluster
+
+
+def add(cluster, directory, way, name, cell):
+    """A new item with that cell and its position, or None if it is refused for the cell."""
+    item, vectors, path = next(NEW_IDS), np.ones((1, DIM), np.float32) / DIM**0.5, directory / "attributes"
+    with Writer.local(cluster.directory) as writer:
+        if way == "writer":
+            try:
+                return item, writer.add_unsealed("run0", [item], vectors, {name: cell}).position
+            except (ValueError, Refused) as error:
+                assert name in str(error)
+                return None
+        if way == "csv":
+            path.write_text(f"item_id,{name}\n{item},{cell}\n")
+        else:
+            way(pa.table({"item_id": [item], name: cell}), path)
+        pq.write_table(pa.table({"item_id": [item], "vector": list(vectors)}), directory / "items")
+        files = "--vectors", directory / "items", "--attributes", path
+        done = cluster.run("items add", *files, "--training-run", "run0", "--unsealed", check=False)
+        assert done.returncode == 0 or name in done.stderr
+        return None if done.returncode else (item, writer.state().position)
+
+
+def by_json(cluster, condition, position):
+    """The items that pass, over HTTP and by the C++ client. None is a refusal."""
+    code, answer = cluster.query({"item_ids": [1], "filter": [condition], "min_position": position})
+    flags = "--history", 1, "--json", "--min-position", position, "--filter", json.dumps([condition])
+    done = cluster.run("query", *flags, check=False)
+    assert code in (200, 400), answer
+    return [
+        set(map(int, answer["itemIds"])) if code == 200 else None,
+        None if done.returncode else set(map(int, json.loads(done.stdout).get("item_ids", []))),
+    ]
+
+
+def by_python(cluster, condition, position):
+    requests = [Request([1], filter=[condition], min_position=position)]
+
+    async def ask():
+        async with AsyncClient.local(cluster.directory) as client:
+            return await client.get_many(requests)
+
+    with Client.local(cluster.directory) as client:
+        outcomes = client.get_many(requests) + asyncio.run(ask())
+    return [None if isinstance(each, Refused) else set(each.item_ids) for each in outcomes]
+
+
+def reach(cluster, position):
+    wait_until(lambda: cluster.query({"min_position": position})[0] == 200, "the addition to be served")
+    return position
+
+
+@pytest.mark.parametrize(
+    ("name", "typed", "text", "meaning"), VALUES, ids=[f"{it[0]} {it[1].type}" for it in VALUES]
+)
+def test_a_cell_has_one_meaning(cluster, tmp_path, name, typed, text, meaning):
+    ways = [(pq.write_table, typed), (feather.write_feather, typed), ("csv", text), ("writer", typed)]
+    if not isinstance(typed, pa.ExtensionArray):
+        ways.append(("writer", typed.to_numpy(zero_copy_only=False)))
+    added = [add(cluster, tmp_path, way, name, cell) for way, cell in ways]
+    assert [each is None for each in added] == [meaning is None] * len(ways)
+    if meaning is None:
+        return
+    items, position = {item for item, _ in added}, reach(cluster, added[-1][1])
+    tests = {"whole": {"any_of_ints": meaning}, "real": dict.fromkeys(["min", "max"], *meaning[:1])}
+    test = tests.get(name, {"any_of": meaning[-1:]} if meaning else {"none_of": ["-"]})
+    for passing in by_json(cluster, {"attribute": name} | test, position):
+        assert passing & items == (items if meaning else set())
+
+
+def test_a_condition_has_one_meaning(cluster, tmp_path):
+    (early, _), (late, position) = (
+        add(cluster, tmp_path, "writer", "whole", [it]) for it in (SECONDS, 2**60 + 1)
+    )
+    reach(cluster, position)
+    for in_python, in_json, meaning in [
+        ({"max": np.datetime64("2020-01-31T12", "ns")}, {"max": SECONDS}, {early}),
+        ({"max": np.timedelta64(SECONDS * 10**9 - 10**9, "ns")}, {"max": SECONDS - 1}, set()),
+        ({"min": THEN, "max": 2**63 - 1}, {"min": SECONDS, "max": 2**63 - 1}, {early, late}),
+        ({"any_of": pa.chunked_array([[2**60 + 1]])}, {"any_of_ints": [2**60 + 1]}, {late}),
+        ({"min": 2**60 + 2}, {"min": 2**60 + 2}, None),
+        ({"any_of": [], "none_of": [5]}, {"any_of_ints": [], "none_of_ints": [5]}, None),
+    ]:
+        answers = by_json(cluster, {"attribute": "whole"} | in_json, position)
+        answers += by_python(cluster, Condition("whole", **in_python), position)
+        assert [None if each is None else each & {early, late} for each in answers] == [meaning] * 4, in_json
+
+
+class Series(list):
+    """As much of pandas's as the writer reads. It is its own index's only level."""
+
+    nlevels, dtype = 1, np.dtype(int)
+
+    def __init__(self, values, index=None, name=None):
+        super().__init__(values)
+        self.index, self.name = index, name
+
+    def get_level_values(self, _):
+        return self
+
+
+@pytest.mark.parametrize("name", ["item_id", None])
+def test_a_column_whose_index_has_the_ids_must_have_their_order(name):
+    ages = {"age": Series([18, 6], Series([8, 7], name=name))}
+    assert encode_attributes(ages, np.array([8, 7]))["age"][0].ints == [18]
+    with pytest.raises(ValueError, match="index of ids"):
+        encode_attributes(ages, np.array([7, 8]))
