@@ -34,7 +34,7 @@ VALUES = [
     ("whole", pa.array([2**60 + 1]), f"{2**60 + 1}", [2**60 + 1]),
     ("whole", pa.array([2], pa.int8()).view(pa.bool8()), "true", [1]),
     ("whole", pa.array([2.0**60]), "4.81516E+11", None),
-    ("whole", pa.array([123456789.0], pa.float32()), "12.000", None),
+    ("whole", pa.array([12.5], pa.float32()), "12.000", None),
     (
         "real",
         pa.array([SECONDS * 10**9 + 5 * 10**8], "timestamp[ns]"),

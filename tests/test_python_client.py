@@ -180,6 +180,7 @@ def test_a_retry_avoids_gateways_that_have_given_its_reason():
 
 def test_the_first_gateway_may_still_answer_once_a_second_is_asked(gateway, connect, monkeypatch):
     monkeypatch.setattr(_exchange, "PATIENCE", 0.05)
+    monkeypatch.setattr(_exchange, "MAX_ATTEMPTS", 2)
     arrivals, joined, done = itertools.count(), threading.Event(), threading.Event()
 
     def answer_only_the_first(_):

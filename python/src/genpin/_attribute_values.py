@@ -44,7 +44,7 @@ def _member(member: Any, exact_below: int) -> Any:
 def _encode_cell(cell: Any, exact_below: int) -> pb.AttributeValue:
     if isinstance(cell, bytes | bytearray | Mapping):
         raise TypeError
-    if isinstance(cell, Iterable) and not isinstance(cell, str) and getattr(cell, "ndim", 1):
+    if isinstance(cell, Iterable) and not isinstance(cell, str) and getattr(cell, "ndim", 1) > 0:
         members = [_member(member, min(exact_below, _exact_below(cell))) for member in cell]
     else:
         members = [_member(cell, exact_below)]

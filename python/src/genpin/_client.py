@@ -30,7 +30,7 @@ def _carry_out(exchange: Exchange, call: Callable[[Attempt], Any]) -> None:
             news.put((attempt, error))
 
     def start(attempt: Attempt) -> None:
-        if attempt.may_be_joined:
+        if attempt.may_be_joined or attempt.joins_another:
             with suppress(RuntimeError):  # There is no thread to be had.
                 return threading.Thread(target=make, args=[attempt]).start()
         return make(attempt)

@@ -88,6 +88,7 @@ class Attempt:
     began: float
     seconds: float  # to allow
     may_be_joined: bool  # by another attempt, before it ends
+    joins_another: bool
     has_answered: bool = False
 
     def stream(self) -> Any:
@@ -158,7 +159,7 @@ class Exchange:
         self._tried.append(gateway)
         left = self._deadline - began
         may_be_joined = left > PATIENCE and self._may_try() and self._gateways.has_several()
-        self._open.append(Attempt(gateway, requests, began, left, may_be_joined))
+        self._open.append(Attempt(gateway, requests, began, left, may_be_joined, bool(self._open)))
         return self._open[-1]
 
     def hear(self, news: News) -> None:
@@ -209,7 +210,8 @@ class Exchange:
             attempt.gateway.could_not_meet(refusal.reason)
         for tag in tags & self._pending.keys():
             # A caller can act on a reason, so another gateway's fault must not hide it.
-            if not (is_gateways_fault(refusal) and getattr(self.outcomes[tag], "reason", "")):
+            earlier = self.outcomes[tag]
+            if not (is_gateways_fault(refusal) and isinstance(earlier, Refused) and earlier.reason):
                 self.outcomes[tag] = refusal
             if refusal.code not in GATEWAY_FAULTS:
                 del self._pending[tag]

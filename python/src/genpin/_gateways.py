@@ -139,7 +139,7 @@ class Gateway:
         self._last_unmet[reason] = time.monotonic()
 
     def probe(self, request: pb.CandidatesRequest) -> None:
-        """It may still be silent, so no caller waits for this. A trial takes it for traffic, so it is a caller's."""
+        """No caller waits for this. A trial takes it for traffic, so it is a copy of a caller's request."""
         self.rest()
         probe = pb.CandidatesRequest()
         probe.CopyFrom(request)

@@ -28,7 +28,7 @@ def _is_numpy_time(value: Any) -> bool:
 
 
 def plain_value(value: Any) -> Any:
-    """NumPy's and Arrow's arrays and scalars as Python's own. Protobuf 4 and 5 cut an array at an odd value."""
+    """NumPy's and Arrow's values as Python's own. Protobuf 4 and 5 cut an array at a value they dislike."""
     if _is_numpy_time(value):  # It may come out as a bare count of its ticks.
         raise TypeError
     for method in "tolist", "to_pylist", "as_py":
