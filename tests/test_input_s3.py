@@ -1,10 +1,18 @@
 """`index build` reads from an S3 server what it reads from a disk."""
 
+import io
+import threading
+import uuid
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.request import Request, urlopen
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from pipeline import PART, NumpyModel, catalog, run_job, write_items
 from test_input import refusal
+from test_input_attributes import build
 from test_sealed_items import proved
 
 from harness.cluster import local_cluster
@@ -51,3 +59,50 @@ def test_parts_lie_under_a_prefix(tmp_path, endpoint):
     assert proved(tmp_path, *remote) == proved(tmp_path, *local)
     send(endpoint, "DELETE", f"day=1/{PART.format(15)}")
     assert "there are 1500 rows" in refusal(tmp_path, *remote)
+
+
+@pytest.mark.parametrize(
+    ("sign", "cause"),
+    [
+        ("day=1/.hoodie/hoodie.properties", "is a table's log"),
+        ("_delta_log/0.json", "is a table's log"),
+        (".spark-staging-1/day=1/b.parquet", "has not been moved into the partition"),
+        ("day=1/.b.parquet.inprogress", "its rows would be left out"),
+    ],
+)
+def test_hidden_signs_count_as_they_do_on_a_disk(tmp_path, endpoint, sign, cause):
+    pq.write_table(pa.table({"item_id": [0], "a": [1]}), part := io.BytesIO())
+    table = uuid.uuid4()
+    partition = f"s3://genpin/{table}/day=1?endpoint={endpoint}"
+    send(endpoint, "PUT", f"{table}/day=1/a.parquet", part.getvalue())
+    assert build(tmp_path, partition).returncode == 0
+    send(endpoint, "PUT", f"{table}/{sign}", part.getvalue())
+    assert cause in build(tmp_path, partition).stderr
+
+
+def test_ids_that_are_replaced_while_the_vectors_are_copied_are_refused(tmp_path, endpoint):
+    def put(name, array):
+        np.save(data := io.BytesIO(), array)
+        send(endpoint, "PUT", f"replaced/{name}.npy", data.getvalue())
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self):
+            if "vectors" in self.path:
+                put("ids", np.arange(4, 8))
+            with urlopen(Request(endpoint + self.path, headers=dict(self.headers))) as reply:
+                body = reply.read()
+            self.send_response(reply.status)
+            for name in {"ETag", "Content-Range"}:
+                self.send_header(name, reply.headers.get(name, ""))
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    put("ids", np.arange(4))
+    put("vectors", np.eye(4))
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        url = f"s3://genpin/replaced/{{}}.npy?endpoint=http://127.0.0.1:{proxy.server_port}"
+        said = refusal(tmp_path, "--vectors", url.format("vectors"), "--ids", url.format("ids"))
+        proxy.shutdown()
+    assert "ids.npy changed" in said

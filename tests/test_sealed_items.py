@@ -243,3 +243,11 @@ def test_parts_of_which_only_some_have_tags(tmp_path):
     assert part.name in broken(tmp_path, *inputs)
     (inputs[1] / "_seal.json").unlink()
     assert "_seal.json is missing" in broken(tmp_path, *inputs)
+
+
+def test_sealed_vectors_in_csv_are_refused_for_their_format(tmp_path):
+    inputs = write_items(tmp_path, MODEL, NOW)
+    (tmp_path / "item_vectors.tags.npy").unlink()
+    np.savetxt(tmp_path / "item_vectors.csv", np.load(inputs[1]), delimiter=",")
+    said = refusal(tmp_path, "--vectors", tmp_path / "item_vectors.csv", *inputs[2:])
+    assert "item_vectors.csv" in said and "seal" not in said.replace(str(tmp_path), "")

@@ -1,6 +1,7 @@
 // Local copies of inputs that are given as s3://bucket/key[?endpoint=URL], since their readers seek.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,7 @@ namespace genpin {
 
 inline bool IsS3Url(std::string_view input) { return input.starts_with("s3://"); }
 
+// One thread at a time.
 class S3Copies {
  public:
   // The files that belong beside this one, if they exist.
@@ -23,7 +25,8 @@ class S3Copies {
   explicit S3Copies(Path directory) : directory_(std::move(directory)) {}
 
   // Copies an object, or all those under a prefix, with its companions, and returns the copy's path. Refuses
-  // objects that change meanwhile. An `input` that is no URL is returned as it is.
+  // objects that have changed since this or any earlier Fetch listed them. An `input` that is no URL is
+  // returned as it is.
   absl::StatusOr<Path> Fetch(const Path& input, Companions companions, const Progress& progress) const;
 
   // Puts the URLs back in place of the copies' paths.
@@ -31,6 +34,7 @@ class S3Copies {
 
  private:
   Path directory_;
+  mutable std::vector<std::function<absl::Status()>> unchanged_;  // a check for each input so far
 };
 
 }  // namespace genpin

@@ -68,10 +68,6 @@ absl::Status Unfinished(const Path& path, std::string_view sign, std::string_vie
                       path.string(), sign, or_else));
 }
 
-bool IsPartition(const Path& directory) {
-  return directory.filename().string().find('=') != std::string::npos;
-}
-
 // Spark marks the top of its output, which lies above any partition folders (day=3).
 bool IsMarkedWhole(const Path& directory) {
   return fs::exists(directory / "_SUCCESS") ||
@@ -186,6 +182,10 @@ absl::Status CheckNumbers(const Path& folder, const std::vector<Path>& parts) {
 }
 
 }  // namespace
+
+bool IsPartition(const Path& directory) {
+  return directory.filename().string().find('=') != std::string::npos;
+}
 
 bool IsFeather(const Path& path) { return StartsWith(path, "ARROW1"); }
 

@@ -19,4 +19,7 @@ absl::StatusOr<std::vector<Path>> ListParts(const Path& path);
 // reads it. Any other path passes. This guess is only for rows without a seal, and misses a lost last part.
 absl::Status CheckLooksFinished(const Path& path);
 
+// Such as day=3.
+bool IsPartition(const Path& directory);
+
 }  // namespace genpin

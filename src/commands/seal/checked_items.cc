@@ -47,6 +47,9 @@ absl::StatusOr<std::unique_ptr<CheckedItems>> CheckedItems::Open(const ItemFiles
       absl::StrCat(parquet ? absl::StrCat("column ", kTagColumn, " of ") : "", tags.string());
   const absl::StatusOr<std::string> column = parquet ? FindTagColumn(tags) : "";
   if (column.ok() && seal.has_value() != (parquet ? !column->empty() : !IsAbsent(tags))) {
+    // Vectors in a format that is not read, such as CSV, have no place for tags.
+    if (seal && !parquet && files.vectors.extension() != ".npy")
+      RETURN_IF_ERROR(FileItems::Open(files, spill).status());
     return BrokenSeal("%s is there, but %s is missing; let the job finish, and copy all that it wrote",
                       seal ? path.string() : place, seal ? place : path.string());
   }

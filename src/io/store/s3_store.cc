@@ -21,6 +21,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/sha256.h"
 #include "base/status.h"
@@ -85,7 +86,8 @@ struct Piece {
 
 class S3Store final : public Store {
  public:
-  explicit S3Store(S3Location location) : location_(std::move(location)), client_(MakeS3Client(location_)) {}
+  explicit S3Store(S3Location location, bool shows_hidden = false)
+      : location_(std::move(location)), shows_hidden_(shows_hidden), client_(MakeS3Client(location_)) {}
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     return ReadInPieces(key, offset, UINT64_MAX, kPieceBytes, sink);
@@ -108,11 +110,12 @@ class S3Store final : public Store {
       if (page.GetName().empty()) return Unusable(prefix, "was not answered with a listing");
       for (const model::Object& object : page.GetContents()) {
         std::string key = ShortKey(object.GetKey());
-        if (!CheckKey(key).ok()) continue;
+        if (!CheckReadable(key).ok()) continue;
         objects.push_back({.key = std::move(key),
                            .bytes = static_cast<uint64_t>(object.GetSize()),
                            .modified = TimeOf(object.GetLastModified()),
-                           .arrived = TimeOf(object.GetLastModified())});
+                           .arrived = TimeOf(object.GetLastModified()),
+                           .tag = object.GetETag()});
       }
       if (!page.GetIsTruncated()) break;
       if (page.GetNextContinuationToken() == request.GetContinuationToken()) {
@@ -268,7 +271,7 @@ class S3Store final : public Store {
   // Up to `end`, or to the object's if that comes first.
   absl::Status ReadInPieces(std::string_view key, uint64_t offset, uint64_t end, uint64_t piece_bytes,
                             Sink sink) const {
-    RETURN_IF_ERROR(CheckKey(key));
+    RETURN_IF_ERROR(CheckReadable(key));
     ASSIGN_OR_RETURN(Piece piece, ReadPiece(key, offset, std::min(piece_bytes, end - offset)));
     if (piece.content.empty()) return absl::OkStatus();
     const auto version = std::pair(piece.tag, piece.object_bytes);
@@ -398,7 +401,15 @@ class S3Store final : public Store {
     return IsGone(outcome) ? absl::OkStatus() : StatusOf(outcome, "drop an upload of", key);
   }
 
+  absl::Status CheckReadable(std::string_view key) const {
+    if (!shows_hidden_) return CheckKey(key);
+    for (const std::string_view name : absl::StrSplit(key, '/'))
+      RETURN_IF_ERROR(CheckKey(absl::StripPrefix(name, ".")));
+    return absl::OkStatus();
+  }
+
   const S3Location location_;
+  const bool shows_hidden_;
   const std::unique_ptr<Aws::S3::S3Client> client_;
   std::atomic<size_t> uploads_ = 0;        // those in parts that are under way
   std::atomic<bool> create_only_ = false;  // once proven. Under a lock, a call could outwait its deadline.
@@ -409,6 +420,11 @@ class S3Store final : public Store {
 absl::StatusOr<std::unique_ptr<Store>> OpenS3Store(std::string_view url) {
   ASSIGN_OR_RETURN(S3Location location, S3Location::Parse(url));
   return std::make_unique<S3Store>(std::move(location));
+}
+
+absl::StatusOr<std::unique_ptr<Store>> OpenS3Inputs(std::string_view url) {
+  ASSIGN_OR_RETURN(S3Location location, S3Location::Parse(url));
+  return std::make_unique<S3Store>(std::move(location), /*shows_hidden=*/true);
 }
 
 absl::Status PrepareS3Bucket(std::string_view url) {

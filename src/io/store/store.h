@@ -19,6 +19,7 @@ struct StoredObject {
   uint64_t bytes = 0;
   absl::Time modified;  // by the store's clock
   absl::Time arrived;   // in this store. A copy can keep `modified`, but not this. A change of mode moves it.
+  std::string tag;      // S3's ETag, which tells apart two versions of one second
 };
 
 // Thread-safe, and every call ends in bounded time. A write is durable and whole when it returns
