@@ -3,8 +3,11 @@
 import copy
 import json
 import pickle
+import sys
+from contextlib import nullcontext
 from hashlib import sha256
 from importlib.util import find_spec
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -94,6 +97,25 @@ def test_no_rows_are_handed_out_after_the_weights_have_changed(form, changed_in,
     assert [next(rows).ids[0] for _ in range(changed_in)] == list(range(changed_in))
     with pytest.raises(RuntimeError, match="weights changed"):
         next(rows)
+
+
+def test_a_model_is_evaluated_until_its_last_user_is_done(monkeypatch):
+    class Module:
+        training = True
+
+        def modules(self):
+            return [self]
+
+    monkeypatch.setitem(
+        sys.modules, "torch", SimpleNamespace(nn=SimpleNamespace(Module=Module), no_grad=nullcontext)
+    )
+    model = Module()
+    first = _models.evaluating(model)
+    first.__enter__()
+    with _models.evaluating(model):
+        first.__exit__(None, None, None)
+        assert not model.training
+    assert model.training
 
 
 def as_of_0_6_0(model, ids):

@@ -3,8 +3,9 @@
 import copy
 import math
 import sys
+import threading
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import cache
 from hashlib import sha256
 from itertools import islice
@@ -14,6 +15,9 @@ import numpy as np
 
 _SCALARS = (str, bytes, int, float, np.generic, type(None))
 _SAMPLED = 4096  # values of a tensor, or members of a list
+
+_evaluated: dict[int, list[bool]] = {}  # by a layer's id: the mode in which each of its users found it
+_evaluated_lock = threading.Lock()
 
 
 def _is_torch(value: object, kind: str) -> bool:
@@ -194,14 +198,30 @@ def _modules(model: Any) -> Iterator[Any]:
 
 
 @contextmanager
+def _without_training(layers: list[Any]) -> Iterator[None]:
+    """Threads may share a layer, so the last to finish restores it."""
+    with _evaluated_lock:
+        for layer in layers:
+            _evaluated.setdefault(id(layer), []).append(layer.training)
+            layer.training = False  # Exported modules refuse eval().
+    try:
+        yield
+    finally:
+        with _evaluated_lock:
+            for layer in layers:
+                layer.training = _evaluated[id(layer)].pop()
+                if not _evaluated[id(layer)]:
+                    del _evaluated[id(layer)]
+
+
+@contextmanager
 def evaluating(model: Any) -> Iterator[None]:
     """Runs PyTorch modules without dropout and gradients, and leaves them as they were."""
-    with ExitStack() as stack:
-        if torch := sys.modules.get("torch"):
-            stack.enter_context(torch.no_grad())
-        for layer in (layer for module in _modules(model) for layer in module.modules()):
-            stack.callback(setattr, layer, "training", layer.training)
-            layer.training = False  # Exported modules refuse eval().
+    torch, layers = (
+        sys.modules.get("torch"),
+        [layer for module in _modules(model) for layer in module.modules()],
+    )
+    with torch.no_grad() if torch else nullcontext(), _without_training(layers):
         yield
 
 
