@@ -34,7 +34,7 @@ VALUES = [
     ("whole", pa.array([2**60 + 1]), f"{2**60 + 1}", [2**60 + 1]),
     ("whole", pa.array([2], pa.int8()).view(pa.bool8()), "true", [1]),
     ("whole", pa.array([2.0**60]), "4.81516E+11", None),
-    ("whole", pa.array([12.5], pa.float32()), "12.000", None),
+    ("whole", pa.array([123456789.0], pa.float32()), "12.000", None),
     (
         "real",
         pa.array([SECONDS * 10**9 + 5 * 10**8], "timestamp[ns]"),
@@ -42,6 +42,7 @@ VALUES = [
         [SECONDS + 0.5],
     ),
     ("real", pa.array([Decimal("4.70")], pa.decimal32(3, 2)), "4.70", [4.7]),
+    ("real", pa.array([2.0**25], pa.float32()), "3.3554432e7", [2**25]),
     ("word", pa.array([" DE"]).dictionary_encode(), '" DE"', [" DE"]),
     ("word", pa.array(["NA"]), '"NA" ', ["NA"]),
     ("word", pa.array([np.nan]), "", []),
@@ -126,6 +127,11 @@ def test_a_cell_has_one_meaning(cluster, tmp_path, name, typed, text, meaning):
     test = tests.get(name, {"any_of": meaning[-1:]} if meaning else {"none_of": ["-"]})
     for passing in by_json(cluster, {"attribute": name} | test, position):
         assert passing & items == (items if meaning else set())
+
+
+def test_an_unsigned_integer_never_wraps_into_a_float(cluster, tmp_path):
+    cell = pa.array([2**64 - 1], pa.uint64())
+    assert [add(cluster, tmp_path, way, "real", cell) for way in (pq.write_table, "writer")] == [None, None]
 
 
 def test_a_condition_has_one_meaning(cluster, tmp_path):

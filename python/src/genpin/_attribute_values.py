@@ -50,9 +50,12 @@ def _encode_cell(cell: Any, exact_below: int) -> pb.AttributeValue:
         members = [_member(cell, exact_below)]
     values = [member for member in members if member is not None]
     if all(isinstance(value, int) for value in values):
-        return pb.AttributeValue(ints=int64s(values))
-    return (
-        pb.AttributeValue(strings=values) if isinstance(values[0], str) else pb.AttributeValue(floats=values)
+        return pb.AttributeValue(ints=int64s(values), fixed_type=max(values, default=0) >= 2**63)
+    if isinstance(values[0], str):
+        return pb.AttributeValue(strings=values)
+    # One that is whole and has stayed a float may be a rounded integer.
+    return pb.AttributeValue(
+        floats=values, fixed_type=any(isinstance(it, float) and it.is_integer() for it in values)
     )
 
 

@@ -130,6 +130,19 @@ absl::Status WriteSchema::CheckKnown(std::string_view name) const {
       known.empty() ? "give `index build` --attributes" : "they have " + absl::StrJoin(known, ", ", named)));
 }
 
+absl::Status WriteSchema::CheckServedAs(const pb::Attribute& column) const {
+  for (const Schema& types : Readings()) {
+    const pb::Attribute* const own = KnownAttribute(types, column.name());
+    if (own == nullptr || own->type() == column.type()) continue;
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the attribute \"%s\" is %s, and %s; give it the attribute's type from its source on",
+                        own->name(), TypeName(*own),
+                        column.type() == pb::Attribute::FLOAT ? "a float may have lost digits"
+                                                              : "an integer is 2^63 or more"));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status WriteSchema::CheckValues(const Attributes& given, const pb::Attribute& column,
                                       std::span<const int64_t> ids,
                                       std::vector<std::string>& warnings) const {

@@ -29,6 +29,8 @@ class WriteSchema {
 
   // INVALID_ARGUMENT names the attributes that there are.
   absl::Status CheckKnown(std::string_view name) const;
+  // For values that would mean something else in another type.
+  absl::Status CheckServedAs(const pb::Attribute& column) const;
   // What the log is to hold. It refuses a column that no serving generation can hold, or no other one if none
   // that serves has the attribute. `warnings` gets what other generations cannot hold.
   absl::StatusOr<Attributes> Resolve(const Attributes& given, std::span<const int64_t> ids,

@@ -56,7 +56,7 @@ absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVi
   return Split(wire, v1::AttributeColumn::kValuesFieldNumber, read_cell, rest);
 }
 
-absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire) {
+absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire, bool& fixed) {
   v1::AttributeColumn column;
   pb::Attribute attribute;
   bool has_strings = false;
@@ -64,6 +64,7 @@ absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire) {
   bool has_floats = false;
   RETURN_IF_ERROR(
       VisitCells(wire, column, [&](const v1::AttributeValue& numbers, std::vector<Value>& strings) {
+        fixed |= numbers.fixed_type();
         has_strings |= !strings.empty();
         has_ints |= !numbers.ints().empty();
         has_floats |= !numbers.floats().empty();
@@ -88,7 +89,7 @@ absl::StatusOr<Column> ValuesOf(std::string_view wire, const pb::Attribute& attr
       VisitCells(wire, unused, [&](const v1::AttributeValue& numbers, std::vector<Value>& values) {
         for (const int64_t number : numbers.ints()) {
           const std::optional<Value> value = Converted(number, pb::Attribute::INT64, attribute.type());
-          if (!value) {
+          if (!value || (numbers.fixed_type() && attribute.type() != pb::Attribute::INT64)) {
             return absl::InvalidArgumentError(absl::StrFormat(
                 "the attribute \"%s\" has floats, and an integer that no float holds", attribute.name()));
           }
@@ -105,18 +106,21 @@ absl::StatusOr<Column> ValuesOf(std::string_view wire, const pb::Attribute& attr
 
 }  // namespace
 
-absl::StatusOr<Attributes> ParseWithColumns(std::string_view wire, int field,
-                                            google::protobuf::MessageLite& rest) {
-  Attributes given;
+absl::StatusOr<GivenColumns> ParseWithColumns(std::string_view wire, int field,
+                                              google::protobuf::MessageLite& rest) {
+  GivenColumns columns;
+  Attributes& given = columns.attributes;
   const auto read_column = [&](std::string_view column) -> absl::Status {
-    ASSIGN_OR_RETURN(const pb::Attribute attribute, TypeOf(column));
+    bool fixed = false;
+    ASSIGN_OR_RETURN(const pb::Attribute attribute, TypeOf(column, fixed));
+    if (fixed) *columns.fixed.Add() = attribute;
     *given.schema.Add() = attribute;
     RETURN_IF_ERROR(CheckSchema(given.schema));
     ASSIGN_OR_RETURN(given.columns.emplace_back(), ValuesOf(column, attribute));
     return absl::OkStatus();
   };
   RETURN_IF_ERROR(Split(wire, field, read_column, rest));
-  return given;
+  return columns;
 }
 
 }  // namespace genpin

@@ -9,9 +9,14 @@
 
 namespace genpin {
 
+struct GivenColumns {
+  Attributes attributes;
+  Schema fixed;  // those with a value whose type is fixed
+};
+
 // Returns the AttributeColumns in that field of `wire`, each with the type that its values have, and parses
 // the other fields into `rest`. It makes no message for each value, which would take 50 times the bytes.
-absl::StatusOr<Attributes> ParseWithColumns(std::string_view wire, int field,
-                                            google::protobuf::MessageLite& rest);
+absl::StatusOr<GivenColumns> ParseWithColumns(std::string_view wire, int field,
+                                              google::protobuf::MessageLite& rest);
 
 }  // namespace genpin

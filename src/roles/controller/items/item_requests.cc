@@ -14,19 +14,20 @@ namespace genpin {
 namespace {
 
 template <class Request>
-absl::StatusOr<CheckedWrite> WriteOf(const Request& request, const Attributes& given,
+absl::StatusOr<CheckedWrite> WriteOf(const Request& request, const GivenColumns& given,
                                      const WriteSchema& schema) {
   const std::span<const int64_t> ids = request.item_ids();
   if (ids.empty()) return absl::InvalidArgumentError("the request has no item_ids");
-  for (size_t number = 0; const pb::Attribute& attribute : given.schema) {
+  for (size_t number = 0; const pb::Attribute& attribute : given.attributes.schema) {
     RETURN_IF_ERROR(schema.CheckKnown(attribute.name()));
-    if (const size_t values = given.columns[number++].size(); values != ids.size()) {
+    if (const size_t values = given.attributes.columns[number++].size(); values != ids.size()) {
       return absl::InvalidArgumentError(absl::StrFormat("the attribute \"%s\" has %d values for %d ids",
                                                         attribute.name(), values, ids.size()));
     }
   }
+  for (const pb::Attribute& column : given.fixed) RETURN_IF_ERROR(schema.CheckServedAs(column));
   CheckedWrite write;
-  ASSIGN_OR_RETURN(const Attributes attributes, schema.Resolve(given, ids, write.warnings));
+  ASSIGN_OR_RETURN(const Attributes attributes, schema.Resolve(given.attributes, ids, write.warnings));
   *write.batch.mutable_ids() = request.item_ids();
   SetColumns(attributes, 0, write.batch);
   if (request.has_attempt()) write.attempt = request.attempt();
@@ -58,7 +59,7 @@ absl::Status CheckTags(const v1::AddItemsRequest& request, const pb::IndexDescri
 
 absl::StatusOr<CheckedWrite> CheckAddition(std::string_view wire, const std::vector<KeptGeneration>& kept) {
   v1::AddItemsRequest request;
-  ASSIGN_OR_RETURN(const Attributes given,
+  ASSIGN_OR_RETURN(const GivenColumns given,
                    ParseWithColumns(wire, v1::AddItemsRequest::kAttributesFieldNumber, request));
   RETURN_IF_ERROR(FindRun(kept, request.training_run()).status());
   const WriteSchema schema(kept, request.training_run());
@@ -72,9 +73,9 @@ absl::StatusOr<CheckedWrite> CheckAddition(std::string_view wire, const std::vec
 
 absl::StatusOr<CheckedWrite> CheckChange(std::string_view wire, const std::vector<KeptGeneration>& kept) {
   v1::SetAttributesRequest request;
-  ASSIGN_OR_RETURN(const Attributes given,
+  ASSIGN_OR_RETURN(const GivenColumns given,
                    ParseWithColumns(wire, v1::SetAttributesRequest::kAttributesFieldNumber, request));
-  if (given.schema.empty()) return absl::InvalidArgumentError("the request has no attributes");
+  if (given.attributes.schema.empty()) return absl::InvalidArgumentError("the request has no attributes");
   return WriteOf(request, given, WriteSchema(kept));
 }
 
