@@ -17,6 +17,7 @@
 #include "io/tls/asio.h"
 #include "io/tls/certificates.h"
 #include "io/tls/openssl.h"
+#include "io/tls/tls_files.h"
 
 namespace genpin {
 namespace {
@@ -253,6 +254,16 @@ TEST_F(TlsTest, CertificatesArePrivateAndNeverOverwritten) {
   EXPECT_TRUE(absl::IsInvalidArgument(MakeCertificates(Root() / "new", {.hosts = {"host:7400"}})));
   EXPECT_TRUE(absl::IsInvalidArgument(MakeCertificates(Root() / "new", {.hosts = {"*.etcd"}})));
   EXPECT_FALSE(exists(Root() / "new"));
+}
+
+TEST_F(TlsTest, ARenewalMustBeAsGoodAsTheCertificateInUse) {
+  const TlsFiles in_use = TlsFiles::ForListener(As("closed/node"), Audience::kMembers, {}).value();
+  const auto renew = [&](const char* as) {
+    return TlsFiles::ForListener(As(as), Audience::kMembers, in_use).status();
+  };
+  for (const char* unusable : {"stranger", "closed/operator"})
+    EXPECT_THAT(renew(unusable).message(), HasSubstr("does not lead to ca.pem"));
+  EXPECT_EQ(renew("other/node"), absl::OkStatus());
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "io/tls/tls_files.h"
 
+#include <openssl/err.h>
+
 #include "base/file.h"
 #include "base/status.h"
 #include "io/tls/openssl.h"
@@ -53,6 +55,35 @@ absl::Status ReadIdentity(const Path& directory, TlsFiles& files) {
   return absl::OkStatus();
 }
 
+// Whatever the time is.
+bool IsMembersFor(int purpose, const TlsFiles& files) {
+  const OpenSslPtr<STACK_OF(X509)> chain = ParseCertificates(files.cert);
+  const OpenSslPtr<STACK_OF(X509)> roots = ParseCertificates(files.authority);
+  const std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> check(X509_STORE_CTX_new(),
+                                                                         X509_STORE_CTX_free);
+  if (sk_X509_num(chain.get()) < 1 ||
+      X509_STORE_CTX_init(check.get(), nullptr, sk_X509_value(chain.get(), 0), chain.get()) != 1)
+    return false;
+  X509_STORE_CTX_set0_trusted_stack(check.get(), roots.get());
+  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_NO_CHECK_TIME);
+  const bool holds =
+      X509_STORE_CTX_set_purpose(check.get(), purpose) == 1 && X509_verify_cert(check.get()) == 1;
+  ERR_clear_error();
+  return holds;
+}
+
+absl::Status CheckRenewal(const Path& directory, const TlsFiles& files, const TlsFiles& in_use) {
+  if (in_use.cert.empty() || files.cert == in_use.cert) return absl::OkStatus();
+  for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {
+    if (!IsMembersFor(purpose, in_use) || IsMembersFor(purpose, files)) continue;
+    return absl::FailedPreconditionError(
+        absl::StrCat((directory / "cert.pem").string(),
+                     " does not lead to ca.pem for the purposes that the one in use does; give it its whole "
+                     "chain, and those purposes"));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<TlsFiles> TlsFiles::ForCaller(const Security& security, const TlsFiles& in_use) {
@@ -63,6 +94,7 @@ absl::StatusOr<TlsFiles> TlsFiles::ForCaller(const Security& security, const Tls
   if (!in_use.cert.empty() || IsThere(directory / "cert.pem") || IsThere(directory / "key.pem")) {
     RETURN_IF_ERROR(ReadIdentity(directory, files));
   }
+  RETURN_IF_ERROR(CheckRenewal(directory, files, in_use));
   return files;
 }
 
@@ -72,6 +104,7 @@ absl::StatusOr<TlsFiles> TlsFiles::ForListener(const Security& security, Audienc
   TlsFiles files;
   RETURN_IF_ERROR(ReadIdentity(directory, files));
   ASSIGN_OR_RETURN(files.authority, ReadCertificates(directory / "ca.pem", Needs::kAny));
+  RETURN_IF_ERROR(CheckRenewal(directory, files, in_use));
   if (audience != Audience::kClients) files.trusted = files.authority;
   const Path guests = directory / (audience == Audience::kWriters ? "writer-ca.pem" : "client-ca.pem");
   if (audience != Audience::kMembers && (!in_use.client_authority.empty() || IsThere(guests))) {
