@@ -433,6 +433,13 @@ def test_large_requests_are_spread_over_messages_and_an_oversized_one_is_refused
     assert [each.item_ids for each in outcomes] == [[1]] * 4
 
 
+def test_a_stream_stays_within_what_proxies_take(gateway, connect, monkeypatch):
+    sizes, stream = [], _exchange.Attempt.stream
+    monkeypatch.setattr(_exchange.Attempt, "stream", lambda it: sizes.append(len(it.requests)) or stream(it))
+    outcomes = connect(gateway()).get_many([Request([1], exclude_item_ids=np.arange(10_000))] * 30)
+    assert [each.item_ids for each in outcomes] == [[1]] * 30 and max(sizes) * 80_000 < 2**20
+
+
 def test_closing_an_asyncio_client_cancels_no_task(gateway):
     async def main():
         closing = threading.Event()

@@ -10,21 +10,44 @@ import genpin.v1.Condition;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
+import io.grpc.NameResolver;
+import io.grpc.NameResolverRegistry;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.InputStreamReader;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 
 /** Reads a viewing history from each line of standard input, and prints five videos for a child. */
 public final class Feed {
+  /** gRPC looks a name up again only when a connection ends, and so would never find an added gateway. */
+  static NameResolver.Factory pollingResolver(ScheduledExecutorService timer) {
+    return new NameResolver.Factory() {
+      @Override
+      public NameResolver newNameResolver(URI target, NameResolver.Args args) {
+        NameResolver names = NameResolverRegistry.getDefaultRegistry().asFactory().newNameResolver(target, args);
+        timer.scheduleWithFixedDelay(() -> args.getSynchronizationContext().execute(names::refresh), 5, 5, SECONDS);
+        return names;
+      }
+
+      @Override
+      public String getDefaultScheme() {
+        return "dns";
+      }
+    };
+  }
+
   /** Keep one for the life of the process. */
-  static ManagedChannel connect(String address) {
+  @SuppressWarnings("deprecation")
+  static ManagedChannel connect(String address, ScheduledExecutorService timer) {
     var text = new InputStreamReader(Feed.class.getResourceAsStream("/service_config.json"), UTF_8);
     Map<String, ?> serviceConfig = new Gson().fromJson(text, new TypeToken<Map<String, ?>>() {}.getType());
-    return ManagedChannelBuilder.forTarget("dns:///" + address)
+    ManagedChannel channel = ManagedChannelBuilder.forTarget("dns:///" + address)
+        .nameResolverFactory(pollingResolver(timer))
         .usePlaintext()
         .defaultServiceConfig(serviceConfig)
         .enableRetry()
@@ -32,6 +55,9 @@ public final class Feed {
         .keepAliveTimeout(2, SECONDS)
         .keepAliveWithoutCalls(true)
         .build();
+    // By default gRPC waits up to two minutes before it dials a gateway that has been away.
+    timer.scheduleWithFixedDelay(channel::resetConnectBackoff, 1, 1, SECONDS);
+    return channel;
   }
 
   static CandidatesResponse candidates(CandidatesGrpc.CandidatesBlockingStub stub, List<Long> history) {
@@ -58,11 +84,9 @@ public final class Feed {
       System.err.println("usage: feed HOST:PORT");
       System.exit(1);
     }
-    ManagedChannel channel = connect(args[0]);
-    var stub = CandidatesGrpc.newBlockingStub(channel);
-    // gRPC looks a name up again only when a connection ends, and so would never find an added gateway.
     var timer = Executors.newSingleThreadScheduledExecutor();
-    timer.scheduleWithFixedDelay(channel::enterIdle, 30, 30, SECONDS);
+    ManagedChannel channel = connect(args[0], timer);
+    var stub = CandidatesGrpc.newBlockingStub(channel);
     try (var lines = new Scanner(System.in)) {
       while (lines.hasNextLine()) {
         List<Long> history = new Scanner(lines.nextLine()).tokens().map(Long::valueOf).toList();

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	_ "google.golang.org/grpc/health" // for the service config's healthCheckConfig
 	"google.golang.org/grpc/keepalive"
@@ -47,9 +48,13 @@ func (p pollingResolver) Build(target resolver.Target, conn resolver.ClientConn,
 func connect(address string) (*grpc.ClientConn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
+	// By default gRPC waits up to two minutes before it dials a gateway that has been away.
+	redial := backoff.DefaultConfig
+	redial.MaxDelay = time.Second
 	return grpc.DialContext(ctx, "dns:///"+address,
 		grpc.WithInsecure(),
 		grpc.WithBlock(),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}),
 		grpc.WithDefaultServiceConfig(serviceConfig),
 		grpc.WithResolvers(pollingResolver{resolver.Get("dns")}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 2 * time.Second, PermitWithoutStream: true}))

@@ -4,7 +4,6 @@ An answer is known to be current for a few seconds. A list may take longer, so a
 older ones that have the same basis, and the others are asked for again.
 """
 
-import itertools
 import math
 from collections.abc import Iterable, Iterator
 
@@ -16,6 +15,7 @@ from genpin._gateways import Gateways
 from genpin._messages import Outcome, Refused, Request
 
 REQUESTS_PER_EXCHANGE = 256
+BYTES_PER_EXCHANGE = 1_000_000  # By default, nginx ends a stream at 1 MiB.
 MAX_RENEWALS = 3
 MARGIN = 0.05  # seconds that it may take to hand a list over
 
@@ -59,9 +59,24 @@ class AnswerList:
         self._requests.append(prepare(request))
         return len(self._requests) - 1
 
+    def _groups(self, places: Iterable[int]) -> Iterator[list[int]]:
+        group, room = list[int](), BYTES_PER_EXCHANGE
+        for place in places:
+            request = self._requests[place]
+            size = 0 if isinstance(request, Refused) else request.ByteSize()
+            if group and size > room:
+                yield group
+                group, room = [], BYTES_PER_EXCHANGE
+            group.append(place)
+            room -= size
+            if len(group) == REQUESTS_PER_EXCHANGE:
+                yield group
+                group, room = [], BYTES_PER_EXCHANGE
+        if group:
+            yield group
+
     def _ask(self, places: Iterable[int]) -> Iterator[Exchange]:
-        remaining = iter(places)
-        while group := list(itertools.islice(remaining, REQUESTS_PER_EXCHANGE)):
+        for group in self._groups(places):
             exchange = Exchange(self._gateways, [self._requests[place] for place in group], self._timeout)
             yield exchange
             for tag, place in enumerate(group):
