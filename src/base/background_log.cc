@@ -13,7 +13,9 @@
 
 #include "absl/log/globals.h"
 #include "absl/log/log_sink_registry.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
+#include "base/clock.h"
 #include "base/file.h"
 
 namespace genpin {
@@ -21,6 +23,7 @@ namespace {
 
 constexpr size_t kMostBytes = 1 << 20;
 constexpr std::chrono::seconds kLongestFlush{1};
+constexpr std::chrono::seconds kBetweenLinesOfProtobuf{10};
 
 void Write(std::string_view text) { WriteAll(STDERR_FILENO, text); }
 
@@ -34,6 +37,7 @@ struct BackgroundLog::Backlog {
   size_t bytes = 0;
   size_t dropped = 0;
   bool ended = false;
+  Instant next_of_protobuf;
 
   void Push(std::string line) {
     bytes += line.size();
@@ -86,6 +90,12 @@ void BackgroundLog::Send(const absl::LogEntry& entry) {
   std::string line(entry.stacktrace().empty() ? entry.text_message_with_prefix_and_newline()
                                               : entry.stacktrace());
   const std::scoped_lock lock(backlog_->mutex);
+  // Protobuf logs each string that is not UTF-8, and any client can send those.
+  if (entry.log_severity() != absl::LogSeverity::kFatal &&
+      absl::StrContains(entry.source_filename(), "google/protobuf")) {
+    if (BootClock::now() < backlog_->next_of_protobuf) return;
+    backlog_->next_of_protobuf = BootClock::now() + kBetweenLinesOfProtobuf;
+  }
   if (backlog_->bytes < kMostBytes) {
     backlog_->Push(std::move(line));
   } else {

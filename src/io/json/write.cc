@@ -103,11 +103,17 @@ char* Write(float number, char* out) {
 }
 
 template <typename Number>
+size_t MostBytes(const google::protobuf::RepeatedField<Number>& numbers) {
+  constexpr size_t kLongestFloat = 17;  // with its comma
+  return kLongestNumber + ((std::is_same_v<Number, float> ? kLongestFloat : kLongestNumber) * numbers.size());
+}
+
+template <typename Number>
 void AppendList(std::string_view name, const google::protobuf::RepeatedField<Number>& numbers,
                 std::string& out) {
   absl::StrAppend(&out, ",\"", name, "\":[");
   const size_t start = out.size();
-  out.resize(start + (kLongestNumber * numbers.size()));
+  out.resize(start + MostBytes(numbers));
   char* end = out.data() + start;
   for (const Number number : numbers) {
     end = Write(number, end);
@@ -119,9 +125,15 @@ void AppendList(std::string_view name, const google::protobuf::RepeatedField<Num
 
 }  // namespace
 
+size_t MostJsonBytes(const v1::CandidatesResponse& response) {
+  return 512 + MostBytes(response.item_ids()) + MostBytes(response.scores()) +
+         MostBytes(response.vector_index()) + MostBytes(response.user_vector()) +
+         MostBytes(response.item_vectors());
+}
+
 std::string ResponseJson(const v1::CandidatesResponse& response) {
   std::string json;
-  json.reserve(256 + (kLongestNumber * (2 * response.item_ids_size() + response.user_vector_size())));
+  json.reserve(MostJsonBytes(response));
   absl::StrAppend(&json, R"({"generation":")", response.generation(), "\"");
   AppendList("itemIds", response.item_ids(), json);
   AppendList("scores", response.scores(), json);

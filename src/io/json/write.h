@@ -13,4 +13,7 @@ std::string ResponseJson(const v1::CandidatesResponse& response);
 // Proto3 JSON, whose long lists are written in the same way.
 std::string RequestJson(v1::CandidatesRequest request);
 
+// What that takes for its lists of numbers, and a usual rest.
+size_t MostJsonBytes(const v1::CandidatesResponse& response);
+
 }  // namespace genpin

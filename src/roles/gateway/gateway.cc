@@ -16,6 +16,7 @@
 #include "roles/gateway/request/request_path.h"
 #include "roles/gateway/trial/live_trial.h"
 #include "roles/node/loading/memory.h"
+#include "rollout/record/lineup.h"
 #include "tower/process/session.h"
 #include "tower/process/spawn.h"
 
@@ -118,15 +119,35 @@ class Pipeline final : public CandidateSource {
 
   // For the requests in flight. Thread-safe.
   void LimitMemory(uint64_t bytes) {
-    const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
-    if (serving == nullptr) return;
+    size_t dim = 0;
+    size_t width = 0;
+    for (const std::shared_ptr<const Resident>& generation : Answering()) {
+      const Tower& tower = *static_cast<const GatewayGeneration&>(*generation).tower;
+      dim = std::max(dim, tower.dim());
+      width = std::max(width, tower.dim() * tower.vectors());
+    }
+    if (dim == 0) return;
+    live_.intake.ExpectDim(dim);
+    mirrored_.intake.ExpectDim(dim);
     // A typical request's hits and answer, and a few copies of its vector.
-    const Tower& tower = *static_cast<const GatewayGeneration&>(*serving).tower;
-    const uint64_t each = (4 << 10) + (16 * tower.dim() * tower.vectors());
-    live_.intake.LimitWindow(bytes / each);
+    live_.intake.LimitWindow(bytes / ((4 << 10) + (16 * width)));
   }
 
  private:
+  // Every model's serving generation and canary.
+  std::vector<std::shared_ptr<const Resident>> Answering() const {
+    std::vector<ModelName> models(1);
+    if (const auto lineup = node_.PinLineup(); lineup.ok())
+      std::ranges::copy(OtherModels(**lineup), std::back_inserter(models));
+    std::vector<std::shared_ptr<const Resident>> generations;
+    for (const ModelName& model : models) {
+      const absl::StatusOr<Pin> pin = node_.PinFloor(model);
+      if (pin.ok()) generations.insert(generations.end(), {pin->generation, pin->canary});
+    }
+    std::erase(generations, nullptr);
+    return generations;
+  }
+
   RequestPath LivePath(Priority priority, Intake& intake) {
     return {node_,    [this](const ModelName& model) { return node_.PinFloor(model); },
             intake,   priority,

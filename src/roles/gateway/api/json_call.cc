@@ -8,8 +8,10 @@
 #include "base/request_limits.h"
 #include "base/status.h"
 #include "google/protobuf/json/json.h"
+#include "io/grpc/server_call.h"
 #include "io/json/read.h"
 #include "io/json/write.h"
+#include "roles/gateway/api/answer_room.h"
 #include "roles/gateway/api/unsent.h"
 
 namespace genpin {
@@ -100,7 +102,8 @@ std::string Readable(std::string_view message) {
 
 class JsonCall final : public Call {
  public:
-  JsonCall(PortMetrics metrics, HttpReply reply) : metrics_(metrics), reply_(std::move(reply)) {}
+  JsonCall(net::Account& account, PortMetrics metrics, HttpReply reply)
+      : account_(account.shared_from_this()), metrics_(metrics), reply_(std::move(reply)) {}
 
   absl::Status Parse(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const size_t bytes, BytesToParse(request.body));
@@ -126,12 +129,21 @@ class JsonCall final : public Call {
 
   // JSON is slow to write, so the HTTP thread does it and not the source's.
   void Deliver(v1::ResponseBatch& outcomes, Instant write_by) override {
-    reply_([outcome = outcomes, write_by, answer = std::make_shared<Unsent>(outcomes, metrics_)]() mutable {
-      return Render(outcome, write_by, *answer);
+    const size_t bytes =
+        outcomes.responses().empty() ? 0 : outcomes.ByteSizeLong() + MostJsonBytes(outcomes.responses(0));
+    const auto room = std::make_shared<std::optional<net::Charge>>(RoomForAnswer(*account_, bytes));
+    if (!*room) Withhold(outcomes, rpc::NoRoom(), metrics_);
+    reply_([outcome = outcomes, room, write_by,
+            answer = std::make_shared<Unsent>(outcomes, metrics_)]() mutable {
+      // The server charges the body from then on.
+      const auto until_rendered = std::move(*room);
+      v1::ResponseBatch taken = std::move(outcome);
+      return Render(taken, write_by, *answer);
     });
   }
 
  private:
+  const std::shared_ptr<net::Account> account_;
   const PortMetrics metrics_;
   HttpReply reply_;
   net::Charge charge_;
@@ -153,7 +165,7 @@ void ServeJsonCall(CandidateSource& source, PortMetrics metrics, const HttpReque
   const absl::Status screened = source.Screen(
       {.sender = request.account.peer(), .arrived = request.arrived, .bytes = request.body.size()});
   if (!screened.ok()) return reply([screened] { return JsonRefusal(screened); });
-  auto call = std::make_shared<JsonCall>(metrics, std::move(reply));
+  auto call = std::make_shared<JsonCall>(request.account, metrics, std::move(reply));
   call->sender = request.account.peer();
   call->arrived = request.arrived;
   if (const absl::Status parsed = call->Parse(request); !parsed.ok()) return call->Refuse(parsed);

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "io/grpc/refusal.h"
+#include "roles/gateway/api/answer_room.h"
 #include "roles/gateway/api/parsed_message.h"
 #include "roles/gateway/api/unsent.h"
 
@@ -87,12 +88,17 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
   }
 
   void End(v1::ResponseBatch& outcome, Instant write_by) {
-    if (!account().HasRoom()) Withhold(outcome, rpc::NoRoom(), metrics_);
+    std::optional<net::Charge> room =
+        account().HasRoom() ? RoomForAnswer(account(), outcome.ByteSizeLong()) : std::nullopt;
+    if (room) {
+      charge_ = *std::move(room);
+    } else {
+      Withhold(outcome, rpc::NoRoom(), metrics_);
+    }
     if (outcome.responses().empty()) {
       status_ = StatusOf(outcome.refusals(0));
     } else {
       rpc::AppendMessage(outcome.responses(0), response_);
-      charge_ = net::Charge(account(), response_.capacity());
       answer_ = Unsent(outcome, metrics_);
       write_by_ = write_by;
     }

@@ -52,7 +52,7 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
   Update([&](Instant now, Tickets& shed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const CpuLedger::Sender sender = ledger_.Find(call->sender);
     for (const v1::CandidatesRequest* request : requests) {
-      Ticket ticket(call, request, life);
+      Ticket ticket(call, request, life, dim_.load(std::memory_order_relaxed));
       lives += ticket.deadline + call->doubt - call->arrived;
       ticket.work = sender.Price(ticket);
       ticket.costly = ticket.CostlyAt(ticket.work) || requests.size() > kLargestOrdinaryCall;

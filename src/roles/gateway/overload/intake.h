@@ -63,6 +63,8 @@ class Intake {
 
   // To the work that there is memory for.
   void LimitWindow(size_t work) { most_in_flight_ = work; }
+  // Of the widest generation that may answer.
+  void ExpectDim(size_t dim) { dim_ = dim; }
   // See Batcher.
   void ExpectPlanning(Duration each, bool pooled = false);
 
@@ -80,6 +82,7 @@ class Intake {
   boost::asio::io_context& clock_;
   const Options options_;
   std::atomic<size_t> most_in_flight_ = Admission::kMostWork;
+  std::atomic<size_t> dim_ = Ticket::kUsualDim;
   std::atomic<bool> overloaded_ = false;
 
   absl::Mutex mutex_;

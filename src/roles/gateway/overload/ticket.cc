@@ -10,7 +10,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-size_t SizeOf(const v1::CandidatesRequest& request) {
+size_t SizeOf(const v1::CandidatesRequest& request, size_t dim) {
   size_t values = request.item_ids_size() + request.exclude_item_ids_size();
   for (const auto& [name, feature] : request.features()) {
     values += 1 + feature.ints_size() + std::max(feature.floats_size(), feature.doubles_size());
@@ -31,7 +31,10 @@ size_t SizeOf(const v1::CandidatesRequest& request) {
   if (const auto& own = request.query_vectors(); !own.empty())
     vectors = std::ranges::count(own, own[0].training_run(), &v1::Vector::training_run);
   values += (std::min(vectors, kMaxRequestVectors) - 1) * kTypical * 3 / 4;
-  if (request.return_item_vectors()) values += 2 * std::clamp<size_t>(request.count(), 200, 2000);
+  constexpr size_t kReturnedForOne = 64;
+  if (request.return_item_vectors())
+    values += (request.count() == 0 ? 200 : std::min<size_t>(request.count(), 2000)) * dim / kReturnedForOne;
+  if (request.return_user_vector()) values += std::min(vectors, kMaxRequestVectors) * dim / kReturnedForOne;
   if (request.has_explain_item_id()) values += 8 * kTypical * std::min(vectors, kMaxRequestVectors);
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;
 }
@@ -58,11 +61,12 @@ uint8_t KindOf(const v1::CandidatesRequest& request, bool large) {
 
 }  // namespace
 
-Ticket::Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life)
+Ticket::Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life,
+               size_t dim)
     : call(std::move(its_call)),
       request(its_request),
       deadline(DeadlineOf(*request, *call, life)),
-      size(SizeOf(*request)),
+      size(SizeOf(*request, dim)),
       large(size >= kCostlyWork + BulkOf(*request)),
       kind(KindOf(*request, large)) {}
 

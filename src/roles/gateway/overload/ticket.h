@@ -17,8 +17,11 @@ struct Ticket {
   static constexpr size_t kCostlyWork = 4;
   static constexpr size_t kKinds = 16;
 
-  // It lives no longer than `life`.
-  Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life);
+  static constexpr size_t kUsualDim = 128;
+
+  // It lives no longer than `life`. `dim` is the most that the vectors in its answer may have.
+  Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life,
+         size_t dim = kUsualDim);
 
   bool CostlyAt(size_t price) const { return price > size ? price >= kCostlyWork : large; }
   uint64_t min_generation() const { return foreign ? 0 : request->min_generation(); }
@@ -34,10 +37,11 @@ struct Ticket {
   bool started = false;
   bool foreign = false;  // once pinned: whether the request's `cluster_id` is another cluster's
   std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up
-  ModelTally* model = nullptr;              // once a request that names a model or a route has been given one
-  uint64_t lineup_version = 0;              // by which it was; 0 if it names none
-  ArmTally* arm = nullptr;                  // counts its outcome, while a canary is open
-  absl::Status canary_refusal;              // after which the floor is tried
+  std::vector<int64_t> wanted_vectors;  // of the items that its search has found, if those are looked up too
+  ModelTally* model = nullptr;          // once a request that names a model or a route has been given one
+  uint64_t lineup_version = 0;          // by which it was; 0 if it names none
+  ArmTally* arm = nullptr;              // counts its outcome, while a canary is open
+  absl::Status canary_refusal;          // after which the floor is tried
 };
 
 using Tickets = std::vector<Ticket>;

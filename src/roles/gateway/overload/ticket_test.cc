@@ -28,5 +28,16 @@ TEST(Ticket, AUsualSeenOrBlockedListIsCostlyOnlyOnceItHasProvedSo) {
   EXPECT_TRUE(ticket().costly);
 }
 
+TEST(Ticket, ItemVectorsArePricedByTheirValues) {
+  v1::CandidatesRequest request;
+  request.set_return_item_vectors(true);
+  const auto ticket = [&](size_t dim) {
+    return Ticket(std::make_shared<SilentCall>(), &request, std::chrono::seconds(1), dim);
+  };
+  EXPECT_FALSE(ticket(128).costly);
+  EXPECT_TRUE(ticket(2048).costly);
+  EXPECT_GT(ticket(2048).size, 10 * ticket(128).size);
+}
+
 }  // namespace
 }  // namespace genpin

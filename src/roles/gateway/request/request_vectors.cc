@@ -14,6 +14,7 @@ namespace {
 
 // So that a response stays within the 4 MiB that a gRPC client takes by default.
 constexpr size_t kMostItemValues = 960'000;
+constexpr size_t kMostValuesWithTheUsers = 1'030'000;
 
 uint32_t CountOf(const v1::CandidatesRequest& request) {
   constexpr uint32_t kDefaultCount = 200;
@@ -78,9 +79,11 @@ absl::StatusOr<Query> RequestVectors::QueryOf(const v1::CandidatesRequest& reque
                                               std::span<const float> vectors) const {
   const size_t dim = generation_.searcher->dim();
   if (request.min_per_vector() > 0) RETURN_IF_ERROR(CheckMinPerVector(request, vectors.size() / dim));
-  if (request.return_item_vectors() && CountOf(request) * dim > kMostItemValues) {
+  const size_t most_values = std::min(
+      kMostItemValues, kMostValuesWithTheUsers - (request.return_user_vector() ? vectors.size() : 0));
+  if (request.return_item_vectors() && CountOf(request) * dim > most_values) {
     return absl::InvalidArgumentError(absl::StrFormat(
-        "with return_item_vectors and %d dimensions, the limit on count is %d", dim, kMostItemValues / dim));
+        "with return_item_vectors and %d dimensions, the limit on count is %d", dim, most_values / dim));
   }
   return Query{.vector = vectors,
                .count = CountOf(request),

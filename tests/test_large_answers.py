@@ -1,0 +1,76 @@
+"""What a request makes a gateway hold, send or log is bounded."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+
+import grpc
+import numpy as np
+import pytest
+from towers import DIM, item_vectors, tower, write_export
+
+from genpin.v1 import candidates_pb2 as pb
+from harness.cluster import local_cluster
+from harness.program import wait_until
+
+WIDE, LIMIT_MIB = 8192, 384
+VECTORS = np.tile(item_vectors(), WIDE // DIM)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    graph = tower(
+        "user_vector = Tile(pooled, times)", output=f"float[batch,{WIDE}] user_vector", times=[1, WIDE // DIM]
+    )
+    export = write_export(tmp_path_factory.mktemp("wide"), graph)
+    np.save(export.vectors, VECTORS)
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 1, 1, "--gateways", 1) as cluster:
+        cluster.relaunch(cluster.nodes("gateway")[0], {"--memory-limit": f"{LIMIT_MIB}MiB"})
+        cluster.publish(export)
+        cluster.wait_until_ready()
+        yield cluster
+
+
+def answer_to(cluster, request):
+    def ask():
+        code, answer = cluster.query(request)
+        return code == 200 and answer
+
+    return wait_until(ask, "an answer")
+
+
+def test_no_answer_is_too_large_for_a_client(cluster):
+    request = {"like_item_ids": list(range(16)), "count": 117, "return_item_vectors": True}
+    code, refusal = cluster.query(request | {"return_user_vector": True})
+    assert code == 400 and "the limit on count is 109" in refusal["message"]
+
+
+def test_large_answers_keep_a_gateway_within_its_limit(cluster):
+    gateway, request = (
+        cluster.nodes("gateway")[0],
+        {"item_ids": [1], "count": 117, "return_item_vectors": True},
+    )
+
+    def ask(_):
+        with suppress(OSError, HTTPException), closing(HTTPConnection(gateway.http)) as connection:
+            connection.request("POST", "/v1/candidates", json.dumps(request))
+            connection.getresponse().read()
+
+    with ThreadPoolExecutor(100) as pool:
+        list(pool.map(ask, range(400)))
+    peak_kib = int(Path(f"/proc/{gateway.pid}/status").read_text().partition("VmHWM:")[2].split()[0])
+    assert peak_kib >> 10 < LIMIT_MIB
+    assert len(answer_to(cluster, request)["itemVectors"]) == 117 * WIDE
+
+
+def test_bad_text_does_not_flood_the_log(start_cluster):
+    cluster = start_cluster(1, 1)
+    gateway, wire = cluster.nodes("gateway")[0], pb.CandidatesRequest(model="Zxrich").SerializeToString()
+    with grpc.insecure_channel(gateway.grpc) as channel:
+        for _ in range(500):
+            with pytest.raises(grpc.RpcError):
+                channel.unary_unary("/genpin.v1.Candidates/GetCandidates")(wire.replace(b"x", b"\xfc"))
+    log = cluster.directory / f"logs/{gateway.name}.log"
+    assert wait_until(lambda: log.read_text().count("UTF-8"), "a line on it") < 50
