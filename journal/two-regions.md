@@ -37,7 +37,7 @@ An older gateway ignores the new field and is merely stricter, so `applied_field
 | **`items position` prints `17@CLUSTER`, and an index holds one for each cluster** | Chosen. `publish` keeps its own cluster's, so manifests and nodes are unchanged. |
 
 A cluster that finds none of its own applies the whole log, as without the flag. A refusal would have kept the last index from a cluster that replaces a lost one.
-A bare number still holds in any cluster, since that is what `items add` prints. Whoever gives one can still make the mistake.
+A bare number, which `items add` prints, is taken only where it [loses nothing](bugs/B1600-another-clusters-position.md).
 
 ## Takedowns
 

@@ -51,13 +51,13 @@ def genpin(*args: object) -> str:
     return result.stdout.strip()
 
 
-def publish(out: Path, run: str, videos: int, position: int) -> str:
+def publish(out: Path, run: str, videos: int, position: str) -> str:
     """The export has the ids below `videos`, and reflects the item log up to `position`."""
     export, ids = out / run, np.arange(videos)
     model.export(export, run, ids)
     parquet.write_table(pa.table({"item_id": ids} | attributes_of(ids)), export / "attributes.parquet")
     items = ["--vectors", export / "item_vectors.npy", "--ids", export / "item_ids.npy"]
-    items += ["--attributes", export / "attributes.parquet", "--position", str(position)]
+    items += ["--attributes", export / "attributes.parquet", "--position", position]
     genpin("index", "build", *items, "--training-run", run, "--shards", 2, "--out", export / "index")
     files = (
         "--tower",
@@ -81,14 +81,14 @@ def count_served(client: Client, service: UploadService) -> None:
 
 
 def run(out: Path, writer: Writer, client: Client) -> None:
-    first = publish(out, "monday", FIRST_CATALOG, 0)
+    first = publish(out, "monday", FIRST_CATALOG, "0")
     service = UploadService(writer)
     with ThreadPoolExecutor() as pool:
         jobs = [pool.submit(service.take_uploads), pool.submit(service.fill_gaps)]
         try:
             service.stop.wait(2)
             count_served(client, service)
-            position = writer.state().position  # before the catalog is read
+            position = genpin("items", "position", "--cluster", out / "cluster")  # before the catalog is read
             publish(out, "tuesday", service.videos, position)
             service.stop.wait(2)
             count_served(client, service)

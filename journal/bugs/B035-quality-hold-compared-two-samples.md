@@ -30,7 +30,7 @@ reference workload (2M items, 16 shards) against a serving generation, on three 
 **What failed**. Storing the sample, so that a controller could compare, would store requests. Rows were first taken for unwritten
 only if few had cosines from 0.5 to 0.8, but a sound step on MovieTweetings leaves 1.6% there, and 2% of filler passed. The band
 now ends at 0.6. What still passes: a loss under the limits, a bad first generation, and an export whose sample lost the same
-items. An export is compared with what serves as its checks begin, which may have been replaced by the time it is staged.
+items.
 
 The PyTorch example's model, with no flag. Figures are the share of next views among the best 200, for the new generation and the serving one:
 

@@ -7,4 +7,9 @@ So it would drop additions, and undo changes of attributes, that the export had 
 
 **Fix.** [Positions name their cluster](../two-regions.md).
 
-**Test.** `test_two_regions.py`. Given the bare number, west misses one of two uploads there.
+A bare number, which `items add` prints, was still believed anywhere. Since 0.7.0, `publish` refuses one by which the index would drop an addition that serves, or undo a change of attributes.
+Refusing all would stop pipelines that lose nothing, and `min_position` needs the bare form.
+
+**Test.** `test_two_regions.py` and `test_a_bare_position_is_believed_only_where_it_loses_nothing`.
+
+**Cost.** A pipeline that drops added videos on purpose must give all that `items position` prints.

@@ -16,4 +16,4 @@ After a mere loss of etcd that changes nothing.
 
 **Test.** `test_a_position_from_after_the_backup_hides_no_addition_to_the_restored_cluster`.
 
-**What is left.** A bare number as `--position` is believed.
+[B1600](B1600-another-clusters-position.md) says what becomes of a bare number.

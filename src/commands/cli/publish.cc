@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <thread>
-#include <tuple>
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
@@ -17,6 +16,7 @@
 #include "roles/controller/cutover/holds.h"
 #include "roles/node/loading/memory.h"
 #include "rollout/items/item_gap.h"
+#include "rollout/manifest/choices.h"
 #include "rollout/operator/precedence.h"
 #include "rollout/record/objections.h"
 #include "search/format/description.h"
@@ -89,15 +89,6 @@ absl::Status CheckNoCanary(Operator& cluster) {
   return Precedence(cluster.catalog(), {}).Check(record);
 }
 
-// What its publisher chose. Timings and an index's files differ from run to run.
-auto Choices(const pb::Manifest& manifest) {
-  const pb::SearchSettings& settings = manifest.calibration().settings();
-  return std::tuple(manifest.pair_digest(), manifest.index().shards_size(),
-                    manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall(),
-                    manifest.index().attributes_digest(), manifest.index().position(),
-                    absl::StrJoin(manifest.required_filters(), ","));
-}
-
 // The checks take a core for minutes in all, and this machine may be serving. So each step looks how idle it
 // is.
 void YieldToOthers() {
@@ -125,25 +116,15 @@ absl::Status CheckIndexPosition(Operator& cluster, std::string_view cluster_id, 
   return CheckPosition(head, index, kept, cluster.catalog().model());
 }
 
-absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
-  const CrashNotice notice(
-      "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
-      "them");
-  RETURN_IF_ERROR(CheckExists(arguments.publish));
-  YieldToOthers();
-  ProgressBar bar;
-  ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
-  RETURN_IF_ERROR(CheckNoCanary(cluster));
-  if (absl::Status expected = cluster.CheckServing(rollout.stage_options()); !expected.ok()) {
-    ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(arguments.publish.index));
-    const auto same_run = [&](const auto&, const pb::Manifest& serving) {
-      return serving.training_run() == index.training_run();
-    };
-    if (arguments.dry_run || !rollout.EarlierRun(cluster, same_run)) return expected;
-  }
+// Against the generation that serves now. Prints what it finds, and begins the report anew.
+absl::StatusOr<CheckedPair> Check(Operator& cluster, const pb::ClusterConfig& config,
+                                  const Arguments& arguments, ProgressBar& bar, RolloutCommand& rollout) {
+  rollout.report().Clear();
+  rollout.report().set_outcome("checked");
   RETURN_IF_ERROR(CheckIndexPosition(cluster, config.cluster_id(), arguments.publish.index));
-  ASSIGN_OR_RETURN(const CheckedPair pair,
-                   CheckPair(arguments.publish, config.cluster_id(), cluster.catalog(), bar.AsProgress()));
+  ASSIGN_OR_RETURN(const Baseline baseline, ReadBaseline(cluster));
+  ASSIGN_OR_RETURN(CheckedPair pair, CheckPair(arguments.publish, config.cluster_id(), cluster.catalog(),
+                                               baseline, bar.AsProgress()));
   bar.Print(Report(pair));
   ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
   if (const uint32_t shards = pair.manifest.index().shards_size(); shards != status.shards()) {
@@ -160,6 +141,33 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
                       std::ceil(rollout.report().replica_memory_bytes() / (1 << 20)),
                       std::ceil(rollout.report().gateway_memory_bytes() / (1 << 20))));
   RETURN_IF_ERROR(ForetellHolds(cluster.catalog(), pair, rollout.stage_options(), bar, rollout.report()));
+  return pair;
+}
+
+// With --if-serving the staging is refused then, or finds that this is a retry.
+absl::StatusOr<bool> MustCheckAgain(Operator& cluster, const CheckedPair& pair, const StageOptions& options) {
+  if (options.if_serving) return false;
+  ASSIGN_OR_RETURN(const GenerationKey serving, ReadServingGeneration(cluster));
+  return serving.manifest != pair.manifest.judgement().baseline().manifest();
+}
+
+absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
+  const CrashNotice notice(
+      "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
+      "them");
+  RETURN_IF_ERROR(CheckExists(arguments.publish));
+  YieldToOthers();
+  ProgressBar bar;
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
+  RETURN_IF_ERROR(CheckNoCanary(cluster));
+  if (absl::Status expected = cluster.CheckServing(rollout.stage_options()); !expected.ok()) {
+    ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(arguments.publish.index));
+    const auto same_run = [&](const auto&, const pb::Manifest& serving) {
+      return serving.training_run() == index.training_run();
+    };
+    if (arguments.dry_run || !rollout.EarlierRun(cluster, same_run)) return expected;
+  }
+  ASSIGN_OR_RETURN(CheckedPair pair, Check(cluster, config, arguments, bar, rollout));
   if (arguments.dry_run) RETURN_IF_ERROR(CheckMayStage(cluster, pair.manifest, rollout.stage_options()));
   if (arguments.dry_run && !rollout.report().holds().empty()) {
     return rollout.EndAsHeld(absl::StrCat("it would be held for ",
@@ -170,14 +178,21 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
     bar.Print("The checks passed. This was a dry run: nothing was stored or staged.");
     return absl::OkStatus();
   }
-  ASSIGN_OR_RETURN(StoredPair stored, StorePair(cluster.catalog(), pair, bar.AsProgress()));
+  ASSIGN_OR_RETURN(std::optional<StoredPair> stored, StorePair(cluster.catalog(), pair, bar.AsProgress()));
   bar.Print("The files are stored.");
+  // Staging refuses what this misses.
+  while (MustCheckAgain(cluster, pair, rollout.stage_options()).value_or(false)) {
+    bar.Print("Another generation has begun to serve, so the export is compared with that one.");
+    ASSIGN_OR_RETURN(pair, Check(cluster, config, arguments, bar, rollout));
+    ASSIGN_OR_RETURN(StoredPair again, StorePair(cluster.catalog(), pair, bar.AsProgress()));
+    stored.emplace(std::move(again));
+  }
   const auto stage = [&] {
-    const Reservation held = std::move(stored.reservation);
-    return cluster.Stage(stored.manifest_digest, rollout.stage_options());
+    const Reservation held = std::move(stored->reservation);
+    return cluster.Stage(stored->manifest_digest, rollout.stage_options());
   };
   return rollout.StageAndFollow(cluster, stage, [&](const auto&, const pb::Manifest& serving) {
-    return Choices(serving) == Choices(pair.manifest);
+    return HaveSameChoices(serving, pair.manifest);
   });
 }
 

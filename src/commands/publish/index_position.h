@@ -18,7 +18,7 @@ namespace genpin {
 absl::StatusOr<std::string> PositionText(const StoreLayout& catalog, uint64_t position,
                                          std::string_view cluster_id);
 
-// Takes a PositionText for each cluster, or else one bare number, which holds in any.
+// Takes a PositionText for each cluster, or else one bare number, for which see bare_position.h.
 absl::Status ParsePositions(std::span<const std::string> texts, BuildOptions& options);
 
 // The index's description as that cluster is to store it: with its own position, or with none.

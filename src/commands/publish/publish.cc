@@ -7,6 +7,7 @@
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
+#include "commands/publish/bare_position.h"
 #include "commands/publish/guesses/guesses.h"
 #include "commands/publish/identity/earlier_runs.h"
 #include "commands/publish/identity/run_names.h"
@@ -28,16 +29,6 @@ namespace {
 // From this size on, an index takes longer to read whole than its excerpt does row by row.
 constexpr uint64_t kLargeIndexBytes = uint64_t{2} << 30;
 
-// Empty if nothing serves, or if it is lost.
-absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  Fence fence;
-  for (const Fence& marker : markers) fence.Raise(marker);
-  if (fence.floor.id == 0) return pb::Manifest();
-  absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(fence.floor.manifest);
-  return IsLost(manifest.status()) ? pb::Manifest() : std::move(manifest);
-}
-
 // Empty without --holdout.
 absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadHoldout(const Path& path, const Tower& tower) {
   if (path.empty()) return std::vector<v1::CandidatesRequest>();
@@ -52,13 +43,15 @@ absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadHoldout(const Path& path,
 
 // Compares the pair with the serving generation and with earlier runs, and notes the outcome in its manifest.
 absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout& catalog,
-                                const TowerTrial& trial, const LocalIndex& index, CheckedPair& pair,
-                                const Progress& progress) {
+                                const Baseline& baseline, const TowerTrial& trial, const LocalIndex& index,
+                                CheckedPair& pair, const Progress& progress) {
   const Tower& tower = *trial.tower;
+  pb::Manifest& manifest = pair.manifest;
   ASSIGN_OR_RETURN(const auto holdout, ReadHoldout(options.holdout, tower));
-  ASSIGN_OR_RETURN(pair.serving, ReadServing(catalog));
+  pair.serving = baseline.manifest;
   ASSIGN_OR_RETURN(const Appraisals appraisals,
-                   AppraiseBoth(tower, index, catalog, pair.serving, trial.requests, holdout, progress));
+                   AppraiseBoth(tower, index, catalog, baseline, manifest.index().position(), trial.requests,
+                                holdout, progress));
   const Appraisal& fresh = appraisals.fresh.sample;
   constexpr std::string_view kTooShort = "has no history of two views or more, so it cannot show quality";
   if (!holdout.empty() && appraisals.fresh.holdout.ranks.empty())
@@ -74,13 +67,16 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   }
   pair.change = appraisals.change;
 
-  pb::Manifest& manifest = pair.manifest;
   if (manifest.index().items() * manifest.index().dim() * sizeof(float) >= kLargeIndexBytes) {
     for (const int64_t id : fresh.catalog.NotableIds()) manifest.add_notable_ids(id);
   }
   // Histories may be meant to hold other things than the catalog does.
   const bool any_sample = options.allow_weak_pair && pair.affinity.users == 0;
   *manifest.mutable_judgement() = Judge(appraisals, pair.serving, any_sample);
+  pb::Judgement::Baseline& compared = *manifest.mutable_judgement()->mutable_baseline();
+  compared.set_generation(baseline.generation.id);
+  compared.set_manifest(baseline.generation.manifest);
+  if (appraisals.serving) compared.set_items(appraisals.serving->sample.catalog.items);
   // A weak pair that is meant to be so is no yardstick for later ones.
   if (!pair.affinity.is_weak()) {
     *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());
@@ -117,7 +113,8 @@ absl::Status RequireFilters(const std::vector<std::string>& names, pb::Manifest&
 }  // namespace
 
 absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string_view cluster_id,
-                                      const StoreLayout& catalog, const Progress& progress) {
+                                      const StoreLayout& catalog, const Baseline& baseline,
+                                      const Progress& progress) {
   CheckedPair pair;
   pb::Manifest& manifest = pair.manifest;
   ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexFor(catalog, cluster_id, options.index, &pair.notes));
@@ -133,6 +130,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
 
   progress("Checking the pair", 0);
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
+  RETURN_IF_ERROR(CheckBarePosition(catalog, baseline, *index));
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
   pair.run = DescribeRun(manifest, *index);
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run));
@@ -142,7 +140,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   *pair.run.mutable_tower() = TraitsOf(*trial.tower, manifest);
   manifest.set_pair_digest(PairDigest(pair.run));
   manifest.set_model_digest(ModelDigest(pair.run));
-  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, trial, *index, pair, progress));
+  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, baseline, trial, *index, pair, progress));
   FitOptions fit = options.search;
   fit.vectors = trial.tower->vectors();
   if (fit.vectors > 1)

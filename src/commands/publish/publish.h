@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "base/progress.h"
+#include "commands/publish/baseline.h"
 #include "commands/publish/quality/affinity.h"
 #include "commands/publish/quality/appraisals.h"
 #include "genpin/internal/manifest.pb.h"
@@ -49,7 +50,8 @@ struct CheckedPair {
 
 // Checks the pair and fits its search. Changes nothing.
 absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string_view cluster_id,
-                                      const StoreLayout& catalog, const Progress& progress);
+                                      const StoreLayout& catalog, const Baseline& baseline,
+                                      const Progress& progress);
 
 // The pair's size and cost, for the operator to read.
 std::string Report(const CheckedPair& pair);

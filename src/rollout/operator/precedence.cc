@@ -20,6 +20,21 @@ uint64_t FirstStaged(std::string_view run, const std::vector<PastGeneration>& pa
 
 }  // namespace
 
+absl::Status Precedence::CheckBaseline(const pb::Record& record) {
+  if (claim_.generation().manifest().empty() || record.floor().id() == 0) return absl::OkStatus();
+  if (!judgement_) {
+    ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog_.ReadManifest(claim_.generation().manifest()));
+    judgement_ = manifest.judgement();
+  }
+  const pb::Judgement::Baseline& baseline = judgement_->baseline();
+  if (!judgement_->has_baseline() || record.floor().id() <= baseline.generation() ||
+      record.floor().manifest() == baseline.manifest())
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "generation %d has just begun to serve, and this export was not compared with it; publish it again",
+      record.floor().id()));
+}
+
 absl::Status Precedence::Check(const pb::Record& record) {
   if (const pb::Canary& canary = record.canary(); record.has_canary()) {
     const uint64_t id = canary.generation().id();
@@ -33,7 +48,9 @@ absl::Status Precedence::Check(const pb::Record& record) {
           "generation ", id, " is a canary, and about to end; try again once `genpin status` shows none"));
     }
   }
-  if (!record.has_staged() || claim_.rollback_of() != 0) return absl::OkStatus();
+  if (claim_.rollback_of() != 0) return absl::OkStatus();
+  RETURN_IF_ERROR(CheckBaseline(record));
+  if (!record.has_staged()) return absl::OkStatus();
   if (StagedIsRollback(record)) {
     return absl::FailedPreconditionError(absl::StrCat("generation ", record.staged().id(),
                                                       ", a rollback, is under way; publish again once it ",

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <ranges>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/mix.h"
@@ -27,6 +28,9 @@ class Ids {
     size_ += ids.size();
   }
   uint64_t size() const { return size_; }
+  void RemoveFrom(absl::flat_hash_set<int64_t>& others) const {
+    for (const int64_t id : buckets_ | std::views::join) others.erase(id);
+  }
 
   uint64_t SharedWith(const Ids& other) const {
     std::atomic<uint64_t> shared = 0;
@@ -37,11 +41,38 @@ class Ids {
     return shared;
   }
 
+  uint64_t SharedWith(const IdSet& other) const {
+    return std::ranges::count_if(buckets_ | std::views::join, [&](int64_t id) { return other.contains(id); });
+  }
+
  private:
   absl::Mutex mutex_;
   uint64_t size_ = 0;
   std::array<std::vector<int64_t>, 1024> buckets_;
 };
+
+// Gives `visit` the first addition of each id that the serving index lacks, and returns those ids.
+absl::StatusOr<std::vector<int64_t>> VisitAddedRows(const StoreLayout& catalog, const Baseline& baseline,
+                                                    uint64_t position, const Ids& in_index, SomeRows visit) {
+  absl::flat_hash_set<int64_t> due;
+  RETURN_IF_ERROR(VisitServedAdditions(catalog, baseline, position, [&](const pb::ItemBatch& batch) {
+    due.insert(batch.ids().begin(), batch.ids().end());
+  }));
+  in_index.RemoveFrom(due);
+  std::vector added(due.begin(), due.end());
+  RETURN_IF_ERROR(VisitServedAdditions(catalog, baseline, position, [&](const pb::ItemBatch& batch) {
+    const Items all{.dim = baseline.manifest.index().dim(), .rows = batch.vectors(), .ids = batch.ids()};
+    std::vector<int64_t> ids;
+    std::vector<float> rows;
+    for (size_t item = 0; item < all.size(); ++item) {
+      if (due.erase(all.ids[item]) == 0) continue;
+      ids.push_back(all.ids[item]);
+      std::ranges::copy(all.Row(item), std::back_inserter(rows));
+    }
+    visit(ids, {.dim = all.dim, .rows = rows, .ids = ids});
+  }));
+  return added;
+}
 
 // Whether `serving` has a default for a feature that has left the new tower, and most of the sample.
 bool LacksFeature(const Tower& serving, const Tower& fresh, Sample sample) {
@@ -57,10 +88,13 @@ bool LacksFeature(const Tower& serving, const Tower& fresh, Sample sample) {
 }  // namespace
 
 absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& index,
-                                        const StoreLayout& catalog, const pb::Manifest& serving,
-                                        Sample sample, Sample holdout, const Progress& progress) {
+                                        const StoreLayout& catalog, const Baseline& baseline,
+                                        uint64_t position, Sample sample, Sample holdout,
+                                        const Progress& progress) {
+  const pb::Manifest& serving = baseline.manifest;
   Appraisals all{ExcerptPlan(std::max(index.description().items(), serving.index().items()))};
   ExcerptPlan& plan = all.plan;
+  plan.taken_down = *baseline.taken_down;
   for (const v1::CandidatesRequest& request : sample) {
     if (const std::vector<int64_t> liked = NewestLiked(request); !liked.empty()) ++plan.watched[liked[0]];
   }
@@ -77,7 +111,7 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
       ids.Add(all_ids);
     }));
     Excerpt excerpt = std::move(excerpter).Finish();
-    excerpt.items = ids.size();
+    excerpt.items = ids.size() - ids.SharedWith(plan.taken_down);
     Appraisals::OfOne one{Appraise(own, std::move(of_sample), excerpt, plan),
                           Appraise(own, std::move(of_holdout), excerpt, plan)};
     one.sample.lacks_feature = LacksFeature(own, tower, sample);
@@ -104,15 +138,22 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
     const auto wanted = [&](int64_t id) { return plan.Wants(id) || notable.contains(id); };
     return ForSomeStoredRows(catalog, serving.index(), wanted, progress, visit);
   };
+  absl::StatusOr<std::vector<int64_t>> added;
+  const auto served_items = [&](auto visit) -> absl::Status {
+    RETURN_IF_ERROR(stored_shards(visit));
+    added = VisitAddedRows(catalog, baseline, position, serving_ids, visit);
+    return IsLost(added.status()) ? absl::OkStatus() : added.status();
+  };
   const absl::StatusOr<std::unique_ptr<Tower>> stored_tower = LoadStoredTower(catalog, serving);
   absl::StatusOr<Appraisals::OfOne> stored =
-      stored_tower.ok() ? appraise(**stored_tower, serving_ids, stored_shards) : stored_tower.status();
+      stored_tower.ok() ? appraise(**stored_tower, serving_ids, served_items) : stored_tower.status();
   // A damaged generation must not keep out the one that replaces it.
   if (IsLost(stored.status())) return all;
   RETURN_IF_ERROR(Annotate(stored.status(), "cannot compare this export with the serving generation"));
   const uint64_t shared = ids.SharedWith(serving_ids);
-  all.change = {.added = all.fresh.sample.catalog.items - shared,
-                .removed = stored->sample.catalog.items - shared};
+  all.change = {.added = ids.size() - shared, .removed = serving_ids.size() - shared};
+  // Another job embedded these, so they say nothing of which rows training has moved.
+  for (const int64_t id : added.value_or(std::vector<int64_t>())) stored->sample.catalog.rows.erase(id);
   all.serving = *std::move(stored);
   return all;
 }

@@ -7,6 +7,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/progress.h"
+#include "commands/publish/baseline.h"
 #include "commands/publish/quality/quality.h"
 #include "rollout/record/store/store_layout.h"
 #include "search/format/local_index.h"
@@ -32,10 +33,11 @@ struct Appraisals {
   size_t unranked = 0;  // the sample's other requests, such as those with no view to hide
 };
 
-// `tower` and `index` are the export's. `serving` and `holdout` may be empty.
+// `tower`, `index` and `position` are the export's. The serving catalog counts with its additions up to that
+// position, since the hold for `fresh-gap` looks after the later ones. `holdout` may be empty.
 absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& index,
-                                        const StoreLayout& catalog, const pb::Manifest& serving,
-                                        std::span<const v1::CandidatesRequest> sample,
+                                        const StoreLayout& catalog, const Baseline& baseline,
+                                        uint64_t position, std::span<const v1::CandidatesRequest> sample,
                                         std::span<const v1::CandidatesRequest> holdout,
                                         const Progress& progress);
 

@@ -60,6 +60,7 @@ void Excerpter::Add(const Items& shard) {
     const float length = std::sqrt(Dot(row, row, shard.dim));
     const int64_t id = shard.ids[item];
     longest = std::max(longest, {length, id});
+    if (plan_.taken_down.contains(id)) continue;
     if (plan_.Wants(id)) planned.push_back(item);
     if (mean_user_.size() != shard.dim) continue;
     // About what the item scores with the users who like it most. Zero times an overflow is no number.

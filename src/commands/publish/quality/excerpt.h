@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/synchronization/mutex.h"
+#include "base/id_set.h"
 #include "search/format/items.h"
 
 namespace genpin {
@@ -22,6 +23,7 @@ struct ExcerptPlan {
   uint64_t stride;                            // one id in so many is drawn
   absl::flat_hash_map<int64_t, int> watched;  // of how many sample users each id is the newest view
   absl::flat_hash_set<int64_t> held_out;      // the views that are to be ranked
+  IdSet taken_down;                           // No answer has these, so only their lengths count.
 };
 
 struct Excerpt {

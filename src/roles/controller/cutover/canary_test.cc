@@ -84,6 +84,34 @@ TEST_F(Canary, WaitsForAnOperatorUnlessItBakes) {
   EXPECT_EQ(RollBack(3), absl::OkStatus());
 }
 
+TEST_F(Canary, APromotionIsHeldForAnAttributeThatHasComeIntoUse) {
+  pb::Manifest rated = Model(4);
+  rated.mutable_index()->add_attributes()->set_name("age");
+  ASSERT_EQ(Follow(cluster, Stage(cluster, rated)), absl::OkStatus());
+  Open();
+  const auto filter_for_a_minute = [&] {
+    for (int second = 0; second < 60; ++second, time += absl::Seconds(1)) {
+      LiveNodes nodes = Nodes();
+      nodes.at("gb").add_attributes_in_use("age");
+      waiting = driver->Advance(nodes, {});
+    }
+    return waiting->text;
+  };
+  ASSERT_TRUE(cluster.Promote(4).ok());
+  EXPECT_THAT(filter_for_a_minute(), HasSubstr("which requests use"));
+  ASSERT_EQ(RollBack(3), absl::OkStatus());
+
+  pb::CanaryTerms terms;
+  terms.set_percent(10);
+  ASSERT_TRUE(Stage(cluster, Model(5), {.canary = terms}).ok());
+  filter_for_a_minute();
+  ASSERT_TRUE(cluster.Accept({6, {"attributes"}}).ok());
+  filter_for_a_minute();
+  ASSERT_TRUE(cluster.Promote(6).ok());
+  filter_for_a_minute();
+  EXPECT_EQ(ServingRun(), "run-5");
+}
+
 TEST_F(Canary, ANewLeaderBakesItAnew) {
   const pb::Claim claim = Open(30);
   Pass(25s);

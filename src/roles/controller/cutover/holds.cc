@@ -116,22 +116,37 @@ double SharedCatalog(const pb::AnswerQuality& one, const pb::AnswerQuality& othe
   return static_cast<double>(both) / std::max(either, 1);
 }
 
+// Another run may well have been read earlier, since training takes time. And the same catalog with an
+// earlier position mends one that was too late.
+std::string WasReadEarlier(const Profile::Catalog& staged, const Profile::Catalog& serving) {
+  if (staged.training_run != serving.training_run || staged.digest == serving.digest || !staged.position ||
+      !serving.position || *staged.position >= *serving.position)
+    return "";
+  return absl::StrFormat(
+      "is a catalog of training run \"%s\" as of position %d, and the serving one is as of %d",
+      staged.training_run, *staged.position, *serving.position);
+}
+
 }  // namespace
 
 Profile ProfileOf(const pb::Manifest& manifest) {
+  const pb::IndexDescription& index = manifest.index();
   uint64_t tower_bytes = 0;
   for (const pb::FileRef& file : manifest.tower_files()) tower_bytes += file.bytes();
-  return {.tower_us = manifest.tower_cpu_us(),
-          .gateway_search_us = manifest.calibration().gateway_cpu_us(),
-          .replica_us = manifest.calibration().replica_cpu_us(),
-          .items = manifest.index().items(),
-          .replica_work = manifest.calibration().replica_work(),
-          .quality = manifest.quality(),
-          .judgement = manifest.judgement(),
-          .tower_bytes = tower_bytes,
-          .zeros = {manifest.index().zero_rows(), manifest.tower_blank_bytes()},
-          .attributes = manifest.index().attributes(),
-          .required_filters = manifest.required_filters()};
+  return {
+      .tower_us = manifest.tower_cpu_us(),
+      .gateway_search_us = manifest.calibration().gateway_cpu_us(),
+      .replica_us = manifest.calibration().replica_cpu_us(),
+      .items = index.items(),
+      .replica_work = manifest.calibration().replica_work(),
+      .quality = manifest.quality(),
+      .judgement = manifest.judgement(),
+      .tower_bytes = tower_bytes,
+      .zeros = {index.zero_rows(), manifest.tower_blank_bytes()},
+      .attributes = index.attributes(),
+      .required_filters = manifest.required_filters(),
+      .catalog = {manifest.training_run(), absl::StrCat(manifest.pair_digest(), index.attributes_digest()),
+                  index.has_position() ? std::optional(index.position()) : std::nullopt}};
 }
 
 void AddOtherRequests(const Profile& other, double per_second, const Profile& own, pb::Traffic& peak) {
@@ -142,9 +157,10 @@ void AddOtherRequests(const Profile& other, double per_second, const Profile& ow
 }
 
 std::string LosesCatalog(const Profiles& profiles) {
-  if (2 * profiles.staged.items >= profiles.serving.items) return "";
-  return absl::StrFormat("has %d items, under half of the serving one's %d", profiles.staged.items,
-                         profiles.serving.items);
+  const uint64_t counted = profiles.staged.judgement.baseline().items();
+  const uint64_t serving = counted > 0 ? counted : profiles.serving.items;
+  if (2 * profiles.staged.items >= serving) return "";
+  return absl::StrFormat("has %d items, under half of the serving one's %d", profiles.staged.items, serving);
 }
 
 std::string LooksUnwritten(const Profiles& profiles) {
@@ -178,6 +194,14 @@ std::string LooksUnwritten(const Profiles& profiles) {
 
 std::string IsDoubted(const Profiles& profiles) {
   return absl::StrJoin(profiles.staged.judgement.doubts(), ", and ");
+}
+
+std::string WasComparedWithAnother(const Profiles& profiles, const pb::Record& record) {
+  const pb::Judgement& judgement = profiles.staged.judgement;
+  if (!judgement.has_baseline() || judgement.baseline().manifest() == record.floor().manifest()) return "";
+  return absl::StrFormat(
+      "was not compared with generation %d, which serves now; publishing it again does that",
+      record.floor().id());
 }
 
 std::string AnswersWorse(const Profiles& profiles) {
@@ -219,7 +243,8 @@ std::string WasRolledBack(const Profiles& profiles) {
 
 std::string IsOlder(const Profiles& profiles, const pb::Record& record) {
   const Precedent& precedent = profiles.staged.precedent;
-  if (precedent.older_than == 0 || ClaimInHistory(record, record.staged()).older_allowed()) return "";
+  if (ClaimInHistory(record, record.staged()).older_allowed()) return "";
+  if (precedent.older_than == 0) return WasReadEarlier(profiles.staged.catalog, profiles.serving.catalog);
   return absl::StrFormat(
       "is the model of training run \"%s\", which generation %d had, and that of generation %d came after it",
       precedent.training_run, precedent.generation, precedent.older_than);

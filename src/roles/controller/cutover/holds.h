@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,11 @@ struct Profile {
   } zeros;
   google::protobuf::RepeatedPtrField<pb::Attribute> attributes;
   google::protobuf::RepeatedPtrField<std::string> required_filters;
+  struct Catalog {
+    std::string training_run;
+    std::string digest;  // of its items and their attributes
+    std::optional<uint64_t> position;
+  } catalog;
   Precedent precedent;  // from the store; only of a staged one that is no rollback
 };
 
@@ -55,6 +61,8 @@ void AddOtherRequests(const Profile& other, double per_second, const Profile& ow
 std::string LosesCatalog(const Profiles& profiles);
 std::string LooksUnwritten(const Profiles& profiles);
 std::string IsDoubted(const Profiles& profiles);
+// `publish` stages none of which this is true, so it takes a restored etcd.
+std::string WasComparedWithAnother(const Profiles& profiles, const pb::Record& record);
 // Only for a generation that its publisher could not compare with the serving one. Each has its own sample.
 std::string AnswersWorse(const Profiles& profiles);
 std::string WasRolledBack(const Profiles& profiles);

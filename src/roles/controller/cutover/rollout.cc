@@ -113,6 +113,7 @@ std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& t
     found.insert(found.end(), {{objection::kRolledBack, WasRolledBack(*it.memory.profiles)},
                                {objection::kOlder, IsOlder(*it.memory.profiles, it.record)},
                                {objection::kQuality, AnswersWorse(*it.memory.profiles)},
+                               {objection::kQuality, WasComparedWithAnother(*it.memory.profiles, it.record)},
                                {objection::kFreshGap, it.memory.gap.value_or("")},
                                {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)}});
   }
@@ -171,22 +172,36 @@ std::optional<Step> LiftHoldForGap(const Candidate& it) {
   return step::Rewrite{record, absl::StrCat("generation ", it.memory.id, " has all added items now")};
 }
 
-std::optional<Step> HoldIfUnfit(const Candidate& it) {
-  if (!it.is_judged() && StagedIsRollback(it.record)) return std::nullopt;
-  if (!it.memory.profiles) return step::ReadProfiles{};
+Step Hold(const Candidate& it, const std::vector<Objection>& objections) {
   std::vector<std::string> names;
   std::vector<std::string> texts;
-  for (const Objection& one : Objections(it, it.record.trial().result())) {
+  for (const Objection& one : objections) {
     if (std::ranges::count(names, one.name) == 0) names.emplace_back(one.name);
     texts.push_back(one.text);
   }
-  if (names.empty()) return LiftHoldForGap(it);
   const std::string why = absl::StrCat("generation ", it.memory.id, " ", absl::StrJoin(texts, ", and "));
   pb::Record record = it.record;
   if (!Object(record, names) && record.has_held_at())
     return step::Wait{pb::WAIT_OPERATOR, absl::StrCat(AcceptCommand(record), " or `genpin abort`: ", why)};
   *record.mutable_held_at() = it.peak;
   return step::Rewrite{record, "holding the rollout: " + why};
+}
+
+std::optional<Step> HoldIfUnfit(const Candidate& it) {
+  if (!it.is_judged() && StagedIsRollback(it.record)) return std::nullopt;
+  if (!it.memory.profiles) return step::ReadProfiles{};
+  const std::vector<Objection> objections = Objections(it, it.record.trial().result());
+  return objections.empty() ? LiftHoldForGap(it) : Hold(it, objections);
+}
+
+// The bake judges a canary by its own requests. The others may have begun to use an attribute since it
+// opened.
+std::optional<Step> HoldPromotion(const Candidate& it) {
+  if (!StagedIsCanary(it.record) || IsAccepted(it.record, objection::kAttributes)) return std::nullopt;
+  if (!it.memory.profiles) return step::ReadProfiles{};
+  const std::string lacking = LacksAttributes(*it.memory.profiles, it.nodes, it.record);
+  if (lacking.empty()) return std::nullopt;
+  return Hold(it, {{objection::kAttributes, lacking}});
 }
 
 std::optional<Step> AwaitCopies(const Candidate& it) {
@@ -287,7 +302,8 @@ constexpr std::array<Rule, 10> kCommitRule = {
     AwaitUpgrades, AwaitCoverage,     AwaitItemLog,     HoldIfUnfit,         TryRollback,
     AwaitCopies,   AwaitEveryRelease, TryOnLiveTraffic, AwaitUnlistedSpares, ConfirmByProbe};
 // For a promotion or a retreat, whose model is answering already.
-constexpr std::array<Rule, 4> kCopiesRule = {AwaitCoverage, AwaitCopies, AwaitUnlistedSpares, ConfirmByProbe};
+constexpr std::array<Rule, 5> kCopiesRule = {AwaitCoverage, HoldPromotion, AwaitCopies, AwaitUnlistedSpares,
+                                             ConfirmByProbe};
 
 std::optional<Step> Apply(std::span<const Rule> rules, const Candidate& it) {
   for (const Rule rule : rules) {
@@ -335,6 +351,7 @@ Step AdvanceStaged(const Candidate& it) {
   if (!it.memory.verdict) return step::Clear{};
   if (!record.has_staged_terms()) return Commit(record);
   MakeStagedTheCanary(record);
+  *record.mutable_accepted() = it.record.accepted();  // for its promotion
   return step::Rewrite{record, absl::StrCat("generation ", it.memory.id, " is a canary")};
 }
 

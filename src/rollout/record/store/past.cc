@@ -14,6 +14,7 @@
 #include "absl/strings/strip.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "rollout/manifest/choices.h"
 
 namespace genpin {
 namespace {
@@ -142,6 +143,24 @@ void FindUndone(std::vector<PastGeneration>& past) {
   }
 }
 
+// Generations of one pair may differ in their attributes, their positions or their flags, and one may have
+// been rolled back for that. Null unless `manifest` repeats such a one.
+absl::StatusOr<const PastGeneration*> FindUndoneVariant(const StoreLayout& catalog,
+                                                        const std::vector<PastGeneration>& past,
+                                                        const pb::Manifest& manifest) {
+  bool attributes_are_good = false;
+  for (const PastGeneration& one : past) {
+    if (!one.marked || one.model.empty() || one.model != Tag(manifest.model_digest())) continue;
+    ASSIGN_OR_RETURN(const pb::Manifest earlier, UnlessLost(catalog.ReadManifest(one.marked->manifest)));
+    if (!earlier.has_index() || earlier.index().attributes_digest() != manifest.index().attributes_digest())
+      continue;
+    if (HaveSameChoices(earlier, manifest)) return one.undone_by == 0 ? nullptr : &one;
+    if (one.undone_by == 0) attributes_are_good = true;
+    if (!attributes_are_good) return &one;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
@@ -219,7 +238,10 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   // Its manifest may be lost, which publishing it again is to mend.
   if (serving.pair.empty() && same_run(serving)) return Precedent();
   const PastGeneration* speaker = last(same_catalog);
-  if (speaker == nullptr) {
+  if (speaker == &serving) {
+    ASSIGN_OR_RETURN(const PastGeneration* const variant, FindUndoneVariant(catalog, past, manifest));
+    if (variant != nullptr) speaker = variant;
+  } else if (speaker == nullptr) {
     speaker = last([&](const PastGeneration& one) { return one.service != Service::kNone && same_run(one); });
     // The run that it resembles does not excuse its own: they may differ in just what was wrong with it.
     const PastGeneration* own = last([run = Tag(manifest.training_run())](const PastGeneration& one) {

@@ -1,0 +1,53 @@
+#include "commands/publish/baseline.h"
+
+#include "base/status.h"
+#include "rollout/items/added_batches.h"
+#include "rollout/record/takedowns/takedown_log.h"
+
+namespace genpin {
+namespace {
+
+// Empty if there is none.
+absl::StatusOr<Fence> ReadHighestMarker(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  Fence fence;
+  for (const Fence& marker : markers) fence.Raise(marker);
+  return fence;
+}
+
+}  // namespace
+
+absl::StatusOr<GenerationKey> ReadServingGeneration(Operator& cluster) {
+  // etcd is ahead just after a commit, and the store after etcd was restored.
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  ASSIGN_OR_RETURN(const Fence marked, ReadHighestMarker(cluster.catalog()));
+  return marked.floor.id > record.floor().id() ? marked.floor : KeyOf(record.floor());
+}
+
+absl::StatusOr<Baseline> ReadBaseline(Operator& cluster) {
+  const StoreLayout shared(cluster.catalog().store());
+  Baseline baseline;
+  ASSIGN_OR_RETURN(baseline.generation, ReadServingGeneration(cluster));
+  ASSIGN_OR_RETURN(baseline.head, ItemLog(shared).ReadHead(cluster.etcd()));
+  // What the store has lost must not keep out a new generation.
+  if (baseline.generation.id != 0) {
+    const absl::StatusOr<pb::Manifest> manifest = shared.ReadManifest(baseline.generation.manifest);
+    if (!IsLost(manifest.status())) RETURN_IF_ERROR(manifest.status());
+    baseline.manifest = manifest.value_or(pb::Manifest());
+  }
+  ASSIGN_OR_RETURN(const Fence fence, ReadHighestMarker(shared));
+  const absl::StatusOr<Takedowns> takedowns = TakedownLog(shared).Read({fence.takedowns});
+  if (!IsLost(takedowns.status())) RETURN_IF_ERROR(takedowns.status());
+  baseline.taken_down = takedowns.value_or(Takedowns()).ids;
+  return baseline;
+}
+
+absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& baseline, uint64_t position,
+                                  absl::FunctionRef<void(const pb::ItemBatch&)> visit) {
+  if (!baseline.manifest.has_index()) return absl::OkStatus();
+  const pb::IndexDescription& index = baseline.manifest.index();
+  return VisitBatches(ItemLog(catalog), StreamOf(baseline.head, index.training_run()), index.position(),
+                      position, [&](const pb::ItemBatch& batch, uint64_t) { visit(batch); });
+}
+
+}  // namespace genpin

@@ -1,0 +1,29 @@
+// What serves now, which an export is compared with.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "absl/status/statusor.h"
+#include "base/id_set.h"
+#include "rollout/items/item_log.h"
+#include "rollout/operator/operator.h"
+
+namespace genpin {
+
+struct Baseline {
+  GenerationKey generation;  // of id 0 if nothing serves
+  pb::Manifest manifest;     // empty if nothing serves, or if it is lost
+  pb::ItemLogHead head;
+  std::shared_ptr<const IdSet> taken_down;
+};
+
+// Of the model that `cluster` acts for.
+absl::StatusOr<GenerationKey> ReadServingGeneration(Operator& cluster);
+absl::StatusOr<Baseline> ReadBaseline(Operator& cluster);
+
+// The additions that it serves, and that an export of this position should have seen.
+absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& baseline, uint64_t position,
+                                  absl::FunctionRef<void(const pb::ItemBatch&)> visit);
+
+}  // namespace genpin

@@ -1,0 +1,83 @@
+"""An export is held against all that serves at its cutover: additions, attributes and takedowns included."""
+
+import json
+import signal
+
+import numpy as np
+import pytest
+from small_jobs import VIDEOS, Jobs
+
+AGES = VIDEOS % 18
+
+
+@pytest.fixture
+def jobs(start_cluster, tmp_path):
+    return Jobs(start_cluster(1, 1), tmp_path)
+
+
+def test_an_export_is_compared_again_if_another_goes_live_during_its_publish(jobs):
+    jobs.go_live(*jobs.export("a", blur=3))
+    good, late = jobs.export("b"), jobs.export("c", blur=3)
+    # A publish stores nothing while a clean-up of any file is announced.
+    notice = jobs.cluster.directory / "store/default/sweeps/test"
+    notice.parent.mkdir(exist_ok=True)
+    notice.touch()
+    with jobs.cluster.start("publish", *late, "--leave-held", "--json") as slow:
+        try:
+            next(line for line in slow.stderr if line.startswith("Quality"))
+            slow.send_signal(signal.SIGSTOP)
+            notice.unlink()
+            jobs.go_live(*good)
+        finally:
+            slow.send_signal(signal.SIGCONT)
+        report = json.loads(slow.communicate()[0])
+    assert (report["outcome"], report.get("holds")) == ("held", ["quality"])
+
+
+def test_an_export_that_lacks_most_uploads_is_held(jobs):
+    jobs.go_live(*jobs.export("a", VIDEOS[:700]))
+    jobs.add("a", VIDEOS[600:])
+    position = jobs.position()
+    assert jobs.publish(*jobs.export("b", VIDEOS, position), "--dry-run")["outcome"] == "checked"
+    outdated = jobs.export("b", VIDEOS[:700], position)
+    assert jobs.publish(*outdated, "--dry-run")["items_removed"] == 1300
+    assert jobs.held_for(*outdated) == ["small", "quality"]
+
+
+def test_an_export_may_leave_out_what_is_taken_down(jobs):
+    jobs.go_live(*jobs.export("a"))
+    jobs.cluster.takedown("add", VIDEOS[900:])
+    jobs.go_live(*jobs.export("a", VIDEOS[:900]))
+
+
+def test_attributes_that_were_rolled_back_stay_out(jobs):
+    jobs.go_live(*jobs.export("a", ages=AGES))
+    wrong = jobs.export("a", ages=0 * AGES)
+    jobs.go_live(*wrong)
+    jobs.cluster.run("rollback", "--to", 1)
+    assert jobs.held_for(*wrong) == ["rolled-back"]
+    assert jobs.held_for(*wrong, "--exact") == ["rolled-back"]
+    assert jobs.publish(*jobs.export("a", ages=AGES + 1), "--dry-run")["outcome"] == "checked"
+
+
+def test_a_refresh_that_was_read_before_the_serving_one_is_held(jobs):
+    jobs.go_live(*jobs.export("a", VIDEOS[1:]))
+    late = jobs.export("a", VIDEOS[2:], jobs.position())
+    jobs.add("a", VIDEOS[:1])
+    jobs.go_live(*jobs.export("a", VIDEOS[:-20], jobs.position()))
+    assert jobs.held_for(*late) == ["older"]
+
+
+def test_a_bare_position_is_believed_only_where_it_loses_nothing(jobs):
+    jobs.go_live(*jobs.export("a", VIDEOS[1:], ages=AGES[1:]))
+    jobs.add("a", VIDEOS[:1])
+    bare = int(jobs.cluster.run("items set", *jobs.ages([5], [99])).stdout)
+    changed = np.where(VIDEOS == 5, 99, AGES)
+
+    def error(ids, position, ages):
+        return jobs.publish(*jobs.export("a", ids, position, ages[ids]), "--dry-run").get("error", "")
+
+    assert "drop the added item 0" in error(VIDEOS[1:], bare, changed)
+    assert "undo the change of item 5's age" in error(VIDEOS, bare, AGES)
+    assert not error(VIDEOS, bare, changed)
+    assert not error(VIDEOS[1:], jobs.position(), AGES)
