@@ -18,7 +18,7 @@ A seal now proves the pair. This entry is about what `publish` does around it.
 
 The guesses at a wrong pair still refuse, though they are statistics. A held pair is stored, which binds the run's name to the wrong vectors.
 
-These are deleted. Their code is in commit 769a8c3, under `src/commands/publish`.
+These were deleted in 0.6.0. Their code is in commit 769a8c3, under `src/commands/publish`.
 
 | Guess | Why it went |
 |---|---|
@@ -27,6 +27,9 @@ These are deleted. Their code is in commit 769a8c3, under `src/commands/publish`
 | Luck of an unrelated pair, and a higher bar for small samples | It could refuse a sound pair under 75%, and did not work under 32 dimensions (B361). |
 | Turned users, zeros in one small tensor, and sketches of the tower's rows | They caught rare mistakes, which a seal's digests prove. |
 | Names of runs from before 0.3.0 | The guess at a late tower covers the one that serves. |
+
+Every upgraded pipeline starts unsealed, so 0.7.0 has most of them again, narrowed to pass the sound exports above: filler ([B31](bugs/B031-unwritten-rows-not-zeros.md)),
+common moves ([B529](bugs/B529-centred-export-of-two-runs.md)), luck ([B361](bugs/B361-unrelated-pair-passes.md)), turned users and zeros in one tensor. The sketches of the tower's rows, the old names and most guesses at Parquet parts stay out.
 
 A run that never served frees its vectors if a tower could have caused its hold. That is now a stored field, where a message was searched for
 the word "tower". It ends B528, and lets an unsealed late item job pass after a run that was held for its hits: the two cannot be told apart.

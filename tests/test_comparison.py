@@ -307,7 +307,9 @@ NEAR = FIRST + np.float32(0.25)  # so that any two rows lie near each other
 
 def test_rows_that_served_as_copies_of_one_may_be_mended_under_the_same_tower(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
-    cluster.publish(write(tmp_path / "half", FIRST, changed(NEAR, END, NEAR[END.start - 1])))
+    cluster.publish(write(tmp_path / "half", FIRST, changed(NEAR, END, NEAR[END.start - 1])), "--no-wait")
+    assert "one vector" in hold(cluster)
+    cluster.run("accept", 1, "--for", "quality")
     assert publish(cluster, write(tmp_path / "mended", FIRST, NEAR), "--dry-run").returncode == 0
 
 

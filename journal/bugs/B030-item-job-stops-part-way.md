@@ -1,4 +1,4 @@
-# B30: an item job that stopped part of the way served a catalog of two runs
+# B30: an item job that stopped part of the way served a catalog of two runs (open)
 
 **Found by** a model reading the project's records.
 
@@ -30,4 +30,4 @@ is bit for bit the sound export of a run that saw none of those items.
 
 `test_old_rows_that_no_sample_user_has_just_watched_are_refused_after_sparse_training` shows what is left, as an expected failure.
 
-**In 0.6.0.** A seal refuses any old row. With `--unsealed`, those that no sample user has just watched pass. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.
+**In 0.6.0.** A seal refuses any old row. With `--unsealed`, those that no sample user has just watched pass. [Proofs and guesses](../proofs-and-guesses.md) has the reasons, and `test_a_faulty_export_is_stopped[B30]` shows it.

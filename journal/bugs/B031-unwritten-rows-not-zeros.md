@@ -1,4 +1,4 @@
-# B31: unwritten rows went live if they were not zeros
+# B31: unwritten rows went live if they were not zeros (open)
 
 **Found by** a model reading the project's records.
 
@@ -39,3 +39,14 @@ The rule for users first held towers that had gained a feature, which moves shor
 `test_random_rows_that_no_sample_user_has_just_watched_are_held` shows what is left, as an expected failure.
 
 **In 0.6.0.** A seal refuses any unwritten row, so the guesses for first generations and for towers are deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.
+
+**In 0.7.0.** A model following up leads showed that a seal vouches for whatever the job's `embed` returned: a third of a sealed catalog was noise, and went live.
+So the guess for stretches is back, for sealed exports too, with three further conditions against its false alarms:
+
+- The other rows must tell their viewers apart, and three times as well. That passes a catalog with little structure (B803).
+- The stretch must be watched at least half as much as the rest. That passes rare items which training never reached (B523).
+- Its rows must be at least half as long as the others. Short ones head no answer.
+
+The guesses at a half-written tower are back for unsealed exports. Zeros count only against a serving tensor of the same shape.
+The tests are in `tests/test_guesses.py`, with `test_sealed_filler_is_held`. The PyTorch models above were not run again.
+Filler that is short, scattered or little watched still passes, since a sound catalog has just such rows. `test_a_faulty_export_is_stopped[B31]` shows it.

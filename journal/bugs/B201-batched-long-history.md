@@ -14,5 +14,4 @@ a test of one sample user, which failed before. `test_batches_are_refused_for_on
 
 **Cost**. With the flag, the sample is run twice.
 
-**What failed**. A graph that mixes users only for a value that no sample has still passes. The flag stays the operator's word for
-that.
+**What failed**. No sample shows a graph that mixes users only for a rare value. So the graph must now be proved to keep users apart, or it gets no batches: `test_a_tower_that_may_mix_users_gets_no_batches`.

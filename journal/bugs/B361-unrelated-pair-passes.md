@@ -27,3 +27,5 @@ limit leaves a wrong pair a chance of under 1 in 10,000.
 and a wrong one up to 2.6, so the test is left out under 32. Its case for 16 is an expected failure.
 
 **In 0.6.0.** A seal refuses an unrelated pair in any dimension, so the test for luck is deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.
+
+**In 0.7.0.** It is back for unsealed exports that cannot be compared with a serving generation. With 50 to 99 users, a pair must beat other users' items 60% of the time, where 0.5.0 asked for 75%.

@@ -27,3 +27,5 @@ if the sample is from events that were held out at random, and not by time: the 
 Noise of one sign with a few trained rows at its edge can miss the limit, as the one miss above did (1.23). What B31 leaves open holds for this filler too.
 
 **In 0.6.0.** A seal refuses any filler, so the guess is deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.
+
+**In 0.7.0.** The guess is back, with the conditions of [B31](B031-unwritten-rows-not-zeros.md): `test_filler_holds_a_first_generation`.

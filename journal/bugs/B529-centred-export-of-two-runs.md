@@ -1,4 +1,4 @@
-# B529: an export of two runs passed if all its vectors were then centred or scaled
+# B529: an export of two runs passed if all its vectors were then centred or scaled (open)
 
 **Found by** a model testing the clients and connectors.
 
@@ -28,3 +28,5 @@ a wholly late job. All three are expected failures. Rows that were normalised af
 is an expected failure. Whitening, and rounding to decimals in only one of the runs, are not undone either.
 
 **In 0.6.0.** A seal refuses old rows however they were moved, so the guess is deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.
+
+**In 0.7.0.** The guess is back for unsealed exports, but passes rows that shrank by one factor on all axes, as weight decay leaves them. So an export of two runs that was scaled down still passes: `test_a_faulty_export_is_stopped[B529]`.

@@ -1,4 +1,4 @@
-# B801: a tower passed with the items of a checkpoint that was never published
+# B801: a tower passed with the items of a checkpoint that was never published (open)
 
 **Found by** a model trying the product as a new user would.
 
@@ -11,3 +11,6 @@
 **Test**. `tests/test_sealed_items.py` and `tests/test_sealed_pairs.py`. They train a numpy model, and four PyTorch models too where that is installed.
 
 **Cost**. Pipelines must seal their exports, or give `--unsealed` and stay open to this.
+
+**What is left.** Unsealed items of a checkpoint that was never published look like those of sound training: `test_a_faulty_export_is_stopped[B801]`.
+[Most guesses of 0.5.0 are back](../proofs-and-guesses.md#unsealed-exports).

@@ -13,6 +13,8 @@
 | **List the exports with the same tower and vectors, and hold if the last of them to serve was rolled back** | Chosen. It uses the sketches and the limit that there were. |
 | **Also hold an export that repeats most of what set a rolled-back one apart from the serving one** | Added later. With the first fix alone, the fault came back once 0.5% of the vectors had drifted. A repair is held too if the rolled-back refresh had more drift than fault, which errs on the safe side. |
 
-If most of the faulty vectors have changed since, or went through a new step such as centring, the export is another one. It meets the quality gates, as any does.
+Centred vectors still came back, as a model following up leads showed. A sketch keeps each sampled vector's length along one direction, so since 0.7.0 one shift and one factor are fitted to those, and undone.
+Without a seal the tower may then differ too, since its own table may have been centred. If centring was the repair, it needs `accept`.
+Vectors that have mostly changed in any other way make another export, which meets the quality gates as any does.
 
-**Test.** `test_rolled_back_vectors_stay_out_though_their_checkpoint_serves`.
+**Test.** `test_rolled_back_vectors_stay_out_though_their_checkpoint_serves` and `test_rolled_back_vectors_stay_out_though_they_were_centred`.

@@ -11,7 +11,9 @@
 #include "commands/publish/guesses/guesses.h"
 #include "commands/publish/identity/earlier_runs.h"
 #include "commands/publish/identity/run_names.h"
+#include "commands/publish/index_directory.h"
 #include "commands/publish/index_position.h"
+#include "commands/publish/quality/filler_rows.h"
 #include "commands/publish/quality/judgement.h"
 #include "commands/publish/stored_index.h"
 #include "commands/publish/tower_checks/known_answers.h"
@@ -91,9 +93,12 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
         absl::StrFormat("Its weights are those of training run \"%s\".", manifest.same_as()));
   for (const EarlierRun& run : runs)
     manifest.mutable_same_pairs()->Add(run.same_pairs.begin(), run.same_pairs.end());
-  if (trial.sealed) return absl::OkStatus();
   const Appraisal* serving = appraisals.serving ? &appraisals.serving->sample : nullptr;
-  return GuessAtUnsealedPair({options, catalog, trial, index, runs, appraisals.plan, fresh, serving,
+  const std::vector<int64_t> order = IdsInInputOrder(options.index, index);
+  AddDoubt(Suspect::kItems, DoubtFillerRows(tower, trial.requests, fresh, serving, order),
+           *manifest.mutable_judgement());
+  if (trial.sealed) return absl::OkStatus();
+  return GuessAtUnsealedPair({options, catalog, trial, index, order, runs, appraisals.plan, fresh, serving,
                               pair.serving.training_run(), progress},
                              pair);
 }

@@ -7,15 +7,14 @@
 #include "base/status.h"
 #include "commands/publish/guesses/mixed_runs.h"
 #include "commands/publish/guesses/turned_rows.h"
-#include "commands/publish/index_directory.h"
+#include "commands/publish/guesses/unwritten_tower.h"
 #include "commands/publish/quality/judgement.h"
 #include "search/build/build.h"
 
 namespace genpin {
 namespace {
 
-absl::Status CheckBelongTogether(const Evidence& evidence, std::span<const int64_t> order,
-                                 const Affinity& affinity) {
+absl::Status CheckBelongTogether(const Evidence& evidence, const CheckedPair& pair) {
   const auto refuse = [&](std::string_view sign, std::string_view advice) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "tower %s and index %s do not belong together: %s; %s, or give --allow-weak-pair if the model is "
@@ -23,7 +22,8 @@ absl::Status CheckBelongTogether(const Evidence& evidence, std::span<const int64
         evidence.options.tower.string(), evidence.options.index.string(), sign, advice));
   };
   const TowerTrial& trial = evidence.trial;
-  const int shift = FindShift(evidence.index, order, trial.requests, trial.vectors, evidence.fresh.held_out);
+  const int shift =
+      FindShift(evidence.index, evidence.order, trial.requests, trial.vectors, evidence.fresh.held_out);
   if (shift != 0) {
     return refuse(absl::StrFormat("users' own items score clearly higher with the vectors %d row%s %s, so "
                                   "the ids are out of step with them",
@@ -31,9 +31,13 @@ absl::Status CheckBelongTogether(const Evidence& evidence, std::span<const int64
                                   shift > 0 ? "further on" : "earlier"),
                   "export only the rows that have an id, not those for padding or unknown ids");
   }
-  if (!affinity.is_weak()) return absl::OkStatus();
-  return refuse(affinity.Describe(),
-                "export both from one checkpoint, with the same ids as in the sample, in the vectors' order");
+  constexpr std::string_view kAdvice =
+      "export both from one checkpoint, with the same ids as in the sample, in the vectors' order";
+  if (pair.affinity.is_weak()) return refuse(pair.affinity.Describe(), kAdvice);
+  // No luck keeps up with the hits of a serving generation.
+  if (pair.manifest.judgement().compared() || !MayBeLuck(evidence.index, trial.requests, trial.vectors))
+    return absl::OkStatus();
+  return refuse(pair.affinity.Describe() + ", which unrelated halves may reach by luck", kAdvice);
 }
 
 // For an index from before 0.4.0, whose build did not count them.
@@ -52,17 +56,18 @@ pb::ZeroRows ZeroRowsOf(const LocalIndex& index, std::span<const int64_t> order)
 }  // namespace
 
 absl::Status GuessAtUnsealedPair(const Evidence& evidence, CheckedPair& pair) {
-  const std::vector<int64_t> order = IdsInInputOrder(evidence.options.index, evidence.index);
-  if (!evidence.options.allow_weak_pair) RETURN_IF_ERROR(CheckBelongTogether(evidence, order, pair.affinity));
-  ASSIGN_OR_RETURN(const std::string note, CheckOneRun(evidence, order));
+  if (!evidence.options.allow_weak_pair) RETURN_IF_ERROR(CheckBelongTogether(evidence, pair));
+  ASSIGN_OR_RETURN(const std::string note, CheckOneRun(evidence));
   pb::Manifest& manifest = pair.manifest;
   if (!note.empty() && manifest.same_as().empty()) pair.notes.push_back(note);
   if (evidence.serving != nullptr) {
     AddDoubt(Suspect::kItems, DoubtTurnedRows(evidence), *manifest.mutable_judgement());
+    AddDoubt(Suspect::kEitherHalf, DoubtUnwrittenTower(evidence.fresh, *evidence.serving),
+             *manifest.mutable_judgement());
   }
   // The controller holds a generation in which either kind of zeros has grown.
   if (!manifest.index().has_zero_rows())
-    *manifest.mutable_index()->mutable_zero_rows() = ZeroRowsOf(evidence.index, order);
+    *manifest.mutable_index()->mutable_zero_rows() = ZeroRowsOf(evidence.index, evidence.order);
   manifest.set_tower_blank_bytes(BlankBytesOf(evidence.fresh.weights));
   return absl::OkStatus();
 }

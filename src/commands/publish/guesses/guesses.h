@@ -19,6 +19,7 @@ struct Evidence {
   const StoreLayout& catalog;
   const TowerTrial& trial;
   const LocalIndex& index;
+  std::span<const int64_t> order;  // its ids, as its input had them
   std::span<const EarlierRun> runs;
   const ExcerptPlan& plan;
   const Appraisal& fresh;

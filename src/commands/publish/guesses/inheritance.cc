@@ -5,6 +5,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/strings/str_format.h"
+#include "commands/publish/guesses/common_moves.h"
 
 namespace genpin {
 namespace {
@@ -33,10 +34,11 @@ struct Stretch {
   size_t last = 0;
 };
 
-// Of the input's stretches in which all compared rows are the `same`, or none is, the one that `worth` rates
+// Of the input's stretches in which all compared rows are of one `kind`, the one that `worth` rates
 // highest, if over 0.
 Stretch BestStretch(std::span<const RowChange> rows, const ExcerptPlan& plan, std::span<const int64_t> order,
-                    bool same, absl::FunctionRef<double(const Tally&)> worth) {
+                    absl::FunctionRef<bool(const RowChange&)> kind,
+                    absl::FunctionRef<double(const Tally&)> worth) {
   absl::flat_hash_map<int64_t, const RowChange*> by_id;
   for (const RowChange& row : rows) by_id[row.id] = &row;
   Stretch best;
@@ -44,7 +46,7 @@ Stretch BestStretch(std::span<const RowChange> rows, const ExcerptPlan& plan, st
   for (size_t place = 0; place < order.size(); ++place) {
     const auto row = by_id.find(order[place]);
     if (row == by_id.end()) continue;
-    if (row->second->same != same) {
+    if (!kind(*row->second)) {
       open.reset();
       continue;
     }
@@ -72,10 +74,12 @@ bool AllOthersMoved(const Stretch& stretch, const Tally& same, const Tally& all)
 
 // Empty, or where watched rows were left that training would have moved.
 std::string WatchedLeftOver(std::span<const RowChange> rows, const ExcerptPlan& plan,
-                            std::span<const int64_t> order, const Tally& all, const Tally& same) {
-  const Tally identical = TallyOf(rows, plan, std::mem_fn(&RowChange::identical));
+                            std::span<const int64_t> order, const Tally& all, bool RowChange::* is_identical,
+                            bool RowChange::* is_same) {
+  const Tally same = TallyOf(rows, plan, std::mem_fn(is_same));
+  const Tally identical = TallyOf(rows, plan, std::mem_fn(is_identical));
   if (same.watched < kFew) return "";
-  const Stretch stretch = BestStretch(rows, plan, order, /*same=*/true,
+  const Stretch stretch = BestStretch(rows, plan, order, std::mem_fn(is_same),
                                       [](const Tally& it) { return it.watched >= kFew ? it.views : 0; });
   if (stretch.tally.views > kMostViewsInStretch * all.views ||
       (stretch.tally.views > 0 && AllOthersMoved(stretch, same, all))) {
@@ -89,17 +93,47 @@ std::string WatchedLeftOver(std::span<const RowChange> rows, const ExcerptPlan& 
                          100 * identical.drawn / all.drawn, 100 * identical.views / all.views);
 }
 
+// `pairs` has the vectors of `changes`.
+void UndoCommonMoves(std::span<const RowPair> pairs, const ExcerptPlan& plan, std::span<RowChange> changes) {
+  constexpr double kNearlyAll = 0.9;
+  const Tally all = TallyOf(changes, plan, [](const RowChange&) { return true; });
+  for (const CommonMove& move : FindCommonMoves(pairs)) {
+    Tally moved;
+    for (const size_t i : move.rows) moved.Add(changes[i], plan);
+    // Training moves the rows that it never saw alike, by weight decay, and a later sample may have watched
+    // those.
+    if (move.shrinks || moved.views <= kMostViewsInStretch * all.views) continue;
+    // A trained scale or norm over fixed vectors moves them all alike.
+    if (moved.drawn >= kNearlyAll * all.drawn && moved.views >= kNearlyAll * all.views) continue;
+    for (const size_t i : move.rows) {
+      changes[i].identical_if_undone = move.exact;
+      changes[i].same_if_undone = true;
+    }
+  }
+}
+
 }  // namespace
 
-std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, const ExcerptPlan& plan) {
-  std::vector<RowChange> changes;
+std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, const ExcerptPlan& plan,
+                                   std::span<const int64_t> order) {
+  absl::flat_hash_map<int64_t, RowPair> by_id;
   for (const auto& [id, row] : after.rows) {
-    const auto earlier = before.rows.find(id);
-    if (earlier == before.rows.end()) continue;
-    const bool identical = row == earlier->second;
-    if (identical && std::ranges::count(row, 0) == std::ssize(row)) continue;
-    changes.push_back({id, plan.Draws(id), identical, SameButForRounding(row, earlier->second)});
+    if (const auto earlier = before.rows.find(id); earlier != before.rows.end())
+      by_id[id] = {earlier->second, row};
   }
+  std::vector<RowChange> changes;
+  std::vector<RowPair> pairs;
+  for (const int64_t id : order) {
+    const auto found = by_id.find(id);
+    if (found == by_id.end()) continue;
+    const RowPair& pair = found->second;
+    const bool identical = std::ranges::equal(pair.before, pair.after);
+    if (identical && std::ranges::count(pair.after, 0) == std::ssize(pair.after)) continue;
+    changes.push_back({id, plan.Draws(id), identical, SameButForRounding(pair.after, pair.before)});
+    pairs.push_back(pair);
+  }
+  if (!pairs.empty() && pairs[0].before.size() == pairs[0].after.size())
+    UndoCommonMoves(pairs, plan, changes);
   return changes;
 }
 
@@ -111,10 +145,14 @@ Inheritance Inherited(std::span<const RowChange> rows, const ExcerptPlan& plan,
   if (all.drawn < kFew) return found;
   found.unchanged = same.drawn / all.drawn;
   if (all.watched >= kFew) found.unchanged_watched = same.views / all.views;
-  const Tally changed = BestStretch(rows, plan, order, /*same=*/false, &Tally::drawn).tally;
+  const Tally changed = BestStretch(rows, plan, order, std::not_fn(&RowChange::same), &Tally::drawn).tally;
   found.mended = changed.drawn >= kFew && changed.drawn + same.drawn == all.drawn &&
                  changed.drawn <= same.drawn && 2 * same.views >= all.views;
-  found.left_over = WatchedLeftOver(rows, plan, order, all, same);
+  found.left_over = WatchedLeftOver(rows, plan, order, all, &RowChange::identical, &RowChange::same);
+  if (!found.left_over.empty()) return found;
+  const std::string moved =
+      WatchedLeftOver(rows, plan, order, all, &RowChange::identical_if_undone, &RowChange::same_if_undone);
+  if (!moved.empty()) found.left_over = "but for a common shift or factor, " + moved;
   return found;
 }
 

@@ -12,8 +12,10 @@
 
 namespace genpin {
 
-// Of the rows that both have, but for those that are zeros in both.
-std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, const ExcerptPlan& plan);
+// Of the rows that both have, but for those that are zeros in both. `order` has the new catalog's ids as its
+// input had them.
+std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, const ExcerptPlan& plan,
+                                   std::span<const int64_t> order);
 
 struct Inheritance {
   // Shares that are the same but for rounding, if there are enough to tell: of the rows, and of the sample
@@ -26,7 +28,6 @@ struct Inheritance {
   std::string left_over;
 };
 
-// `order` has the new catalog's ids as its input had them.
 Inheritance Inherited(std::span<const RowChange> rows, const ExcerptPlan& plan,
                       std::span<const int64_t> order);
 

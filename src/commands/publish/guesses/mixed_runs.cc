@@ -50,13 +50,13 @@ absl::StatusOr<std::vector<RowChange>> CompareStoredRows(const Evidence& evidenc
                                                [&](const Items& shard) { excerpter.Add(shard); });
   if (IsLost(read)) return run.sketched;
   RETURN_IF_ERROR(read);
-  return CompareRows(std::move(excerpter).Finish(), evidence.fresh.catalog, evidence.plan);
+  return CompareRows(std::move(excerpter).Finish(), evidence.fresh.catalog, evidence.plan, evidence.order);
 }
 
-// The serving run, those with this tower, and the nearest with another. A sketch misses most watched rows of
-// a large catalog, so it only picks the runs whose indexes are read.
-absl::StatusOr<std::vector<Relative>> FindRelatives(const Evidence& evidence,
-                                                    std::span<const int64_t> order) {
+// The serving run, those with this tower, and the nearest with another. The newest is read if it has not
+// served, since no sketch shows a common move. A sketch misses most watched rows of a large catalog, so it
+// only picks the runs whose indexes are read.
+absl::StatusOr<std::vector<Relative>> FindRelatives(const Evidence& evidence) {
   std::vector<Relative> relatives;
   for (const EarlierRun& run : evidence.runs) {
     const bool serves = evidence.serving != nullptr && run.name == evidence.serving_run;
@@ -73,13 +73,14 @@ absl::StatusOr<std::vector<Relative>> FindRelatives(const Evidence& evidence,
     });
     std::vector<RowChange> rows;
     if (it.serves) {
-      rows = CompareRows(evidence.serving->catalog, evidence.fresh.catalog, evidence.plan);
-    } else if (&it == &*nearest && ShareSame(it.run->sketched) > 0) {
+      rows = CompareRows(evidence.serving->catalog, evidence.fresh.catalog, evidence.plan, evidence.order);
+    } else if ((&it == &*nearest && ShareSame(it.run->sketched) > 0) ||
+               (&it == relatives.data() && !it.run->served)) {
       ASSIGN_OR_RETURN(rows, CompareStoredRows(evidence, *it.run));
     } else if (it.same_tower) {
       rows = it.run->sketched;
     }
-    it.vectors = Inherited(rows, evidence.plan, order);
+    it.vectors = Inherited(rows, evidence.plan, evidence.order);
   }
   std::erase_if(relatives, [](const Relative& it) { return !it.vectors.unchanged; });
   std::ranges::stable_partition(relatives, [](const Relative& it) { return it.run->served; });
@@ -121,9 +122,9 @@ absl::Status CheckTower(const Evidence& evidence, const Relative& it) {
 
 }  // namespace
 
-absl::StatusOr<std::string> CheckOneRun(const Evidence& evidence, std::span<const int64_t> order) {
+absl::StatusOr<std::string> CheckOneRun(const Evidence& evidence) {
   const std::string& own_name = evidence.index.description().training_run();
-  ASSIGN_OR_RETURN(std::vector<Relative> relatives, FindRelatives(evidence, order));
+  ASSIGN_OR_RETURN(std::vector<Relative> relatives, FindRelatives(evidence));
   const auto whole = std::ranges::find_if(relatives, &Relative::has_both_halves);
   // Halves that have served together have passed these guesses, and with the sample of their own training.
   if (whole == relatives.end() || !whole->run->served) {

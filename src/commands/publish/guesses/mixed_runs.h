@@ -3,7 +3,6 @@
 // with the runs in the store.
 #pragma once
 
-#include <span>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -12,8 +11,8 @@
 namespace genpin {
 
 // Refuses a new tower with an earlier run's vectors, or with part of them, and a tower that has served with
-// other vectors, unless the options say that this half is frozen. `order` has the ids as the index's input
-// had them. Returns a sentence on what the export shares with an earlier run, or nothing.
-absl::StatusOr<std::string> CheckOneRun(const Evidence& evidence, std::span<const int64_t> order);
+// other vectors, unless the options say that this half is frozen. Returns a sentence on what the export
+// shares with an earlier run, or nothing.
+absl::StatusOr<std::string> CheckOneRun(const Evidence& evidence);
 
 }  // namespace genpin

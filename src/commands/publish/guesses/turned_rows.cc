@@ -22,13 +22,9 @@ constexpr size_t kFewestRows = 16;
 using Turned = std::map<int64_t, std::span<const float>>;
 
 bool ViewersLose(const Appraisal& fresh, const Appraisal& serving, const Turned& turned) {
-  const double growth =
-      std::max(1.0, static_cast<double>(fresh.catalog.items) / static_cast<double>(serving.catalog.items));
   Duel viewers;
   for (size_t i = 0; i < fresh.ranks.size(); ++i) {
-    if (!turned.contains(fresh.held_out.views[i])) continue;
-    viewers.lost += fresh.ranks[i] > serving.ranks[i] * growth;
-    viewers.gained += fresh.ranks[i] < serving.ranks[i] * growth;
+    if (turned.contains(fresh.held_out.views[i])) viewers.CompareRanks(fresh, serving, i);
   }
   return viewers.clearly_lost();
 }

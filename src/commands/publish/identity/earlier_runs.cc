@@ -54,13 +54,10 @@ absl::Status ReadServing(const StoreLayout& catalog, History& history) {
   return absl::OkStatus();
 }
 
-// Features drift, so a fault may come back among vectors that have otherwise moved on.
-bool BringsBack(const History& history, const pb::RunRecord& earlier, const pb::RunRecord& run) {
-  const auto undone = [pair = PairDigest(earlier)](const PastGeneration& one) {
+bool WasRolledBack(const History& history, const pb::RunRecord& record) {
+  return std::ranges::any_of(history.past, [pair = PairDigest(record)](const PastGeneration& one) {
     return one.undone_by != 0 && HadPair(one, pair);
-  };
-  return std::ranges::any_of(history.past, undone) &&
-         RepeatsChange(history.serving, earlier.sketch(), run.sketch());
+  });
 }
 
 absl::Status Compare(const StoreLayout& catalog, const History& history, const Tower& tower,
@@ -71,16 +68,27 @@ absl::Status Compare(const StoreLayout& catalog, const History& history, const T
   *traits.mutable_answers() = earlier.manifest.tower_answers();
   ASSIGN_OR_RETURN(const std::vector<pb::RunRecord> records, ReadRunRecords(catalog, earlier.name));
   std::optional<bool> proved;
+  std::vector<std::string> moved;  // rolled back, and since centred or scaled
   for (const pb::RunRecord& record : records) {
     if (record.has_tower()) traits = record.tower();
     if (const std::optional<bool> same = SameSeal(record, run)) proved = same;
     std::vector<RowChange> rows = CompareSamples(record.sketch(), run.sketch());
-    if (ShareSame(rows) >= kSameVectors || BringsBack(history, record, run))
+    const pb::VectorSketch& sketch = record.sketch();
+    const bool undone = WasRolledBack(history, record);
+    // Features drift, so a fault may come back among vectors that have otherwise moved on.
+    if (ShareSame(rows) >= kSameVectors || (undone && RepeatsChange(history.serving, sketch, run.sketch()))) {
       earlier.same_pairs.push_back(PairDigest(record));
+    } else if (undone &&
+               RepeatsChange(MovedBack(history.serving, sketch), sketch, MovedBack(run.sketch(), sketch))) {
+      moved.push_back(PairDigest(record));
+    }
     if (rows.size() >= earlier.sketched.size()) earlier.sketched = std::move(rows);
   }
   earlier.tower = LikenessTo(traits, tower);
   if (earlier.tower < Likeness::kCalibratedAgain) earlier.same_pairs.clear();
+  // A tower's own table may have moved with them. Only a seal shows that it is another checkpoint.
+  if (earlier.tower >= Likeness::kCalibratedAgain || !run.has_seal())
+    earlier.same_pairs.insert(earlier.same_pairs.end(), moved.begin(), moved.end());
   earlier.same_items = ShareSame(earlier.sketched);
   if (proved) earlier.same_items = *proved || earlier.same_items == 1 ? 1 : 0;
   return absl::OkStatus();

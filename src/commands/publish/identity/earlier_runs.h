@@ -23,7 +23,8 @@ struct EarlierRun {
   // seals are equal or all were carried over, and otherwise 0.
   double same_items = 0;
   // The digests of those of its exports that had the new one's tower and vectors, whatever the seals say.
-  // For one that was rolled back, it is enough that the new one repeats how it differed from what serves.
+  // For one that was rolled back, it is enough that the new one repeats how it differed from what serves,
+  // also after centring or scaling.
   std::vector<std::string> same_pairs;
 };
 

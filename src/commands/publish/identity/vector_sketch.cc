@@ -7,11 +7,13 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/crc/crc32c.h"
 #include "base/mix.h"
+#include "commands/publish/quantile.h"
 
 namespace genpin {
 namespace {
 
 constexpr int kBuckets = 4096;
+constexpr size_t kFewestToFit = 16;
 
 int BucketsOf(const pb::VectorSketch& sketch) {
   return std::min({sketch.sample_ids_size(), sketch.sample_hashes_size(), sketch.id_sums_size(),
@@ -122,6 +124,37 @@ bool RepeatsChange(const pb::VectorSketch& before, const pb::VectorSketch& chang
   std::vector<RowChange> rows = CompareSamples(changed, later);
   std::erase_if(rows, [&](const RowChange& row) { return !differing.contains(row.id); });
   return ShareSame(rows) > 0.5;
+}
+
+pb::VectorSketch MovedBack(pb::VectorSketch sketch, const pb::VectorSketch& earlier) {
+  const int buckets = std::min({BucketsOf(sketch), BucketsOf(earlier), sketch.sample_shadows_size(),
+                                sketch.sample_blurs_size(), earlier.sample_shadows_size()});
+  std::vector<int> common;
+  std::vector<double> factors;
+  for (int i = 0; i < buckets; ++i) {
+    if (sketch.sample_hashes(i) == 0 || earlier.sample_hashes(i) == 0 ||
+        sketch.sample_ids(i) != earlier.sample_ids(i))
+      continue;
+    const auto step = [&](const pb::VectorSketch& one) {
+      return double{one.sample_shadows(i)} - one.sample_shadows(common.back());
+    };
+    if (!common.empty() && step(sketch) != 0) factors.push_back(step(earlier) / step(sketch));
+    common.push_back(i);
+  }
+  if (factors.size() < kFewestToFit) return sketch;
+  // Medians, since some vectors may have changed otherwise.
+  const double factor = Quantile(std::move(factors), 0.5);
+  if (factor == 0) return sketch;
+  std::vector<double> shifts(common.size());
+  std::ranges::transform(common, shifts.begin(), [&](int i) {
+    return earlier.sample_shadows(i) - (factor * sketch.sample_shadows(i));
+  });
+  const double shift = Quantile(std::move(shifts), 0.5);
+  for (const int i : common) {
+    sketch.set_sample_shadows(i, static_cast<float>((factor * sketch.sample_shadows(i)) + shift));
+    sketch.set_sample_blurs(i, static_cast<float>(std::abs(factor) * sketch.sample_blurs(i)));
+  }
+  return sketch;
 }
 
 bool SameButForRounding(std::span<const float> a, std::span<const float> b) {

@@ -35,6 +35,9 @@ struct RowChange {
   bool drawn;      // by chance, and not for being watched
   bool identical;  // its vector, in the two
   bool same;       // but for rounding
+  // The same two, once a move that it has in common with many others is undone.
+  bool identical_if_undone = identical;
+  bool same_if_undone = same;
 };
 
 // The ids that both have sampled, but for those that are zeros in both.
@@ -49,6 +52,9 @@ inline constexpr double kSameVectors = 0.995;
 // ones.
 bool RepeatsChange(const pb::VectorSketch& before, const pb::VectorSketch& changed,
                    const pb::VectorSketch& later);
+
+// The sketch as it was before all its vectors were shifted or scaled alike, if it was then like `earlier`.
+pb::VectorSketch MovedBack(pb::VectorSketch sketch, const pb::VectorSketch& earlier);
 
 // Whether the one may be the other in a narrower type.
 bool SameButForRounding(std::span<const float> a, std::span<const float> b);

@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "base/threads.h"
+#include "search/math/matrix.h"
 
 namespace genpin {
 namespace {
@@ -18,6 +19,8 @@ constexpr size_t kNewestViews = 20;
 constexpr size_t kFewestUsersToCompare = 100;
 // Users share their topics, so a wrong pair does not average out to 0.5 however many there are.
 constexpr double kLeastAffinity = 0.6;
+constexpr double kBeyondLuck = 0.75;
+constexpr size_t kFewestUsersForLuck = 50;
 // Tables begin with up to a few rows for padding, unknown ids and the like.
 constexpr int kMostShift = 4;
 constexpr size_t kUsersForShift = 1024;
@@ -71,6 +74,39 @@ double OverOthers(std::vector<User> users, size_t dim) {
   return MeanWins(users, rivals, dim);
 }
 
+// A wrong pair is like a right one whose users are turned at random. The trace of the covariance between
+// users and their items is then about normal, with a variance of its squared norm over the dimension. The
+// limits rest on journal/bugs/B361-unrelated-pair-passes.md.
+bool IsLikeTurnedAtRandom(std::span<const User> users) {
+  constexpr double kStandardErrors = 4;
+  // With fewer, a right pair may not stand out.
+  constexpr Eigen::Index kFewestDims = 32;
+  constexpr double kRidge = 0.01;
+  const Eigen::Index dim = std::ssize(users[0].vector);
+  if (dim < kFewestDims) return false;
+  RowMajor<double> vectors(users.size(), dim);
+  RowMajor<double> items = RowMajor<double>::Zero(std::ssize(users), dim);
+  for (Eigen::Index row = 0; const User& user : users) {
+    vectors.row(row) = MatrixView(user.vector.data(), 1, dim).cast<double>();
+    for (const float* item : user.items) items.row(row) += MatrixView(item, 1, dim).cast<double>();
+    items.row(row++) /= static_cast<double>(user.items.size());
+  }
+  vectors.rowwise() -= vectors.colwise().mean().eval();
+  items.rowwise() -= items.colwise().mean().eval();
+  // It takes minutes for thousands of dimensions.
+  const auto whitener = [&](const RowMajor<double>& rows) {
+    RowMajor<double> spread = rows.transpose() * rows;
+    spread.diagonal().array() += kRidge * spread.diagonal().mean();
+    return Power(spread, -0.5);
+  };
+  const RowMajor<double> covariance = vectors.transpose() * items;
+  const auto stands_out = [&](const RowMajor<double>& it) {
+    return std::sqrt(dim) * it.trace() >= kStandardErrors * it.norm();
+  };
+  // One long axis, such as an item's bias, would hide all others.
+  return !stands_out(covariance) && !stands_out(whitener(vectors) * covariance * whitener(items));
+}
+
 using Vectors = absl::flat_hash_map<int64_t, std::vector<float>>;
 
 struct Viewer {
@@ -107,6 +143,12 @@ const float* Find(const Vectors& items, int64_t id) {
   return item == items.end() ? nullptr : item->second.data();
 }
 
+Vectors LikedBy(std::span<const Viewer> viewers, const LocalIndex& index) {
+  std::vector<int64_t> liked;
+  for (const Viewer& viewer : viewers) std::ranges::copy(viewer.ids, std::back_inserter(liked));
+  return index.VectorsOf(liked);
+}
+
 }  // namespace
 
 bool Affinity::is_weak() const { return std::min(over_random, over_others.value_or(1)) < kLeastAffinity; }
@@ -132,9 +174,7 @@ std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors) {
   const std::vector<Viewer> viewers = ViewersOf(requests, vectors);
-  std::vector<int64_t> all_liked;
-  for (const Viewer& viewer : viewers) std::ranges::copy(viewer.ids, std::back_inserter(all_liked));
-  const Vectors items = index.VectorsOf(all_liked);
+  const Vectors items = LikedBy(viewers, index);
   std::vector<User> users = UsersOf(viewers, [&](int64_t id) { return Find(items, id); });
 
   Affinity affinity{.users = users.size()};
@@ -142,6 +182,19 @@ Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::Candidates
   if (users.size() >= kFewestUsersToCompare)
     affinity.over_others = OverOthers(std::move(users), index.description().dim());
   return affinity;
+}
+
+bool MayBeLuck(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
+               std::span<const float> vectors) {
+  const std::vector<Viewer> viewers = ViewersOf(requests, vectors);
+  const Vectors items = LikedBy(viewers, index);
+  const std::vector<User> users = UsersOf(viewers, [&](int64_t id) { return Find(items, id); });
+  if (users.size() < kFewestUsersForLuck) return false;
+  const size_t dim = index.description().dim();
+  const double over_others = OverOthers(users, dim);
+  if (users.size() < kFewestUsersToCompare || users[0].vector.size() != dim)
+    return over_others < kLeastAffinity;
+  return over_others < kBeyondLuck && IsLikeTurnedAtRandom(users);
 }
 
 int FindShift(const LocalIndex& index, std::span<const int64_t> order,

@@ -30,6 +30,10 @@ struct Affinity {
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors);
 
+// Whether unrelated halves could have scored as well, as they can if users and items vary along few axes.
+bool MayBeLuck(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
+               std::span<const float> vectors);
+
 // By how many rows the vectors lie after their ids, as when a table's row for padding was exported too: 0
 // unless users' own items and their next views both score clearly higher so. `order` has the ids as the input
 // had them.

@@ -8,6 +8,7 @@
 
 #include "absl/strings/str_format.h"
 #include "commands/publish/identity/tower_identity.h"
+#include "commands/publish/quantile.h"
 
 namespace genpin {
 namespace {
@@ -41,19 +42,15 @@ constexpr double kNegligibleOverlap = 0.02;
 constexpr double kMostLengthRatio = 3;
 constexpr double kMostLengthAlone = 100;
 
-double Quantile(std::vector<double> values, double share) {
-  if (values.empty()) return 0;
-  const auto at = values.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(values.size()));
-  std::ranges::nth_element(values, at);
-  return *at;
-}
-
 struct Hits {
   double before = 0;
   double after = 0;
   Duel duel;
 
   bool under(double share) const { return after < share * before && duel.clearly_lost(); }
+  bool likely_halved() const {
+    return before > 0 && 2 * after <= before && duel.lost - duel.gained >= 2 * duel.error();
+  }
 };
 
 class Comparison {
@@ -67,13 +64,6 @@ class Comparison {
         hits.before > (earlier_hit_rate + kSignOfOwnTraffic) * users_ &&
         hits.after >= kCold.deeper * earlier_hit_rate * users_)
       places_ = kPlacesForOwnTraffic;
-    std::vector<double> known;
-    for (size_t i = 0; i < fresh.ranks.size(); ++i) {
-      if (const auto cosine = Cosine(fresh.held_out.users[i], serving.held_out.users[i]))
-        known.push_back(*cosine);
-    }
-    // A tower of another form, such as one with a further feature, moves some users more than others.
-    warm_ = IsTrainedOn(serving.weights, fresh.weights) && Quantile(std::move(known), 0.5) >= kWarmCosine;
   }
 
   // Those whom the serving tower takes. It may need a feature that the sample no longer has.
@@ -114,14 +104,16 @@ class Comparison {
   }
 
   std::string FewerHits() const {
-    const Bars bars = warm_ ? kWarm : kCold;
+    const Bars bars = IsWarmStart(fresh_, serving_) ? kWarm : kCold;
     const auto items = static_cast<uint64_t>(serving_.catalog.items);
     std::vector<double> depths = {kAnswerLength, kTop};
     for (auto best = static_cast<uint64_t>(8 * kAnswerLength); 2 * best <= items; best *= 8)
       depths.push_back(static_cast<double>(best));
     for (const double best : depths) {
       const Hits hits = HitsAmong(best);
-      if (!hits.under(best == kTop ? bars.at_top : bars.deeper)) continue;
+      // Few users cannot show even a total loss clearly, so a large one needs less proof.
+      const bool likely = users() < kFewestUsers && best == kAnswerLength && hits.likely_halved();
+      if (!likely && !hits.under(best == kTop ? bars.at_top : bars.deeper)) continue;
       return absl::StrFormat(
           "has the next view of %.1f%% of sample users among its best %.0f items, where the serving one has "
           "that of %.1f%%",
@@ -165,7 +157,6 @@ class Comparison {
   const ExcerptPlan& plan_;
   double users_ = 0;
   double places_ = 1;
-  bool warm_ = false;
 };
 
 // How many times longer the longest vector is than nearly all others. 1 if nearly all are zeros.
@@ -249,6 +240,23 @@ std::string TooFewUsers(const Appraisals& all, const pb::Manifest& before) {
 }
 
 }  // namespace
+
+void Duel::CompareRanks(const Appraisal& fresh, const Appraisal& serving, size_t user) {
+  const double growth =
+      std::max(1.0, static_cast<double>(fresh.catalog.items) / static_cast<double>(serving.catalog.items));
+  lost += fresh.ranks[user] > serving.ranks[user] * growth;
+  gained += fresh.ranks[user] < serving.ranks[user] * growth;
+}
+
+bool IsWarmStart(const Appraisal& fresh, const Appraisal& serving) {
+  std::vector<double> known;
+  for (size_t i = 0; i < fresh.ranks.size(); ++i) {
+    if (const auto cosine = Cosine(fresh.held_out.users[i], serving.held_out.users[i]))
+      known.push_back(*cosine);
+  }
+  // A tower of another form, such as one with a further feature, moves some users more than others.
+  return IsTrainedOn(serving.weights, fresh.weights) && Quantile(std::move(known), 0.5) >= kWarmCosine;
+}
 
 double Length(std::span<const float> vector) {
   return std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));

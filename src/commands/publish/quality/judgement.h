@@ -31,9 +31,14 @@ struct Duel {
   double lost = 0;
   double gained = 0;
 
+  // Counts one user, by the rank of the next view.
+  void CompareRanks(const Appraisal& fresh, const Appraisal& serving, size_t user);
   double error() const { return std::sqrt(lost + gained); }
   bool clearly_lost() const { return lost - gained > kStandardErrors * error(); }
 };
+
+// Whether training went on from the serving tower, and has hardly moved the usual user.
+bool IsWarmStart(const Appraisal& fresh, const Appraisal& serving);
 
 double Length(std::span<const float> vector);
 // Nothing for a vector of zeros, or across a change of dimension.

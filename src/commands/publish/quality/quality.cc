@@ -94,6 +94,8 @@ HeldOut HoldOutNewest(const Tower& tower, std::span<const v1::CandidatesRequest>
     if (at < 1 || chosen.size() == kHeldOut) continue;
     chosen.emplace_back(&request, request.item_ids_size() - at);
     held_out.views.push_back(request.item_ids(at));
+    held_out.again.push_back(
+        std::ranges::count(request.item_ids() | std::views::take(at), request.item_ids(at)) > 0);
   }
   held_out.users.resize(chosen.size());
   ParallelFor(chosen.size(), [&](size_t i) {

@@ -22,6 +22,7 @@ struct HeldOut {
   std::vector<int64_t> views;
   // Each one's vectors end to end, which have length 1 as a whole. Empty where the tower fails.
   std::vector<std::vector<float>> users;
+  std::vector<bool> again;  // whether the view is of an item that the user had watched before
 };
 
 // Takes the same users whatever the tower. It fails on those who lack a feature that it needs.
