@@ -19,7 +19,7 @@ class Jobs:
     def __init__(self, cluster, directory):
         self.cluster, self._directory = cluster, directory
 
-    def _items(self, run, ids, ages=None):
+    def items(self, run, ids, ages=None):
         out = Path(mkdtemp(dir=self._directory))
         np.save(out / "ids.npy", ids)
         np.save(out / "vectors.npy", item_vectors(ord(run))[ids])
@@ -36,7 +36,7 @@ class Jobs:
 
     def export(self, run, ids=VIDEOS, position=None, ages=None, blur=0):
         """Returns the flags of `publish`. `blur` is how much noise the tower has."""
-        out, files = self._items(run, ids, ages)
+        out, files = self.items(run, ids, ages)
         files += [] if position is None else ["--position", position]
         genpin("index", "build", *files, "--shards", self.cluster.shards, "--out", out / "index")
         table = item_vectors(ord(run)) + np.float32(blur) * item_vectors(0)
@@ -58,7 +58,7 @@ class Jobs:
         return self.cluster.status()["held_for"]
 
     def add(self, run, ids):
-        return int(self.cluster.run("items add", *self._items(run, ids)[1]).stdout)
+        return int(self.cluster.run("items add", *self.items(run, ids)[1]).stdout)
 
     def missing(self, run):
         return list(map(int, self.cluster.run("items missing", "--training-run", run).stdout.split()))

@@ -34,6 +34,14 @@ def test_an_index_with_another_position_is_no_retry(jobs):
     assert jobs.serves(NEW[0], position)
 
 
+def test_an_addition_names_the_runs_of_other_models(jobs):
+    jobs.cluster.run("model create", "wide")
+    jobs.go_live(*jobs.export("w"), "--model", "wide")
+    jobs.publish(*jobs.export("x", VIDEOS[:900]), "--model", "wide")
+    notes = jobs.cluster.run("items add", *jobs.items("a", NEW)[1]).stderr
+    assert '"w" serves in the model wide' in notes and '"x" is staged in the model wide' in notes
+
+
 def test_a_lost_manifest_of_another_model_stops_no_addition(jobs):
     manifests = jobs.cluster.directory / "store/default/manifests"
     before = set(manifests.iterdir())

@@ -1,6 +1,7 @@
 #include "commands/items/add_items.h"
 
 #include <algorithm>
+#include <set>
 
 #include "absl/hash/hash.h"
 #include "absl/strings/str_format.h"
@@ -140,15 +141,21 @@ absl::StatusOr<Attributes> ReadAttributes(const AddItemsOptions& options, const 
 
 // Read afterwards, so that no run that was staged before an addition goes unmentioned.
 std::vector<std::string> NotesOnOtherRuns(Operator& cluster, std::string_view run) {
-  const pb::Record record = cluster.ReadRecord().value_or(pb::Record());
+  const absl::StatusOr<std::vector<KeptGeneration>> kept =
+      ReadKeptGenerations(cluster.etcd(), cluster.catalog().store());
+  if (!kept.ok())
+    return {absl::StrCat("Note: could not check whether other runs need these items too (",
+                         kept.status().message(), ").")};
   std::vector<std::string> notes;
-  for (const auto& [generation, verb] :
-       {std::pair(record.floor(), "serves"), {record.staged(), "is staged"}}) {
-    const std::string other = ClaimInHistory(record, generation).training_run();
-    if (other.empty() || other == run) continue;
+  std::set<std::string_view> named = {run};
+  for (const KeptGeneration& other : *kept) {
+    if (other.role == KeptGeneration::Role::kRollbackTarget ||
+        !named.insert(other.index.training_run()).second)
+      continue;
     notes.push_back(absl::StrFormat(
-        "Note: training run \"%s\" %s. It gets these items only if you add its own vectors of them.", other,
-        verb));
+        "Note: training run \"%s\" %s%s. It gets these items only if you add its own vectors of them.",
+        other.index.training_run(), other.role == KeptGeneration::Role::kServing ? "serves" : "is staged",
+        other.model.is_default() ? "" : absl::StrCat(" in the model ", other.model.text())));
   }
   return notes;
 }
