@@ -47,6 +47,7 @@ So the guess for stretches is back, for sealed exports too, with three further c
 - The stretch must be watched at least half as much as the rest. That passes rare items which training never reached (B523).
 - Its rows must be at least half as long as the others. Short ones head no answer.
 
+A weak pair is not judged so: at first one was held although it had been allowed, since some of its topics did well by luck.
 The guesses at a half-written tower are back for unsealed exports. Zeros count only against a serving tensor of the same shape.
 The tests are in `tests/test_guesses.py`, with `test_sealed_filler_is_held`. The PyTorch models above were not run again.
 Filler that is short, scattered or little watched still passes, since a sound catalog has just such rows. `test_a_faulty_export_is_stopped[B31]` shows it.

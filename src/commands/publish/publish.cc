@@ -95,8 +95,11 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
     manifest.mutable_same_pairs()->Add(run.same_pairs.begin(), run.same_pairs.end());
   const Appraisal* serving = appraisals.serving ? &appraisals.serving->sample : nullptr;
   const std::vector<int64_t> order = IdsInInputOrder(options.index, index);
-  AddDoubt(Suspect::kItems, DoubtFillerRows(tower, trial.requests, fresh, serving, order),
-           *manifest.mutable_judgement());
+  // In a weak pair, any stretch may mean nothing.
+  if (!pair.affinity.is_weak()) {
+    AddDoubt(Suspect::kItems, DoubtFillerRows(tower, trial.requests, fresh, serving, order),
+             *manifest.mutable_judgement());
+  }
   if (trial.sealed) return absl::OkStatus();
   return GuessAtUnsealedPair({options, catalog, trial, index, order, runs, appraisals.plan, fresh, serving,
                               pair.serving.training_run(), progress},
