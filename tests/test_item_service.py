@@ -99,6 +99,28 @@ def test_an_addition_names_the_ids_whose_attributes_it_did_not_set(start_cluster
         assert add({-2: 6}).unchecked == (-2,)
 
 
+def test_an_addition_names_the_ids_that_keep_another_vector(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    run, ids = exports[0].training_run, [int(np.load(exports[0].ids)[0]), -1]
+    first, other = np.split(np.load(exports[0].vectors)[:4], 2)
+
+    def told(vectors):
+        np.save(tmp_path / "ids.npy", ids)
+        np.save(tmp_path / "vectors.npy", vectors)
+        files = "--ids", tmp_path / "ids.npy", "--vectors", tmp_path / "vectors.npy"
+        notes = cluster.run("items add", *files, "--training-run", run, "--unsealed").stderr
+        state = writer.add_unsealed(run, ids, vectors)
+        checked = "could not check" not in notes and not state.unchecked
+        return checked and ("2 of these items keep other vectors" in notes, "Warning" in notes, state.ignored)
+
+    with Writer.local(cluster.directory) as writer:
+        assert wait_until(lambda: told(first), "a check") == (False, False, ())
+        assert wait_until(lambda: told(np.nextafter(first, 9)), "a check") == (False, False, ())
+        with pytest.warns(UserWarning, match="had 2 of these ids already"):
+            assert wait_until(lambda: told(other), "a check") == (True, True, tuple(ids))
+
+
 def test_calls_of_empty_values_take_little_memory(start_cluster, attributed):
     cluster = start_cluster(1, 1)
     cluster.publish(attributed[0])

@@ -124,7 +124,7 @@ class Writer:
     def upload(self, item_ids: ArrayLike, embed: Embed, *, unsealed: bool = False) -> int:
         """Adds items to every model's serving and staged run, even one that comes meanwhile.
 
-        Returns a position of the log by which all of that is durable. `unsealed` allows runs that have no seal.
+        Returns a position of the log by which all of that is durable. `unsealed` allows runs without a seal.
         If one run fails, the others still get the items before its error is raised.
         """
         ids, state, done = as_ids(item_ids), self.state(), set[str]()

@@ -26,6 +26,16 @@ class Registry;
 
 namespace genpin {
 
+// The memory that the item log has added to what was loaded.
+struct Growth {
+  bool operator==(const Growth&) const = default;
+  uint64_t bytes() const { return added_bytes + changed_bytes; }
+
+  uint64_t added_bytes = 0;    // for items, which go where their shard goes
+  uint64_t changed_bytes = 0;  // for attributes, which every replica keeps
+  uint64_t position = 0;       // of the log, up to which both count
+};
+
 // A loaded shard, or a gateway's part of a generation. A shared_ptr to it keeps it resident, so hold one only
 // while it is in use. The node frees it, off the request threads. Each role derives its own.
 struct Resident {
@@ -37,6 +47,8 @@ struct Resident {
   // Either object may outlive the other, and both are used at once. It must be quick. Null means that the
   // node is to load the generation as any other.
   virtual std::unique_ptr<Resident> Share() const { return nullptr; }
+  // Its part of NodeOptions::other_memory.
+  virtual Growth growth() const { return {}; }
 
   GenerationKey key;   // set by the node
   ModelName model;     // likewise
@@ -53,6 +65,8 @@ struct LocalGeneration {
   uint32_t shard = 0;
   Path shard_file;               // replicas
   std::vector<uint32_t> shards;  // replicas: all that this one is to hold of the generation, ascending
+  // Call it with all the Growth that the load will have, before more is taken. An error is the load's.
+  std::function<absl::Status(uint64_t)> reserve = [](uint64_t) { return absl::OkStatus(); };
 };
 
 // Loads and warms a generation, and checks its known answers. Called off the request threads, and on

@@ -35,16 +35,18 @@ class RunningReplica final : public Replica {
     ASSIGN_OR_RETURN(etcd_, OpenEtcd(options.etcd, options.security));
     options.etcd_client = etcd_;
     ASSIGN_OR_RETURN(TlsContext peer_tls, TlsClientContext(options.security));
-    relay_.emplace(ItemLog(StoreLayout(*store_)));
+    relay_.emplace(ItemLog(StoreLayout(*store_)), [this] { return last_spare_.load(); });
     options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
-    follower_.emplace(*etcd_, StoreLayout(*store_), options.data_dir, std::move(peer_tls),
-                      std::bind_front(&RunningReplica::takedowns, this), registry_,
-                      [this](uint64_t position, const absl::Status&) {
-                        if (started_) node_->ReportChangesRead(position);
-                      });
+    follower_.emplace(
+        *etcd_, StoreLayout(*store_), options.data_dir, std::move(peer_tls),
+        std::bind_front(&RunningReplica::takedowns, this), registry_,
+        [this](uint64_t position, const absl::Status&) {
+          if (started_) node_->ReportChangesRead(position);
+        },
+        std::bind_front(&RunningReplica::Spare, this));
     repeats_.emplace(*follower_);
     options.peer_methods[kFindRepeatsMethod] = [this] { return repeats_->NewCall(); };
-    options.other_memory = std::bind_front(&ItemFollower::bytes, &*follower_);
+    options.other_memory = [this] { return counted_bytes_ = follower_->bytes(); };
     ASSIGN_OR_RETURN(node_, Node::Start(options, std::bind_front(&RunningReplica::Load, this),
                                         std::bind_front(&RunningReplica::Report, this), registry_));
     started_ = true;
@@ -80,16 +82,25 @@ class RunningReplica final : public Replica {
  private:
   Takedowns takedowns() const { return started_ ? node_->takedowns() : Takedowns(); }
 
+  // The node counts only every few seconds, in which the log can bring hundreds of megabytes.
+  uint64_t Spare() {
+    if (!started_) return 0;
+    const uint64_t room = node_->room().for_requests - kHeadroom;
+    const uint64_t counted = counted_bytes_;
+    return last_spare_ = room - std::min(room, std::max(follower_->bytes(), counted) - counted);
+  }
+
   absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files) {
     ASSIGN_OR_RETURN(std::shared_ptr<AddedShards> added, follower_->Join(files));
     ASSIGN_OR_RETURN(std::unique_ptr<ServedShard> shard, ServedShard::Load(back_end_, files, takedowns()));
-    added->Attach(shard->shared_data());
+    added->Attach(shard->shared_data(), shard->shared_places());
     shard->added = std::move(added);
     return shard;
   }
 
   LoadReport Report() {
     follower_->UpdateMetrics();
+    Spare();
     relay_->Upkeep();
     return metrics_.latency.Recent();
   }
@@ -98,8 +109,10 @@ class RunningReplica final : public Replica {
   prometheus::Registry registry_;
   ReplicaMetrics metrics_{registry_};
   TlsContext tls_;
-  std::atomic<bool> started_ = false;  // the loader may be called before `node_` is set
-  absl::Mutex mutex_;                  // for the node's use of the service, which it outlives
+  std::atomic<bool> started_ = false;              // the loader may be called before `node_` is set
+  std::atomic<uint64_t> counted_bytes_ = 0;        // the follower's, when the node last asked
+  std::atomic<uint64_t> last_spare_ = UINT64_MAX;  // for the relay, which outlives the node
+  absl::Mutex mutex_;                              // for the node's use of the service, which it outlives
   std::optional<ScanService> service_;
   std::unique_ptr<Store> store_;
   std::shared_ptr<Etcd> etcd_;

@@ -5,6 +5,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/status.h"
+#include "roles/replica/added/added_shards.h"
 
 namespace genpin {
 namespace {
@@ -25,6 +26,12 @@ absl::StatusOr<std::unique_ptr<ServedShard>> ServedShard::Load(const ScanBackEnd
   auto loaded = std::make_unique<ServedShard>(std::move(data));
   loaded->Hide(takedowns);
   return loaded;
+}
+
+Growth ServedShard::growth() const {
+  if (added == nullptr) return {};
+  const Growth all = added->growth();
+  return {all.added_bytes / added->shards().size(), all.changed_bytes / added->shards().size(), all.position};
 }
 
 std::unique_ptr<Resident> ServedShard::Share() const {

@@ -41,6 +41,7 @@ class ServedShard : public Resident {
                                                            const Takedowns& takedowns);
 
   std::unique_ptr<Resident> Share() const override;
+  Growth growth() const override;
 
   const LoadedShard& data() const { return *data_; }
   const IdPlaces& places() const { return *places_; }

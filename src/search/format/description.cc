@@ -88,7 +88,10 @@ uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
 
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {
   const uint64_t bytes = index.shards(static_cast<int>(shard)).bytes();
-  const uint64_t items = bytes / RowBytes(index);
+  uint64_t values = 0;
+  for (const pb::Attribute& attribute : index.attributes()) values += attribute.values();
+  const uint64_t items =
+      bytes / (RowBytes(index) + (values * sizeof(Value) / std::max<uint64_t>(1, index.items())));
   constexpr uint64_t kIdPlaceBytes = 6;
   return bytes + (items * kIdPlaceBytes) + TileBytes(index, items, kListItems) + AttributeBytes(index, items);
 }

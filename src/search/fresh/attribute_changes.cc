@@ -1,29 +1,33 @@
 #include "search/fresh/attribute_changes.h"
 
+#include <ranges>
+
+#include "search/fresh/prices.h"
+
 namespace genpin {
 
-size_t AttributeChanges::size() const {
-  size_t values = 0;
-  for (const auto& by_id : changed_) values += by_id.size();
-  return values;
+void AttributeChanges::Put(size_t attribute, int64_t id, Change change) {
+  const auto [kept, is_new] = changed_[attribute].try_emplace(id);
+  if (!is_new) bytes_ -= ChangedBytes(kept->second.values.size());
+  bytes_ += ChangedBytes(change.values.size());
+  std::swap(kept->second, change);
 }
 
-void AttributeChanges::Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes,
-                            absl::FunctionRef<bool(int64_t id)> wanted) {
+void AttributeChanges::Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes) {
   for (size_t number = 0; number < changed_.size(); ++number) {
     const auto own = schema_.begin() + static_cast<int>(number);
     if (!FindAttribute(changes.schema, own->name())) continue;
     const Column column = changes.Under(Schema(own, own + 1), ids.size()).columns[0];
     for (size_t item = 0; item < ids.size(); ++item) {
-      if (wanted(ids[item]))
-        changed_[number][ids[item]] = {position, {column[item].begin(), column[item].end()}};
+      Put(number, ids[item], {position, {column[item].begin(), column[item].end()}});
     }
   }
 }
 
 void AttributeChanges::Absorb(AttributeChanges later) {
+  if (bytes_ == 0) return std::swap(*this, later);
   for (size_t attribute = 0; attribute < changed_.size(); ++attribute) {
-    for (auto& [id, change] : later.changed_[attribute]) changed_[attribute][id] = std::move(change);
+    for (auto& [id, change] : later.changed_[attribute]) Put(attribute, id, std::move(change));
   }
 }
 
@@ -38,6 +42,15 @@ void AttributeChanges::ApplyTo(std::span<ShardAttributes* const> shards, uint64_
   for (size_t attribute = 0; attribute < changed_.size(); ++attribute) {
     std::vector<int64_t> ids;
     ColumnBuilder column;
+    size_t items = 0;
+    size_t values = 0;
+    for (const Change& change : std::views::values(changed_[attribute])) {
+      if (change.position <= after) continue;
+      ++items;
+      values += change.values.size();
+    }
+    ids.reserve(items);
+    column.Reserve(items, values);
     for (const auto& [id, change] : changed_[attribute]) {
       if (change.position <= after) continue;
       ids.push_back(id);

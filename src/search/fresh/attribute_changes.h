@@ -7,7 +7,6 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
-#include "absl/functional/function_ref.h"
 #include "search/filter/tiled/attribute_index.h"
 
 namespace genpin {
@@ -15,17 +14,13 @@ namespace genpin {
 // Not thread-safe.
 class AttributeChanges {
  public:
-  // What one changed value keeps, besides the members of a long list.
-  static constexpr size_t kBytesEach = 80;
-
   explicit AttributeChanges(Schema schema) : schema_(std::move(schema)), changed_(schema_.size()) {}
 
-  size_t size() const;
+  // The sum of their ChangedBytes.
+  uint64_t bytes() const { return bytes_; }
 
   // Call in the log's order. A value that the schema's type cannot hold becomes kUnreadable.
-  void Note(
-      uint64_t position, std::span<const int64_t> ids, const Attributes& changes,
-      absl::FunctionRef<bool(int64_t id)> wanted = [](int64_t) { return true; });
+  void Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes);
   // Takes later ones.
   void Absorb(AttributeChanges later);
 
@@ -42,7 +37,10 @@ class AttributeChanges {
     absl::InlinedVector<Value, 1> values;
   };
 
+  void Put(size_t attribute, int64_t id, Change change);
+
   Schema schema_;
+  uint64_t bytes_ = 0;
   std::vector<absl::flat_hash_map<int64_t, Change>> changed_;  // by attribute, and by id
 };
 

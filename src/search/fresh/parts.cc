@@ -15,15 +15,29 @@ constexpr size_t kMostPartItems = 1 << 18;
 
 }  // namespace
 
-void AddedRows::Append(const Shard& part) {
-  const Items& items = part.items();
-  ids.insert(ids.end(), items.ids.begin(), items.ids.end());
-  vectors.insert(vectors.end(), items.rows.begin(), items.rows.end());
-  const std::shared_ptr<const AttributeIndex> index = part.attributes().Current();
-  columns.resize(index->attributes().columns.size());
-  for (size_t number = 0; const Column& column : index->attributes().columns) {
-    for (size_t item = 0; item < items.size(); ++item) columns[number].Add(column[item]);
-    ++number;
+void AddedRows::Append(std::span<const Shard* const> parts) {
+  std::vector<Attributes> attributes;
+  size_t total = size();
+  for (const Shard* part : parts) {
+    attributes.push_back(part->attributes().Current()->attributes());
+    total += part->size();
+  }
+  ids.reserve(total);
+  for (const Shard* part : parts) {
+    const Items& items = part->items();
+    vectors.reserve(total * items.dim);
+    ids.insert(ids.end(), items.ids.begin(), items.ids.end());
+    vectors.insert(vectors.end(), items.rows.begin(), items.rows.end());
+    columns.resize(items.attributes.columns.size());
+  }
+  for (size_t number = 0; number < columns.size(); ++number) {
+    size_t values = columns[number].values();
+    for (const Attributes& own : attributes) values += own.columns[number].values().size();
+    columns[number].Reserve(total, values);
+    for (const Attributes& own : attributes) {
+      for (size_t item = 0; item < own.columns[number].size(); ++item)
+        columns[number].Add(own.columns[number][item]);
+    }
   }
 }
 
@@ -49,13 +63,6 @@ size_t FirstToMerge(std::span<const size_t> sizes) {
     later += sizes[part - 1];
   }
   return first;
-}
-
-// Its vector, its place in a tile and a share of the padding, its id in the part and with a digest in a
-// table, and a few values of each attribute.
-uint64_t AddedItemBytes(size_t dim, size_t attributes) {
-  return (32 * attributes) + (dim * sizeof(float)) + (((CodeAxes(dim) / 4) + ByteWidth(dim) + 12) * 3 / 2) +
-         56;
 }
 
 }  // namespace genpin

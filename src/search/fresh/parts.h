@@ -21,8 +21,8 @@ inline constexpr size_t kTailItems = 512;
 
 struct AddedRows {
   size_t size() const { return ids.size(); }
-  // With the attributes that it has now.
-  void Append(const Shard& part);
+  // With the attributes that they have now. It takes no more memory than they need.
+  void Append(std::span<const Shard* const> parts);
 
   std::vector<int64_t> ids;
   std::vector<float> vectors;
@@ -36,8 +36,5 @@ absl::StatusOr<std::unique_ptr<Shard>> BuildPart(AddedRows rows, const Schema& s
 // Of frozen parts with these sizes, the first that is to be merged with all after it. If there is nothing to
 // merge, that is the last, or 0.
 size_t FirstToMerge(std::span<const size_t> sizes);
-
-// An upper estimate of the memory that one added item keeps.
-uint64_t AddedItemBytes(size_t dim, size_t attributes);
 
 }  // namespace genpin

@@ -10,6 +10,7 @@
 #include "io/etcd/etcd_mirror.h"
 #include "io/store/deadline.h"
 #include "roles/controller/items/item_room.h"
+#include "roles/controller/items/unloaded_run.h"
 #include "roles/controller/upkeep/sweep.h"
 #include "rollout/items/item_packer.h"
 #include "rollout/items/item_trimmer.h"
@@ -88,7 +89,7 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
       due = true;
   });
   ItemWriter writer(etcd_, catalog_, RealEnvironment());
-  ItemRoom room;
+  ItemRoom room(std::bind_front(MeasureRun, std::ref(etcd_), ItemLog(catalog_)));
   for (Instant next_look = BootClock::now() + kLookInterval; Pause(stop, kTick);) {
     const std::shared_ptr<const ClusterState> state = led_();
     if (state == nullptr) return;
@@ -107,7 +108,7 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
       return writer.Step(
           NewestStaged(*state),
           [&](const pb::ItemChange& change) {
-            return upgraded.ok() ? room.Take(*state, change, began) : upgraded;
+            return upgraded.ok() ? room.Take(*state, writer.head(), change) : upgraded;
           },
           RelaysIn(*state));
     };

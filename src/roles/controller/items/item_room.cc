@@ -1,71 +1,193 @@
 #include "roles/controller/items/item_room.h"
 
 #include <algorithm>
-#include <map>
+#include <ranges>
+#include <utility>
 
 #include "absl/strings/str_format.h"
+#include "base/status.h"
 #include "roles/controller/placement/records.h"
+#include "rollout/items/batch_columns.h"
+#include "rollout/items/item_client.h"
 #include "rollout/record/fleet/assignment.h"
-#include "search/fresh/attribute_changes.h"
-#include "search/fresh/parts.h"
+#include "search/fresh/prices.h"
 
 namespace genpin {
 namespace {
 
-// By then the replicas have read an addition, and their statuses show it.
-constexpr std::chrono::seconds kReportedWithin{10};
-constexpr size_t kMostItemsUrgent = 1000;
+// A replica before 0.7 reports no position. Its status is about so many entries behind.
+constexpr uint64_t kEntriesUnreported = 50;
+constexpr size_t kMostTakenKept = 1024;
+// Less than placement allows, since a replica must also read the log and merge its parts.
+constexpr double kMostShareOfLimit = 0.85;
+// The same items can cost another run a little more than they cost the serving one, and it must be able to
+// take them all. So up to this many times the floor's size, it need only fit beside that.
+constexpr double kSizeToCatchUp = 1.1;
+// A small change of attributes may be as urgent as a takedown. So it may go a little beyond the room, and one
+// of a few values may take whatever a replica does not use.
+constexpr uint64_t kSmallChangeBytes = 1 << 20;
+constexpr uint64_t kRoomForSmallChanges = 4 << 20;
+constexpr uint64_t kTinyChangeBytes = 16 << 10;
+
+uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
+uint64_t ShareOf(double share, uint64_t bytes) {
+  return static_cast<uint64_t>(share * static_cast<double>(bytes));
+}
 
 }  // namespace
 
-absl::Status ItemRoom::Take(const ClusterState& state, const pb::ItemChange& change, Instant now) {
-  while (!unreported_.empty() && now - unreported_.front().at > kReportedWithin) unreported_.pop_front();
-  const Records records(state);
-  const size_t generations = std::ranges::distance(records) + 1;
-  Taken own{now};
-  uint64_t items = 0;
-  for (const pb::ItemBatch& batch : change.batches()) {
-    items += batch.ids_size();
-    if (change.dim() > 0) {
-      own.divided += batch.ids_size() * AddedItemBytes(change.dim(), batch.columns_size());
-    } else {  // Each generation keeps it.
-      own.everywhere += generations * AttributeChanges::kBytesEach * batch.ids_size() * batch.columns_size();
-    }
-  }
-  // A small change of attributes may be as urgent as a takedown.
-  if (change.dim() == 0 && items <= kMostItemsUrgent) return absl::OkStatus();
-  Taken coming = own;
-  for (const Taken& taken : unreported_) {
-    coming.divided += taken.divided;
-    coming.everywhere += taken.everywhere;
-  }
-
+void ItemRoom::Look(const ClusterState& state, uint64_t position) {
   const pb::ClusterConfig& config = state.record->config();
+  const Records records(state);
+  std::map<std::string, Replica> replicas;
   for (const auto& [name, node] : state.nodes) {
     if (IsGateway(node) || !BelongsTo(node, config) || node.memory_limit() == 0) continue;
-    std::map<uint64_t, uint64_t> held;  // bytes, by generation
-    std::map<uint64_t, double> shares;  // of its shards
-    double most_share = 0;
+    Replica replica{node.memory_limit(), Less(node.memory_limit(), node.memory_bytes()),
+                    node.reserved_memory()};
     for (const pb::GenerationStatus& copy : node.generations()) {
-      const uint64_t id = copy.generation().id();
-      held[id] += copy.load_bytes();
-      shares[id] += 1. / ShardCount(copy.generation(), config);
-      most_share = std::max(most_share, shares[id]);
+      if (copy.state() != pb::GenerationStatus::READY) continue;
+      const pb::GenerationRef& generation = copy.generation();
+      Held& held = replica.held[generation.id()];
+      if (held.share == 0) held.run = ClaimInHistory(records.Of(generation.id()), generation).training_run();
+      held.share += 1. / ShardCount(generation, config);
+      held.bytes += copy.load_bytes() + copy.changed_bytes();
+      held.position = std::min(held.position, copy.has_item_position() ? copy.item_position()
+                                                                       : Less(position, kEntriesUnreported));
+      replica.reserved = Less(replica.reserved, copy.changed_bytes());
     }
-    const uint64_t kept = records.MemoryForRollouts(held);
-    const auto needed =
-        coming.everywhere + static_cast<uint64_t>(static_cast<double>(coming.divided) * most_share);
-    const uint64_t used = node.reserved_memory() + kept;
-    if (held.empty() || used + needed <= node.memory_limit()) continue;
-    return absl::ResourceExhaustedError(absl::StrFormat(
-        "there is no memory for %d more items: of its %d MiB, %s keeps %d for its generations and a rollout, "
-        "and %d for "
-        "requests and earlier additions. Publish an export that has those, with `index build --position`, or "
-        "give the replicas more memory",
-        items, node.memory_limit() >> 20, name, kept >> 20, (node.reserved_memory() + needed) >> 20));
+    if (!replica.held.empty()) replicas[name] = std::move(replica);
   }
-  unreported_.push_back(own);
-  return absl::OkStatus();
+  if (!replicas.empty()) replicas_ = std::move(replicas);
+  std::vector<uint64_t> wanted;
+  for (const pb::GenerationRef& generation : records.Wanted()) wanted.push_back(generation.id());
+  if (std::exchange(wanted_, wanted) != wanted) unloaded_.clear();
+  std::erase_if(unloaded_, [&](const auto& one) { return IsLoaded(one.first); });
+}
+
+// A change comes again if its entry could not be stored.
+void ItemRoom::Forget(uint64_t token, uint64_t position) {
+  uint64_t reported = position;
+  for (const Replica& replica : std::views::values(replicas_)) {
+    for (const Held& held : std::views::values(replica.held)) reported = std::min(reported, held.position);
+  }
+  for (auto& [run, taken] : taken_) {
+    const auto unloaded = unloaded_.find(run);
+    std::erase_if(taken, [&](const Taken& one) {
+      const bool comes_again = one.token == token && one.position > position;
+      if (comes_again && unloaded != unloaded_.end())
+        unloaded->second.bytes = Less(unloaded->second.bytes, one.bytes);
+      return comes_again || one.position <= reported;
+    });
+    for (; taken.size() > kMostTakenKept; taken.erase(taken.begin())) taken[1].bytes += taken[0].bytes;
+  }
+  std::erase_if(taken_, [](const auto& one) { return one.second.empty(); });
+}
+
+bool ItemRoom::IsLoaded(const std::string& run) const {
+  return std::ranges::any_of(std::views::values(replicas_), [&](const Replica& replica) {
+    return std::ranges::count(std::views::values(replica.held), run, &Held::run) > 0;
+  });
+}
+
+uint64_t ItemRoom::TakenAfter(const std::string& run, uint64_t position) const {
+  const auto found = taken_.find(run);
+  if (found == taken_.end()) return 0;
+  uint64_t bytes = 0;
+  for (const Taken& one : found->second) bytes += one.position > position ? one.bytes : 0;
+  return bytes;
+}
+
+ItemRoom::Need ItemRoom::NeedOf(const ClusterState& state, const Replica& replica, const std::string& run,
+                                uint64_t bytes) const {
+  const Records records(state);
+  Need need;
+  uint64_t loaded = 0;
+  double most_share = 0;
+  std::map<uint64_t, uint64_t> to_roll_out;  // the floors, and those that grow
+  const auto note_grown = [&](uint64_t id, uint64_t size) {
+    if (size > ShareOf(kSizeToCatchUp, to_roll_out[records.Of(id).floor().id()])) to_roll_out[id] = size;
+  };
+  for (const auto& [id, held] : replica.held) {
+    const bool gets_items = !run.empty() && held.run == run;
+    const uint64_t added =
+        (held.run.empty() ? 0 : TakenAfter(held.run, held.position)) + (gets_items ? bytes : 0);
+    const uint64_t unreported =
+        ShareOf(held.share, added) + TakenAfter("", held.position) + (run.empty() ? bytes : 0);
+    const uint64_t size = held.bytes + unreported;
+    need.unreported += unreported;
+    loaded += size;
+    most_share = std::max(most_share, held.share);
+    if (records.IsFloor(id)) {
+      to_roll_out[id] = size;
+    } else if (gets_items) {
+      note_grown(id, size);
+    }
+  }
+  if (const auto unloaded = unloaded_.find(run); unloaded != unloaded_.end()) {
+    const uint64_t size = ShareOf(most_share, unloaded->second.bytes + bytes);
+    loaded = size;
+    for (const uint64_t floor : std::views::values(to_roll_out)) loaded += floor;
+    note_grown(unloaded->second.id, size);
+  }
+  need.most = std::max(loaded, records.MemoryForRollouts(to_roll_out));
+  return need;
+}
+
+std::optional<std::string> ItemRoom::Shortage(const ClusterState& state, const pb::ItemChange& change,
+                                              uint64_t bytes, uint64_t batch_bytes) const {
+  const bool is_small = change.dim() == 0 && batch_bytes <= kSmallChangeBytes;
+  for (const auto& [name, replica] : replicas_) {
+    const Need need = NeedOf(state, replica, change.training_run(), bytes);
+    const uint64_t room =
+        std::min(ShareOf(kMostShareOfLimit, replica.limit),
+                 RoomForShards(replica.limit, replica.reserved + BuildingBytes(change.dim())));
+    if (need.most <= room + (is_small ? kRoomForSmallChanges : 0)) continue;
+    if (is_small && batch_bytes <= kTinyChangeBytes &&
+        need.unreported + kRoomForSmallChanges <= replica.unused)
+      continue;
+    return absl::StrFormat(
+        "%s would need %d MiB for its generations and a rollout, and its limit of %d MiB leaves %d", name,
+        (need.most >> 20) + 1, replica.limit >> 20, room >> 20);
+  }
+  return std::nullopt;
+}
+
+absl::Status ItemRoom::Take(const ClusterState& state, const pb::ItemLogHead& head,
+                            const pb::ItemChange& change) {
+  const std::string& run = change.training_run();
+  Look(state, head.position());
+  Forget(change.token(), head.position());
+  if (!run.empty() && !IsLoaded(run) && !unloaded_.contains(run)) unloaded_[run] = measure_(state, head, run);
+
+  std::vector<std::pair<uint64_t, int>> by_price;
+  for (int number = 0; const pb::ItemBatch& batch : change.batches()) {
+    ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
+    by_price.emplace_back(
+        run.empty() ? ChangedBytes(attributes) : AddedBytes(change.dim(), batch.ids_size(), attributes),
+        number++);
+  }
+  std::ranges::sort(by_price);
+  std::vector<uint64_t> sums = {0};
+  for (const auto& [price, number] : by_price) sums.push_back(sums.back() + price);
+  const auto shortage = [&](size_t last) {
+    return Shortage(state, change, sums[last + 1], by_price[last].first);
+  };
+  if (by_price.empty() || !shortage(by_price.size() - 1)) {
+    taken_[run].emplace_back(head.position() + 1, change.token(), sums.back());
+    if (unloaded_.contains(run)) unloaded_[run].bytes += sums.back();
+    return absl::OkStatus();
+  }
+  const size_t fitting =
+      *std::ranges::partition_point(std::views::iota(size_t{0}, by_price.size()), std::not_fn(shortage));
+  pb::ItemRefusal refusal;
+  for (const auto& [price, number] : by_price | std::views::drop(fitting)) refusal.add_batches(number);
+  std::ranges::sort(*refusal.mutable_batches());
+  refusal.set_reason(
+      absl::StrFormat("there is no memory for more %s: %s. Publish an export %s, with `index build "
+                      "--position`, or give the replicas more memory, or add replicas",
+                      run.empty() ? "changed attributes" : "items", shortage(fitting).value_or(""),
+                      run.empty() ? "that has the changed values" : "with fewer items"));
+  return absl::ResourceExhaustedError(ReasonFor(change, refusal));
 }
 
 }  // namespace genpin

@@ -1,30 +1,78 @@
-// Whether the replicas have memory for more added items. No I/O and no clock.
+// Whether the replicas have memory for more added items and changed attributes.
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "absl/status/status.h"
-#include "base/clock.h"
 #include "genpin/internal/item_log.pb.h"
 #include "rollout/record/cluster_state.h"
 
 namespace genpin {
 
-// A replica reports the items that it holds as memory that no generation can have. They may take what is left
-// beside a generation of each model and one more, so that no addition keeps the next one from loading.
+// A generation that no replica has loaded.
+struct UnloadedRun {
+  uint64_t id = 0;
+  uint64_t bytes = 0;  // of all its shards, with what has been added to them
+};
+
+// What the log adds counts as part of its generation, and the next generation must hold it too. So a replica
+// keeps room for a generation of each model and one more, at the size to which they have grown. Make a new
+// one for each term of leadership. No I/O of its own, and no clock.
 class ItemRoom {
  public:
-  // Counts the change in, unless it returns RESOURCE_EXHAUSTED.
-  absl::Status Take(const ClusterState& state, const pb::ItemChange& change, Instant now);
+  using Measure =
+      std::function<UnloadedRun(const ClusterState&, const pb::ItemLogHead&, const std::string& run)>;
+  explicit ItemRoom(Measure measure) : measure_(std::move(measure)) {}
+
+  // Counts in a change that is to follow `head`, unless it returns RESOURCE_EXHAUSTED. That names the
+  // largest batches, without which the others would fit.
+  absl::Status Take(const ClusterState& state, const pb::ItemLogHead& head, const pb::ItemChange& change);
 
  private:
-  struct Taken {
-    Instant at;
-    uint64_t divided = 0;     // bytes, among the shards
-    uint64_t everywhere = 0;  // on each replica
+  // One generation on one replica.
+  struct Held {
+    std::string run;   // empty if it is not known
+    double share = 0;  // of its shards
+    uint64_t bytes = 0;
+    uint64_t position = UINT64_MAX;  // up to which those count the log
   };
-  std::deque<Taken> unreported_;
+  struct Replica {
+    uint64_t limit = 0;
+    uint64_t unused = 0;  // of that, as it was measured
+    uint64_t reserved = 0;
+    std::map<uint64_t, Held> held;  // by id
+  };
+  struct Taken {
+    uint64_t position = 0;
+    uint64_t token = 0;
+    uint64_t bytes = 0;
+  };
+  // Of one replica, in bytes.
+  struct Need {
+    uint64_t most = 0;
+    uint64_t unreported = 0;
+  };
+
+  void Look(const ClusterState& state, uint64_t position);
+  void Forget(uint64_t token, uint64_t position);
+  bool IsLoaded(const std::string& run) const;
+  uint64_t TakenAfter(const std::string& run, uint64_t position) const;
+  Need NeedOf(const ClusterState& state, const Replica& replica, const std::string& run,
+              uint64_t bytes) const;
+  // Why `bytes` more do not fit, if they do not. `batch_bytes` are those of the largest batch among them.
+  std::optional<std::string> Shortage(const ClusterState& state, const pb::ItemChange& change, uint64_t bytes,
+                                      uint64_t batch_bytes) const;
+
+  const Measure measure_;
+  std::map<std::string, Replica> replicas_;          // as of when any was last seen
+  std::map<std::string, std::vector<Taken>> taken_;  // by run, while some replica has yet to report them
+  std::vector<uint64_t> wanted_;                     // the generations with which `unloaded_` was measured
+  std::map<std::string, UnloadedRun> unloaded_;
 };
 
 }  // namespace genpin

@@ -6,12 +6,6 @@
 #include "rollout/record/record.h"
 
 namespace genpin {
-namespace {
-
-// Of a node's limit. The rest is for requests.
-constexpr double kMemoryForShards = 0.9;
-
-}  // namespace
 
 uint64_t LayoutTurn::ShardBytes(bool only_floors) const {
   std::map<uint64_t, uint64_t> by_id;
@@ -30,10 +24,7 @@ uint64_t LayoutTurn::ShardBytes(bool only_floors) const {
 
 size_t LayoutTurn::ShardsThatFit(const Machine& machine, uint64_t bytes) const {
   if (!HasKnownMemory(machine) || bytes == 0) return shards;
-  const uint64_t limit = machine.node->memory_limit();
-  const uint64_t room = std::min(static_cast<uint64_t>(kMemoryForShards * limit),
-                                 limit - std::min(limit, machine.node->reserved_memory()));
-  return room / (2 * bytes);
+  return RoomForShards(machine.node->memory_limit(), machine.node->reserved_memory()) / (2 * bytes);
 }
 
 bool LayoutTurn::HasKnownMemory(const Machine& machine) {

@@ -9,6 +9,11 @@
 
 namespace genpin {
 
+// What generations may take of a replica's memory. A tenth at least is for requests.
+inline uint64_t RoomForShards(uint64_t limit, uint64_t reserved) {
+  return limit - std::clamp(reserved, limit / 10, limit);
+}
+
 // The records of all models, which share the replicas. They must outlive this.
 class Records {
  public:

@@ -26,6 +26,12 @@ inline void KeepFreedMemory(uint64_t spare) {
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(each));
 }
 
+// Call after freeing megabytes. The heaps would keep tens of them in their gaps, which matters only if little
+// is `spare`. Otherwise it is not worth locking the request threads' heaps.
+inline void ReturnFreedMemoryIfShort(uint64_t spare) {
+  if (spare < 256 << 20) malloc_trim(0);
+}
+
 // Call once, at the start of a replica. Hits are allocated by whichever thread finds them, and an arena keeps
 // what is freed in it, so with an arena for each thread the peaks of all threads would add up. Threads
 // that share one wait for each other, so there are as many as `memory` bytes hold.

@@ -71,7 +71,7 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
 // A container can be resized while it runs.
 void Keeper::FollowMemoryLimit() {
   const uint64_t limit = MemoryLimit(node_.options.memory_limit);
-  const uint64_t beside = node_.options.other_memory();
+  const uint64_t beside = means_.other_memory = node_.options.other_memory();
   const uint64_t own =
       first_memory_ + beside + TakedownMemory(node_.serving.Get(&Serving::Terms::takedowns).ids->size());
   uint64_t held = own;
@@ -80,26 +80,30 @@ void Keeper::FollowMemoryLimit() {
   // The next generation is likely to be like the largest serving one.
   uint64_t in_rollout = own;
   uint64_t next = 0;
+  uint64_t added = 0;  // of `beside`, what the copies report as their own, or is about to be freed
   for (Line& line : std::views::values(lines_)) {
     // Requests make way for a load, unless it would not fit even so.
-    for (const LocalCopy& copy : std::views::values(line.copies)) {
+    for (LocalCopy& copy : std::views::values(line.copies)) {
+      copy.FollowGrowth();
+      if (copy.resident()) added += copy.growth().added_bytes;
       if (copy.coming() && CheckFits(copy.load_bytes(), held, limit).ok()) held += copy.load_bytes();
     }
     uint64_t again = 0;
     for (const LocalCopy& copy : std::views::values(line.CopiesOf(line.heard.ids.floor))) {
       in_rollout += copy.resident() ? copy.resident()->bytes : copy.load_bytes();
-      again += copy.load_bytes();
+      again += copy.load_bytes() + copy.growth().bytes();
     }
     next = std::max(next, again);
   }
   in_rollout += next;
+  for (const Leaving& leaving : leaving_) added += leaving.generation->growth().bytes();
   limit_ = limit;
   request_memory_ = RequestMemory(held, limit);
   node_.scan_memory = ScanMemory(held, limit);
   KeepFreedMemory(RequestMemory(std::max(held, in_rollout), limit) - RequestMemory(limit, limit));
 
   if (limit < means_.memory_limit) node_.options.free_idle_memory();
-  node_.status.SetMemoryLimit(limit, first_memory_ + beside + RequestMemory(limit, limit));
+  node_.status.SetMemoryLimit(limit, first_memory_ + beside - std::min(beside, added) + kHeadroom);
   if (std::exchange(means_.memory_limit, limit) == limit) return;
   node_.metrics.memory_limit.Set(static_cast<double>(limit));
   RetryAll();

@@ -6,9 +6,11 @@
 
 #include "absl/log/log.h"
 #include "absl/strings/match.h"
+#include "absl/strings/str_format.h"
 #include "base/random_delay.h"
 #include "base/status.h"
 #include "base/threads.h"
+#include "search/fresh/prices.h"
 
 namespace genpin {
 namespace {
@@ -115,7 +117,7 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
   files.shards = node_.view.Read(model_).ShardsOf(key_);
   digests_ = fetch_->Digests();
   stamps_ = Stamps();
-  if (!resident_) RETURN_IF_ERROR(Load(files));
+  if (!resident_) RETURN_IF_ERROR(Load(std::move(files)));
 
   fetch_.reset();
   repairing_ = false;
@@ -126,11 +128,19 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
   return absl::OkStatus();
 }
 
-absl::Status LocalCopy::Load(const LocalGeneration& files) {
+absl::Status LocalCopy::Load(LocalGeneration files) {
   sized_ = true;
   state_ = State::FETCHED;
   RETURN_IF_ERROR(CheckMemory());
   Report(State::LOADING);
+  uint64_t reserved = 0;
+  files.reserve = [&](uint64_t total) {
+    if (total <= reserved) return absl::OkStatus();
+    absl::Status status = Reserve(std::exchange(reserved, total), total);
+    // So that placement learns of it.
+    if (!status.ok()) growth_.added_bytes = total / std::max<size_t>(files.shards.size(), 1);
+    return status;
+  };
   ASSIGN_OR_RETURN(std::unique_ptr<Resident> generation, means_.loader(files));
   const uint64_t bytes = generation->bytes == 0 ? load_bytes_ : generation->bytes;
   load_ = key_.id;
@@ -160,18 +170,41 @@ void LocalCopy::Serve(std::unique_ptr<Resident> generation, uint64_t bytes) {
   generation->shard = shard_.value_or(0);
   generation->bytes = bytes;
   resident_ = std::move(generation);
+  growth_ = resident_->growth();
   node_.serving.Add(resident_);
   LOG(INFO) << Name() << " is ready";
 }
 
 absl::Status LocalCopy::CheckMemory() {
+  // Beside added items it must ask for no more than their admission has kept.
+  const uint64_t scratch =
+      means_.other_memory > 0 ? BuildingBytes(scratch_) : scratch_.once + scratch_.each_thread;
   const absl::StatusOr<uint64_t> left =
-      means_.memory.Take(load_bytes_ + scratch_.once + scratch_.each_thread, means_.memory_limit,
-                         node_.options.free_idle_memory);
+      means_.memory.Take(load_bytes_ + scratch, means_.memory_limit, node_.options.free_idle_memory);
   short_of_memory_ = absl::IsResourceExhausted(left.status());
   // Requests keep the other half.
   most_threads_ = 1 + (left.value_or(0) / 2 / std::max<uint64_t>(scratch_.each_thread, 1));
   return left.status();
+}
+
+absl::Status LocalCopy::Reserve(uint64_t held, uint64_t total) {
+  // The shard itself has yet to be loaded. Confirmed items of a serving generation come before room for
+  // requests.
+  const uint64_t limit = means_.memory_limit - load_bytes_ + (node_.serving.IsFloor(key_.id) ? kHeadroom : 0);
+  const absl::Status status =
+      means_.memory.Take(total - held, limit, node_.options.free_idle_memory).status();
+  short_of_memory_ = absl::IsResourceExhausted(status);
+  if (!short_of_memory_) return status;
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "it needs %d MiB of memory, and at least %d MiB for added items and changed attributes, which the "
+      "limit of %d MiB does not leave; give the node more memory, or add replicas",
+      load_bytes_ >> 20, total >> 20, means_.memory_limit >> 20));
+}
+
+void LocalCopy::FollowGrowth() {
+  if (!resident_) return;
+  const Growth now = resident_->growth();
+  if (std::exchange(growth_, now) != now) Report(state_);
 }
 
 std::shared_ptr<const Resident> LocalCopy::TakeIfLost() {
@@ -216,7 +249,9 @@ void LocalCopy::Report(State::State state) {
   if (shard_) status.set_shard(*shard_);
   status.set_items(items_);
   status.set_mean_recall(mean_recall_);
-  status.set_load_bytes(sized_ ? load_bytes_ : 0);
+  status.set_load_bytes(sized_ ? load_bytes_ + growth_.added_bytes : 0);
+  status.set_changed_bytes(growth_.changed_bytes);
+  if (resident_ && shard_) status.set_item_position(growth_.position);
   status.set_problem(problem_);
   if (fetch_) {
     for (const std::string& peer : fetch_->failed_peers()) status.add_failed_peers(peer);

@@ -24,6 +24,7 @@ class LocalCopy {
     Fetch::Sources sources;
     Loader loader;
     uint64_t memory_limit = 0;
+    uint64_t other_memory = 0;   // as in NodeOptions
     mutable MemoryGauge memory;  // a new one for each of the keeper's steps
     // Removes unused generations below `before` from the disk, but for `served_kept` that have served.
     std::function<void(uint64_t before, size_t served_kept)> clean_disk;
@@ -46,6 +47,9 @@ class LocalCopy {
   bool short_of_memory() const { return short_of_memory_; }
   // The most that it takes while it loads, once it knows its files.
   uint64_t load_bytes() const { return load_bytes_; }
+  // Puts what the item log has added to it into the node's status.
+  void FollowGrowth();
+  const Growth& growth() const { return growth_; }
   // Whether it is on its way in, and not held up by a failure.
   bool coming() const { return !resident_ && !short_of_memory_ && BootClock::now() >= retry_at_; }
   // That there was memory for when its load began.
@@ -77,9 +81,11 @@ class LocalCopy {
  private:
   bool ManifestHasArrived() const;
   absl::Status Step(const std::stop_token& stop);
-  absl::Status Load(const LocalGeneration& files);
+  absl::Status Load(LocalGeneration files);
   void Serve(std::unique_ptr<Resident> generation, uint64_t bytes);
   absl::Status CheckMemory();
+  // For the item log's part of a load, which grows from `held` bytes to `total`.
+  absl::Status Reserve(uint64_t held, uint64_t total);
   void Fail(const absl::Status& failure);
   void Report(pb::GenerationStatus::State state);
   std::string Name() const;
@@ -100,6 +106,7 @@ class LocalCopy {
   uint64_t items_ = 0;
   float mean_recall_ = 0;
   uint64_t load_bytes_ = 0;
+  Growth growth_;
   LoadScratch scratch_;
   size_t most_threads_ = 1;
   bool sized_ = false;  // its status gives `load_bytes_`, since it has been fetched

@@ -19,9 +19,6 @@
 namespace genpin {
 namespace {
 
-// For frames and requests in flight, and a download's buffers.
-constexpr uint64_t kHeadroom = 32 << 20;
-
 bool IsShortage(int error) { return error == EMFILE || error == ENFILE || error == ENOMEM; }
 
 uint64_t MachineMemory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }

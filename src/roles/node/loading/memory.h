@@ -12,6 +12,9 @@
 
 namespace genpin {
 
+// For frames and requests in flight, and a download's buffers.
+inline constexpr uint64_t kHeadroom = 32 << 20;
+
 // The least of the machine's memory and the limits of this process's cgroup and its ancestors.
 // `root` stands for "/". None if this process is short of what it takes to read them.
 std::optional<uint64_t> SystemMemoryLimit(const Path& root = "/");

@@ -8,9 +8,11 @@
 #include "base/status.h"
 #include "io/store/deadline.h"
 #include "roles/node/files/disk_cache.h"
+#include "roles/node/loading/allocator.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
 #include "rollout/items/segment_chain.h"
+#include "search/fresh/prices.h"
 
 namespace genpin {
 namespace {
@@ -19,8 +21,31 @@ constexpr size_t kMasksKept = 16;
 // A reader that is far behind shows its progress in parts of this size, which are quick to build.
 constexpr size_t kItemsAtOnce = 1 << 15;
 constexpr std::chrono::seconds kPatienceWithStore{2};
+// What the largest segment takes while it is read, parsed and shelved.
+constexpr uint64_t kBytesToFetchOne = 64 << 20;
+constexpr uint64_t kBytesWorthReturning = 512 << 10;
+
+uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
 
 bool IsTail(const std::shared_ptr<const AddedPart>& part) { return part->items().size() < kTailItems; }
+
+using Parts = std::span<const std::shared_ptr<const AddedPart>>;
+
+// The last row of parts that pays and has at most so many bytes. Empty if there is none.
+Parts WorthMerging(Parts parts, uint64_t most_bytes) {
+  if (!parts.empty() && IsTail(parts.back())) parts = parts.first(parts.size() - 1);
+  for (; parts.size() > 1; parts = parts.first(parts.size() - 1)) {
+    std::vector<size_t> sizes;
+    for (uint64_t bytes = 0; const auto& part : parts | std::views::reverse) {
+      bytes += part->bytes();
+      if (bytes > most_bytes) break;
+      sizes.push_back(part->items().size());
+    }
+    std::ranges::reverse(sizes);
+    if (const size_t count = sizes.size() - FirstToMerge(sizes); count > 1) return parts.last(count);
+  }
+  return {};
+}
 
 // False if the store has been set back, and has lost `last`.
 bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread, const SegmentName& last) {
@@ -32,7 +57,10 @@ bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread
 }  // namespace
 
 AddedPart::AddedPart(std::shared_ptr<const Shard> data, uint32_t shard_count, const Takedowns& takedowns)
-    : data_(std::move(data)), served_(std::make_shared<ServedShard>(data_)), shard_count_(shard_count) {
+    : data_(std::move(data)),
+      served_(std::make_shared<ServedShard>(data_)),
+      shard_count_(shard_count),
+      bytes_(AddedBytes(items().dim, items().size(), items().attributes)) {
   served_->Hide(takedowns);
 }
 
@@ -70,9 +98,26 @@ size_t AddedShards::items() const {
   return items;
 }
 
-uint64_t AddedShards::bytes() const {
-  return (items() * AddedItemBytes(index().dim(), index().attributes_size())) +
-         (changed_values_ * AttributeChanges::kBytesEach);
+Growth AddedShards::growth() const {
+  const std::shared_ptr<const View> now = view();
+  Growth growth{.changed_bytes = changed_bytes_, .position = now->position};
+  for (const auto& part : now->parts) growth.added_bytes += part->bytes();
+  return growth;
+}
+
+// A shard's file has its columns as they were exported, so each that has changed is held twice.
+void AddedShards::CountChanges() {
+  uint64_t bytes = changes_.bytes() + parked_.bytes();
+  for (const Attached& one : attached_) {
+    const std::shared_ptr<const LoadedShard> shard = one.shard.lock();
+    if (shard == nullptr || changes_.bytes() == 0) continue;
+    const std::shared_ptr<const AttributeIndex> now = shard->attributes().Current();
+    for (size_t number = 0; const Column& column : now->attributes().columns) {
+      if (column.values().data() != shard->items().attributes.columns[number++].values().data())
+        bytes += column.values().size_bytes() + column.starts().size_bytes();
+    }
+  }
+  changed_bytes_ = bytes;
 }
 
 void AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard,
@@ -81,26 +126,43 @@ void AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard,
   if (!index().attributes().empty()) changes_.ApplyTo({{&shard->attributes()}}, index().position());
   std::erase_if(attached_, [](const Attached& one) { return one.shard.expired(); });
   attached_.push_back({shard, places});
+  CountChanges();
 }
 
-absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& takedowns) {
+absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
+                                  const Allowance& allowance) {
   const absl::MutexLock lock(advancing_);
   // What an error has left over would miss the next changes.
   if (taken_.size() > 0) RETURN_IF_ERROR(Show(view()->position, takedowns));
-  if (!index().attributes().empty()) RETURN_IF_ERROR(ReadChanges(StreamOf(head, "")));
+  if (!index().attributes().empty()) RETURN_IF_ERROR(ReadChanges(StreamOf(head, ""), allowance));
   changes_read_ = head.position();
   const pb::ItemStream& stream = StreamOf(head, index().training_run());
   ASSIGN_OR_RETURN(const std::vector<SegmentName> unread, ListUnread(stream));
   if (!unread.empty() && stream.dim() != index().dim())
     return absl::DataLossError("the item log has vectors of another size for this training run");
   if (!unread.empty()) RETURN_IF_ERROR(ReadCatalog());
-  RETURN_IF_ERROR(Fetch(stream, unread, [&](const SegmentName& name, const pb::ItemSegment& segment) {
+  const uint64_t before = growth().bytes();
+  uint64_t held = before;
+  const auto spare = [&] { return Less(allowance.spare, Less(held, before)); };
+  uint64_t unshown = 0;  // bytes
+  const auto take = [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
     advancing_.AssertHeld();
-    RETURN_IF_ERROR(Take(segment, std::max(index().position(), stream.trimmed())));
+    for (const pb::ItemBatch& batch : segment.batches()) {
+      if (PositionOf(segment, batch) <= std::max(index().position(), stream.trimmed())) continue;
+      ASSIGN_OR_RETURN(const Attributes given, ColumnsOf(batch));
+      unshown += AddedBytes(index().dim(), batch.ids_size(), given);
+      if (allowance.reserve) RETURN_IF_ERROR(allowance.reserve(held + unshown));
+      RETURN_IF_ERROR(Take(batch, given, PositionOf(segment, batch)));
+      // Rows are copied several times on their way into a part.
+      if (taken_.size() < kItemsAtOnce && unshown < std::max(spare() / 16, kLeastStepBytes)) continue;
+      unshown = 0;
+      RETURN_IF_ERROR(Show(std::max(last_.position, view()->position), takedowns));
+      held = growth().bytes();
+    }
     last_ = name;
-    return taken_.size() >= kItemsAtOnce ? Show(std::max(last_.position, view()->position), takedowns)
-                                         : absl::OkStatus();
-  }));
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(Fetch(stream, unread, spare, take));
   return Show(head.position(), takedowns);
 }
 
@@ -152,7 +214,7 @@ bool AddedShards::MayBeAdded(int64_t id) const {
 }
 
 absl::Status AddedShards::Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names,
-                                ItemLog::NamedVisitor visit) const {
+                                absl::FunctionRef<uint64_t()> spare, ItemLog::NamedVisitor visit) const {
   const std::string& run = stream.training_run();
   const SegmentShelf& shelf = run.empty() ? changes_shelf_ : shelf_;
   const auto fetch = [&](const SegmentName& name) -> absl::StatusOr<pb::ItemSegment> {
@@ -162,7 +224,21 @@ absl::Status AddedShards::Fetch(const pb::ItemStream& stream, std::span<const Se
     if (segment.ok()) shelf.Write(name, *segment);
     return segment;
   };
-  return log_.FetchSegments(stream, names, fetch, visit, [&] { return shelf.Names(); });
+  uint64_t freed = 0;
+  const auto visit_and_count = [&](const SegmentName& name, const pb::ItemSegment& segment) {
+    freed += segment.ByteSizeLong();
+    return visit(name, segment);
+  };
+  while (!names.empty()) {
+    const uint64_t count = std::clamp<uint64_t>(spare() / kBytesToFetchOne, 1, names.size());
+    RETURN_IF_ERROR(log_.FetchSegments(stream, names.first(count), fetch, visit_and_count,
+                                       [&] { return shelf.Names(); }));
+    names = names.subspan(count);
+    if (freed < kBytesWorthReturning) continue;
+    freed = 0;
+    ReturnFreedMemoryIfShort(spare());
+  }
+  return absl::OkStatus();
 }
 
 bool AddedShards::HasRegained(const pb::ItemStream& stream) {
@@ -179,8 +255,23 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListAllChanges(const pb::I
   return log_.ListSegments(stream, 0, {.at_hand = changes_shelf_.Names()});
 }
 
-absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
-  if (HasRegained(stream)) last_change_ = {};
+void AddedShards::Park(std::span<const int64_t> ids, const Attributes& changes) {
+  for (const pb::Attribute& attribute : changes.schema) {
+    const std::optional<uint32_t> number = FindAttribute(index().attributes(), attribute.name());
+    if (!number) continue;
+    const auto own = index().attributes().begin() + *number;
+    const Column column = changes.Under(Schema(own, own + 1), ids.size()).columns[0];
+    for (size_t row = 0; row < ids.size(); ++row) {
+      if (MayBeAdded(ids[row])) parked_.Note(ids[row], *number, column[row]);
+    }
+  }
+}
+
+absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream, const Allowance& allowance) {
+  if (HasRegained(stream)) {
+    last_change_ = {};
+    parked_through_ = 0;
+  }
   std::vector<SegmentName> unread;
   if (last_change_.position > 0) {
     ASSIGN_OR_RETURN(unread, log_.ListSegments(stream, last_change_.position, {.resuming = true}));
@@ -192,20 +283,28 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
   if (unread.empty()) return absl::OkStatus();
   if (last_change_.position == 0 && index().position() > 0) {
     const StoreDeadline deadline(kPatienceWithStore);
-    ReadCatalog().IgnoreError();  // here it only saves memory
+    ReadCatalog().IgnoreError();  // here it only saves disk
   }
   AttributeChanges later(index().attributes());
   std::vector<SegmentName> read;
-  RETURN_IF_ERROR(
-      Fetch(stream, unread, [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
+  const auto spare = [&] { return Less(allowance.spare, later.bytes()); };
+  RETURN_IF_ERROR(Fetch(
+      stream, unread, spare, [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
+        advancing_.AssertHeld();
         read.push_back(name);
         for (const pb::ItemBatch& batch : segment.batches()) {
           ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
           const uint64_t position = PositionOf(segment, batch);
+          if (position <= index().position()) {
+            if (position > parked_through_) Park(batch.ids(), attributes);
+            continue;
+          }
+          if (allowance.reserve)
+            RETURN_IF_ERROR(allowance.reserve(growth().bytes() + later.bytes() + ChangedBytes(attributes)));
           recent_.Note(position, batch.ids());
-          later.Note(position, batch.ids(), attributes,
-                     [&](int64_t id) { return position > index().position() || MayBeAdded(id); });
+          later.Note(position, batch.ids(), attributes);
         }
+        parked_through_ = std::max(parked_through_, name.position);
         return absl::OkStatus();
       }));
   std::vector<std::shared_ptr<const LoadedShard>> held;
@@ -219,7 +318,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
   for (const auto& part : now->parts) shards.push_back(&part->data().attributes());
   later.ApplyTo(shards, 0);
   changes_.Absorb(std::move(later));
-  changed_values_ = changes_.size();
+  CountChanges();
   last_change_ = unread.back();
   if (std::ranges::any_of(read, &SegmentName::is_pack)) changes_shelf_.DropPacked(read);
   return absl::OkStatus();
@@ -241,24 +340,24 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemS
   return absl::AbortedError("the item log has been set back");
 }
 
-absl::Status AddedShards::Take(const pb::ItemSegment& segment, uint64_t after) {
+absl::Status AddedShards::Take(const pb::ItemBatch& batch, const Attributes& given, uint64_t position) {
   const size_t dim = index().dim();
   taken_.columns.resize(index().attributes_size());
-  for (const pb::ItemBatch& batch : segment.batches()) {
-    const std::span<const int64_t> ids = batch.ids();
-    if (PositionOf(segment, batch) <= after) continue;
-    if (std::ranges::none_of(ids, [&](int64_t id) { return Holds(id); })) continue;
-    ASSIGN_OR_RETURN(const Attributes given, ColumnsOf(batch));
-    const Attributes attributes = given.Under(index().attributes(), ids.size());
-    for (size_t row = 0; row < ids.size(); ++row) {
-      const int64_t id = ids[row];
-      if (!MayBeAdded(id) || !added_.emplace(id, DigestOfValues(attributes, row)).second) continue;
-      const float* const vector = batch.vectors().data() + (row * dim);
-      recent_.Note(PositionOf(segment, batch), {&id, 1});
-      taken_.ids.push_back(id);
-      taken_.vectors.insert(taken_.vectors.end(), vector, vector + dim);
-      for (size_t number = 0; number < taken_.columns.size(); ++number)
-        taken_.columns[number].Add(changes_.ValuesOf(number, id, attributes.columns[number][row]));
+  const std::span<const int64_t> ids = batch.ids();
+  const Attributes attributes = given.Under(index().attributes(), ids.size());
+  for (size_t row = 0; row < ids.size(); ++row) {
+    const int64_t id = ids[row];
+    if (!MayBeAdded(id) || added_.contains(id)) continue;
+    ASSIGN_OR_RETURN(const ParkedChanges::Values parked, parked_.Find(id));
+    added_.emplace(id, DigestOfValues(attributes, row));
+    const float* const vector = batch.vectors().data() + (row * dim);
+    recent_.Note(position, {&id, 1});
+    taken_.ids.push_back(id);
+    taken_.vectors.insert(taken_.vectors.end(), vector, vector + dim);
+    for (size_t number = 0; number < taken_.columns.size(); ++number) {
+      const std::span<const Value> earlier =
+          parked.contains(number) ? parked.at(number) : attributes.columns[number][row];
+      taken_.columns[number].Add(changes_.ValuesOf(number, id, earlier));
     }
   }
   return absl::OkStatus();
@@ -270,7 +369,7 @@ absl::Status AddedShards::Show(uint64_t position, const Takedowns& takedowns) {
     AddedRows rows = taken_;
     // Merge leaves the tail alone.
     if (const std::shared_ptr<const View> now = view(); !now->parts.empty() && IsTail(now->parts.back()))
-      rows.Append(now->parts.back()->data());
+      rows.Append({{&now->parts.back()->data()}});
     ASSIGN_OR_RETURN(part, Build(std::move(rows), takedowns));
     taken_ = {};
   }
@@ -283,16 +382,14 @@ absl::Status AddedShards::Show(uint64_t position, const Takedowns& takedowns) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns) {
+absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns, uint64_t most_bytes) {
   const std::shared_ptr<const View> before = view();
-  std::vector<size_t> sizes;
-  for (const auto& part : before->parts) {
-    if (!IsTail(part)) sizes.push_back(part->items().size());
-  }
-  const std::span merged = std::span(before->parts).first(sizes.size()).subspan(FirstToMerge(sizes));
-  if (merged.size() < 2) return false;
+  const Parts merged = WorthMerging(before->parts, most_bytes);
+  if (merged.empty()) return false;
+  std::vector<const Shard*> data;
+  for (const auto& part : merged) data.push_back(&part->data());
   AddedRows rows;
-  for (const auto& part : merged) rows.Append(part->data());
+  rows.Append(data);
   ASSIGN_OR_RETURN(std::shared_ptr<const AddedPart> whole, Build(std::move(rows), takedowns));
 
   const absl::MutexLock no_changes(advancing_);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,6 +15,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
+#include "roles/replica/added/parked_changes.h"
 #include "roles/replica/added/recent_ids.h"
 #include "roles/replica/added/segment_relay.h"
 #include "roles/replica/added/segment_shelf.h"
@@ -34,6 +36,7 @@ class AddedPart {
   const Shard& data() const { return *data_; }
   const Items& items() const { return data_->items(); }
   const std::shared_ptr<const ServedShard>& served() const { return served_; }
+  uint64_t bytes() const { return bytes_; }
   // Hides the items of all other shards. The first call for a list walks all items.
   ServedShard::Mask Only(const std::vector<uint32_t>& shards) const;
 
@@ -41,8 +44,20 @@ class AddedPart {
   const std::shared_ptr<const Shard> data_;
   const std::shared_ptr<const ServedShard> served_;
   const uint32_t shard_count_;
+  const uint64_t bytes_;
   mutable absl::Mutex mutex_;
   mutable std::deque<std::pair<std::vector<uint32_t>, ServedShard::Mask>> masks_ ABSL_GUARDED_BY(mutex_);
+};
+
+// However short memory is, a reading or a merge may take on so much at a time.
+inline constexpr uint64_t kLeastStepBytes = 4 << 20;
+
+// The memory that reading the log may take.
+struct Allowance {
+  // The less there is, the smaller are the steps.
+  uint64_t spare = UINT64_MAX;
+  // Is told the bytes that will be held in all, before they are taken. An error ends the reading.
+  std::function<absl::Status(uint64_t)> reserve;
 };
 
 // Thread-safe. Reading never waits for Advance or Merge.
@@ -69,17 +84,19 @@ class AddedShards {
   // It has all changes of attributes up to here, even while it is stuck on its additions.
   uint64_t changes_read() const { return changes_read_; }
   size_t items() const;
-  uint64_t bytes() const;
+  // For all its shards together.
+  Growth growth() const;
 
   // Keeps the attributes of one of its shards level with the log, from now on.
   void Attach(const std::shared_ptr<const LoadedShard>& shard,
               const std::shared_ptr<const IdPlaces>& places = nullptr);
   // Reads the log up to `head`. After an error it has what it could read, and goes on from there.
-  absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns);
+  absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
+                       const Allowance& allowance = {});
   // Fills in `repeats` for the ids that belong here, unless it is advancing or has yet to read the addition.
   void FindRepeats(const pb::FindRepeatsRequest& addition, std::span<std::optional<Repeat>> repeats);
-  // Merges some frozen parts, if that pays. Returns whether it did.
-  absl::StatusOr<bool> Merge(const Takedowns& takedowns);
+  // Merges some frozen parts, if that pays and they have at most so many bytes. Returns whether it did.
+  absl::StatusOr<bool> Merge(const Takedowns& takedowns, uint64_t most_bytes = UINT64_MAX);
 
  private:
   struct Attached {
@@ -92,18 +109,24 @@ class AddedShards {
   // Of the vector that is served here for that id, if any is.
   std::optional<VectorSketch> FindSketch(const View& now, int64_t id) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  void Park(std::span<const int64_t> ids, const Attributes& changes)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  void CountChanges() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::Status ReadCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // False if it belongs elsewhere, or is known to be in the catalog. Needs `advancing_`.
   bool MayBeAdded(int64_t id) const;
+  // No more at a time than there is memory to spare for.
   absl::Status Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names,
-                     ItemLog::NamedVisitor visit) const;
+                     absl::FunctionRef<uint64_t()> spare, ItemLog::NamedVisitor visit) const;
   // Whether a repair has brought back a part of the stream since the last call.
   bool HasRegained(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListAllChanges(const pb::ItemStream& stream) const;
-  absl::Status ReadChanges(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  absl::Status ReadChanges(const pb::ItemStream& stream, const Allowance& allowance)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListUnread(const pb::ItemStream& stream)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  absl::Status Take(const pb::ItemSegment& segment, uint64_t after) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  absl::Status Take(const pb::ItemBatch& batch, const Attributes& given, uint64_t position)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // Makes what has been taken visible, as all of the log up to `position`.
   absl::Status Show(uint64_t position, const Takedowns& takedowns) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::shared_ptr<const AddedPart>> Build(AddedRows rows, const Takedowns& takedowns) const;
@@ -124,13 +147,16 @@ class AddedShards {
   std::optional<std::vector<int64_t>> in_catalog_ ABSL_GUARDED_BY(advancing_);
   // With the DigestOfValues of the addition that counted.
   absl::flat_hash_map<int64_t, uint64_t> added_ ABSL_GUARDED_BY(advancing_);
-  // Those after the export's position. Earlier ones only of ids that may be added, as no addition undoes one.
+  // Those after the export's position.
   AttributeChanges changes_ ABSL_GUARDED_BY(advancing_){index().attributes()};
+  // Earlier ones, of ids that may be added, as no addition undoes one.
+  ParkedChanges parked_ ABSL_GUARDED_BY(advancing_){data_dir_};
+  uint64_t parked_through_ ABSL_GUARDED_BY(advancing_) = 0;
   SegmentName last_change_ ABSL_GUARDED_BY(advancing_);
   std::vector<Attached> attached_ ABSL_GUARDED_BY(advancing_);
   std::map<std::string, uint32_t> regains_ ABSL_GUARDED_BY(advancing_);  // by run; see pb::ItemRepairs
   std::atomic<uint64_t> changes_read_ = 0;
-  std::atomic<size_t> changed_values_ = 0;
+  std::atomic<uint64_t> changed_bytes_ = 0;
   RecentIds recent_;
 
   mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(advancing_);

@@ -20,6 +20,7 @@
 #include "search/build/build.h"
 #include "search/filter/unreadable.h"
 #include "search/format/description.h"
+#include "search/fresh/prices.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
 
@@ -164,6 +165,29 @@ TEST_F(AddedShardsTest, HoldsEachNewIdOfItsRunAndItsShardsOnceInFewParts) {
   EXPECT_LE(added.view()->parts.size(), 4);
 }
 
+TEST_F(AddedShardsTest, NoMergeTakesMoreThanItIsAllowed) {
+  AddedShards added(reader, manifest, own);
+  for (int64_t first = kCatalog; first < 40'000; first += 2000) {
+    Write("run", Ids(first, 2000), 1);
+    CHECK_OK(Advance(added));
+  }
+  const uint64_t most = added.growth().added_bytes / 4;
+  while (added.Merge({}, most).value()) continue;
+  for (const auto view = added.view(); const auto& part : view->parts) EXPECT_LE(part->bytes(), most);
+  EXPECT_LE(added.view()->parts.size(), 6);
+  EXPECT_EQ(Held(added), Due(Ids(kCatalog, 40'000), 1, own));
+}
+
+TEST_F(AddedShardsTest, TheValuesOfDepartedIdsLeaveMemoryAndStillHold) {
+  manifest->mutable_index()->set_position(Write("", Ids(kCatalog, 600'000), 18));
+  AddedShards added(reader, manifest, own, directory);
+  CHECK_OK(Advance(added));
+  EXPECT_LT(added.growth().bytes(), 8 << 20);
+  Write("run", Ids(kCatalog, 1000), 1);
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(Held(added), Due(Ids(kCatalog, 1000), 18, own));
+}
+
 TEST_F(AddedShardsTest, AnExportsPositionHidesWhatCameBeforeButNoAdditionUndoesAChange) {
   Write("run", Ids(200, 50), 1);
   Write("", Ids(0, 10), 5);
@@ -197,7 +221,9 @@ TEST_F(AddedShardsTest, AnExportFreesTheChangesThatItReflectsButForIdsThatMayBeA
   AddedShards added(reader, manifest, own);
   CHECK_OK(Advance(added));
   const Rated remembered = Due(Ids(300, 50), 5, own);
-  EXPECT_EQ(added.bytes(), (7 + remembered.size()) * AttributeChanges::kBytesEach);
+  ParkedChanges parked({});
+  for (const auto& [id, rating] : remembered) parked.Note(id, 0, {&rating, 1});
+  EXPECT_EQ(added.growth().bytes(), (7 * ChangedBytes(1)) + parked.bytes());
   Write("run", Ids(300, 50), 1);
   CHECK_OK(Advance(added));
   EXPECT_EQ(Held(added), remembered);

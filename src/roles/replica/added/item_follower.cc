@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/threads.h"
 #include "io/store/deadline.h"
+#include "roles/node/loading/allocator.h"
 
 namespace genpin {
 namespace {
@@ -36,13 +37,14 @@ pb::ItemLogHead WithoutNewestEntry(pb::ItemLogHead head) {
 
 ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
                            std::function<Takedowns()> takedowns, prometheus::Registry& registry,
-                           OnRead on_read)
+                           OnRead on_read, SpareMemory spare)
     : etcd_(etcd),
       log_(catalog),
       data_dir_(std::move(data_dir)),
       reader_(std::make_shared<SegmentReader>(log_, std::move(tls))),
       takedowns_(std::move(takedowns)),
       on_read_(std::move(on_read)),
+      spare_(std::move(spare)),
       position_(
           Gauge(registry, "genpin_item_log_position", "The position that all its shards have reached.")),
       lag_(Gauge(registry, "genpin_item_log_lag_seconds",
@@ -66,21 +68,39 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
     std::erase_if(shards, [&](uint32_t shard) { return std::ranges::binary_search(added->shards(), shard); });
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
+  ASSIGN_OR_RETURN(const Allowance allowance, AllowanceFor(files, shards));
   auto added = std::make_shared<AddedShards>(reader_, files.manifest, shards, data_dir_);
   // The store may have gone between the newest entry's commit and its reading. Then no replica has that one.
-  absl::Status level = added->Advance(head, takedowns_());
+  absl::Status level = added->Advance(head, takedowns_(), allowance);
   if (absl::IsUnavailable(level)) {
     added = std::make_shared<AddedShards>(reader_, files.manifest, shards, data_dir_);
-    level = added->Advance(WithoutNewestEntry(head), takedowns_());
+    level = added->Advance(WithoutNewestEntry(head), takedowns_(), allowance);
   }
   RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
   {
     const absl::MutexLock lock(mutex_);
     std::erase_if(followed_, [](const Followed& one) { return one.added.expired(); });
+    lacked_.clear();
     followed_.push_back({files.key.manifest, added});
   }
   follower_wakeup_.Notify();
   return added;
+}
+
+absl::StatusOr<Allowance> ItemFollower::AllowanceFor(const LocalGeneration& files,
+                                                     const std::vector<uint32_t>& shards) {
+  const std::pair load(files.key.manifest, shards);
+  absl::ReleasableMutexLock lock(mutex_);
+  const uint64_t lacked = lacked_.contains(load) ? lacked_.at(load) : 0;
+  lock.Release();
+  RETURN_IF_ERROR(files.reserve(lacked));
+  const auto reserve = [this, &files, load](uint64_t bytes) {
+    absl::Status status = files.reserve(bytes);
+    const absl::MutexLock noting(mutex_);
+    if (absl::IsResourceExhausted(status)) lacked_[load] = bytes;
+    return status;
+  };
+  return Allowance{spare_(), reserve};
 }
 
 // Either of etcd and the store will do. The store is asked once, since etcd may have been restored.
@@ -130,7 +150,7 @@ std::vector<std::shared_ptr<AddedShards>> ItemFollower::Of(std::string_view mani
 
 uint64_t ItemFollower::bytes() const {
   uint64_t bytes = 0;
-  for (const auto& added : All()) bytes += added->bytes();
+  for (const auto& added : All()) bytes += added->growth().bytes();
   return bytes;
 }
 
@@ -220,7 +240,7 @@ absl::Status ItemFollower::FindHead() {
 absl::Status ItemFollower::Advance() {
   pb::ItemLogHead head;
   absl::Status status;
-  for (const auto& added : All(&head)) status.Update(added->Advance(head, takedowns_()));
+  for (const auto& added : All(&head)) status.Update(added->Advance(head, takedowns_(), {spare_()}));
   merger_wakeup_.Notify();
   return status;
 }
@@ -232,7 +252,9 @@ uint64_t ItemFollower::ChangesRead() const {
 }
 
 void ItemFollower::KeepMerging(const std::stop_token& stop) {
-  EnterBackground({.cancelled = [&] { return stop.stop_requested(); }});
+  // A merge holds its items twice. It may take a quarter of the spare memory, and ends if a load needs that.
+  std::atomic<uint64_t> allowed = 0;
+  EnterBackground({.cancelled = [&] { return stop.stop_requested() || spare_() < allowed; }});
   for (Instant cleaned = BootClock::now(); !stop.stop_requested();) {
     if (BootClock::now() >= cleaned + kCleaningInterval) {
       std::set<Path> in_use;
@@ -242,11 +264,14 @@ void ItemFollower::KeepMerging(const std::stop_token& stop) {
     }
     bool merged = false;
     for (const auto& added : All()) {
-      const absl::StatusOr<bool> outcome = added->Merge(takedowns_());
-      LOG_IF_EVERY_N_SEC(WARNING, !outcome.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
+      allowed = spare_() / 4;
+      const absl::StatusOr<bool> outcome =
+          added->Merge(takedowns_(), std::max(allowed.load(), kLeastStepBytes));
+      LOG_IF_EVERY_N_SEC(WARNING, !outcome.ok() && !BackgroundCancelled(), kSecondsBetweenWarnings)
           << "cannot merge added items: " << outcome.status().message();
       merged |= outcome.value_or(false);
     }
+    if (merged) ReturnFreedMemoryIfShort(spare_());
     if (!merged) merger_wakeup_.Wait(stop, kIdleInterval);
   }
 }

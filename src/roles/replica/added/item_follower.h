@@ -24,7 +24,8 @@ class ItemFollower {
   using OnRead = std::function<void(uint64_t, const absl::Status&)>;
   ItemFollower(
       Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls, std::function<Takedowns()> takedowns,
-      prometheus::Registry& registry, OnRead on_read = [](uint64_t, const absl::Status&) {});
+      prometheus::Registry& registry, OnRead on_read = [](uint64_t, const absl::Status&) {},
+      SpareMemory spare = [] { return UINT64_MAX; });
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
   // as long as anyone holds them.
@@ -48,6 +49,8 @@ class ItemFollower {
 
   // With a head that none of them is past.
   std::vector<std::shared_ptr<AddedShards>> All(pb::ItemLogHead* head = nullptr) const;
+  // Fails at once if they would again find no memory, so that a retry reads nothing.
+  absl::StatusOr<Allowance> AllowanceFor(const LocalGeneration& files, const std::vector<uint32_t>& shards);
   void Raise(pb::ItemLogHead head);
   void Hear(const EtcdMirror::News& news);
   absl::StatusOr<pb::ItemLogHead> ReadHead();
@@ -64,6 +67,7 @@ class ItemFollower {
   const std::shared_ptr<SegmentReader> reader_;
   const std::function<Takedowns()> takedowns_;
   const OnRead on_read_;
+  const SpareMemory spare_;
   prometheus::Gauge& position_;
   prometheus::Gauge& lag_;
   prometheus::Gauge& items_;
@@ -73,6 +77,8 @@ class ItemFollower {
 
   mutable absl::Mutex mutex_;
   std::vector<Followed> followed_ ABSL_GUARDED_BY(mutex_);
+  // By manifest and shards: the bytes for which their last load found no memory.
+  std::map<std::pair<std::string, std::vector<uint32_t>>, uint64_t> lacked_ ABSL_GUARDED_BY(mutex_);
   pb::ItemLogHead head_ ABSL_GUARDED_BY(mutex_);
   bool doubted_ ABSL_GUARDED_BY(mutex_) = false;                // etcd has gone back
   std::map<uint64_t, Instant> unread_ ABSL_GUARDED_BY(mutex_);  // positions, and when each was heard of

@@ -2,6 +2,7 @@
 // it judges, and must not count those as misses.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <span>
@@ -19,7 +20,8 @@ class RecentIds {
   // Call before a scan can see the change.
   void Note(uint64_t position, std::span<const int64_t> ids) {
     const absl::MutexLock lock(mutex_);
-    for (const int64_t id : ids) noted_.emplace_back(position, id);
+    // One too many, so that the position counts as forgotten.
+    for (const int64_t id : ids.last(std::min(ids.size(), kMost + 1))) noted_.emplace_back(position, id);
     for (; noted_.size() > kMost; noted_.pop_front()) forgotten_ = std::max(forgotten_, noted_.front().first);
   }
 

@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kThreads = 4;
 constexpr size_t kMostCachedBytes = 32 << 20;
+// For the cache, and for the copies of a large segment on its way out.
+constexpr uint64_t kBytesToRelay = 3 * kMostCachedBytes;
 constexpr Duration kCacheLife = 20s;
 constexpr size_t kChunkBytes = 1 << 20;
 constexpr size_t kRelaysTried = 6;
@@ -105,8 +107,8 @@ class SegmentCall final : public rpc::ClientCall {
 
 }  // namespace
 
-SegmentRelay::SegmentRelay(ItemLog log)
-    : log_(log), calls_(kThreads, 0, [this](const CallQueue::Calls& calls) {
+SegmentRelay::SegmentRelay(ItemLog log, SpareMemory spare)
+    : log_(log), spare_(std::move(spare)), calls_(kThreads, 0, [this](const CallQueue::Calls& calls) {
         for (const auto& call : calls) {
           absl::StatusOr<std::string> messages = Serve(call->request());
           call->End(messages.status(), messages.ok() ? *std::move(messages) : "");
@@ -118,6 +120,7 @@ absl::StatusOr<std::string> SegmentRelay::Serve(std::string_view bytes) {
   const std::optional<SegmentName> name =
       request.ParseFromString(bytes) ? SegmentName::Parse(request.name()) : std::nullopt;
   if (!name) return absl::InvalidArgumentError("the request is malformed");
+  if (spare_() < kBytesToRelay) return absl::ResourceExhaustedError("it is short of memory");
   const StoreDeadline deadline(2 * kCallTimeout);
   ASSIGN_OR_RETURN(const auto whole, Get(request.training_run(), *name));
   ASSIGN_OR_RETURN(const pb::ItemSegment part, PartOf(*whole, request));
@@ -152,7 +155,8 @@ absl::StatusOr<std::shared_ptr<const pb::ItemSegment>> SegmentRelay::Get(std::st
 void SegmentRelay::Upkeep() {
   const absl::MutexLock lock(mutex_);
   const Instant old = BootClock::now() - kCacheLife;
-  for (; !arrivals_.empty() && (bytes_ > kMostCachedBytes || arrivals_.front().at < old);
+  for (; !arrivals_.empty() &&
+         (bytes_ > kMostCachedBytes || spare_() < kBytesToRelay || arrivals_.front().at < old);
        arrivals_.pop_front()) {
     bytes_ -= arrivals_.front().bytes;
     cache_.erase(arrivals_.front().name);

@@ -26,10 +26,14 @@ namespace genpin {
 
 inline constexpr char kReadSegmentMethod[] = "/genpin.pb.ItemRelay/ReadSegment";
 
+// What a replica's generations, with those on their way, leave beyond the least for its requests.
+using SpareMemory = std::function<uint64_t()>;
+
 // Thread-safe. It must outlive the server that has its calls.
 class SegmentRelay {
  public:
-  explicit SegmentRelay(ItemLog log);
+  // While memory is short it passes nothing on, and readers go to other relays or to the store.
+  explicit SegmentRelay(ItemLog log, SpareMemory spare = [] { return UINT64_MAX; });
 
   std::shared_ptr<rpc::ServerCall> NewCall() { return calls_.NewCall(); }
   // Frees the segments that all have read by now. Call now and then.
@@ -50,6 +54,7 @@ class SegmentRelay {
   absl::StatusOr<std::shared_ptr<const pb::ItemSegment>> Get(std::string_view run, const SegmentName& name);
 
   const ItemLog log_;
+  const SpareMemory spare_;
   absl::Mutex mutex_;
   std::map<std::string, std::shared_ptr<Cached>> cache_ ABSL_GUARDED_BY(mutex_);  // by name
   std::deque<Arrival> arrivals_ ABSL_GUARDED_BY(mutex_);

@@ -1,0 +1,39 @@
+#include "search/fresh/prices.h"
+
+#include <algorithm>
+
+#include "search/format/limits.h"
+
+namespace genpin {
+
+uint64_t AddedBytes(size_t dim, size_t items, const Attributes& attributes) {
+  // Its vector, its place in a tile and a share of the padding, and its id in the part and in two tables.
+  uint64_t bytes =
+      items * ((dim * sizeof(float)) + (((CodeAxes(dim) / 4) + ByteWidth(dim) + 12) * 6 / 5) + 52);
+  uint64_t most_values = 0;
+  for (const pb::Attribute& attribute : attributes.Counted()) {
+    // The column, and its index.
+    bytes += (8 * items) + (24 * attribute.values()) + (48 * attribute.distinct());
+    most_values = std::max(most_values, attribute.values());
+  }
+  // Columns are sorted one at a time.
+  return bytes + (16 * most_values);
+}
+
+uint64_t BuildingBytes(size_t dim) {
+  if (dim == 0) return 0;
+  pb::IndexDescription large;
+  large.set_dim(dim);
+  large.add_shards()->set_bytes(UINT32_MAX);
+  return BuildingBytes(ScratchToLoad(large, 0));
+}
+
+uint64_t ChangedBytes(const Attributes& attributes) {
+  uint64_t bytes = 0;
+  for (const Column& column : attributes.columns) {
+    for (size_t item = 0; item < column.size(); ++item) bytes += ChangedBytes(column[item].size());
+  }
+  return bytes;
+}
+
+}  // namespace genpin

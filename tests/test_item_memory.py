@@ -1,0 +1,156 @@
+"""Whatever the item log accepts fits the replicas' memory: at once, at a restart, and in the next rollout."""
+
+import json
+import threading
+from contextlib import contextmanager
+
+import grpc
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from genpin import Refused, Writer
+from harness.footprint import Footprint
+from harness.program import wait_until
+
+LIMIT = 256 << 20
+STEP = 5000
+
+
+@contextmanager
+def within_limit(cluster, limit=LIMIT):
+    """Restarts the only replica, and watches its memory."""
+    replica = cluster.relaunch(cluster.nodes("replica")[0], {"--memory-limit": limit, "--cores": 2})
+    seen, done = [], threading.Event()
+
+    def watch():
+        while not done.wait(0.02):
+            seen.append(Footprint.of(replica).memory)
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield
+    finally:
+        done.set()
+        watcher.join()
+    assert max(seen) >> 20 <= limit >> 20
+
+
+def regions(ids, members):
+    return [list(range(item % 50, item % 50 + members)) for item in ids.tolist()]
+
+
+def catalog(export, directory, members, added=0):
+    """With so many of the items that `add` adds."""
+    copy = export.unsealed_copy(directory)
+    ids = np.r_[np.load(export.ids), -1 - np.arange(added)]
+    np.save(
+        copy.vectors, np.concatenate([np.load(export.vectors), *map(vectors_from, range(0, added, STEP))])
+    )
+    np.save(copy.ids, ids)
+    if members:
+        lists = regions(ids[: len(ids) - added], 1) + regions(ids[len(ids) - added :], members)
+        pq.write_table(pa.table({"item_id": ids, "regions": lists}), copy.attributes)
+    return copy
+
+
+def vectors_from(first):
+    return np.random.default_rng(first).standard_normal((STEP, 128), np.float32) / 12
+
+
+def add(writer, run, first, members=0):
+    ids = -1 - np.arange(first, first + STEP)
+    writer.add_unsealed(
+        run, ids, vectors_from(first), {"regions": regions(ids, members)} if members else None
+    )
+
+
+def until_refused(write):
+    """Returns how many items were accepted."""
+    for first in range(0, 60 * STEP, STEP):
+        try:
+            write(first)
+        except Refused as refusal:
+            assert refusal.code == grpc.StatusCode.RESOURCE_EXHAUSTED and "replica-0" in refusal.message
+            return first
+    pytest.fail("nothing was refused")
+
+
+def publish_at_end(cluster, export):
+    index = export.build_index(
+        1, export.directory / "index", "--position", cluster.run("items position").stdout.split()[-1]
+    )
+    files = "--tower", export.tower, "--index", index, "--histories", export.histories
+    cluster.run("publish", *files, *export.flags, "--unsealed", "--no-wait")
+
+    def goes_live(status):
+        if reasons := set(status.get("held_for", [])) - {"fresh-gap", "copies"}:
+            cluster.run("accept", status["staged"], "--for", ",".join(reasons), check=False)
+        return status["serving"] == 2
+
+    cluster.wait_for_status("the export to go live", goes_live)
+
+
+def added_items(cluster):
+    return cluster.nodes("replica")[0].metrics()["genpin_added_items"]
+
+
+@pytest.mark.parametrize(("members", "least"), [(0, 90_000), (200, 5_000)])
+def test_all_that_is_accepted_fits_a_restart_and_an_export(start_cluster, exports, tmp_path, members, least):
+    cluster = start_cluster(1, 1)
+    with Writer.local(cluster.directory) as writer:
+        with within_limit(cluster):
+            cluster.publish(catalog(exports[0], tmp_path / f"before{members}", members))
+            added = until_refused(lambda first: add(writer, exports[0].training_run, first, members))
+            assert added >= least
+            wait_until(lambda: added_items(cluster) == added, "the replica to follow")
+        with within_limit(cluster):
+            cluster.wait_until_ready()
+            publish_at_end(cluster, catalog(exports[0], tmp_path / "after", members, added))
+            wait_until(lambda: added_items(cluster) == 0, "the export to replace the additions")
+
+
+def test_changed_lists_are_refused_before_they_fill_a_replica(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    ids = np.load(exports[0].ids)
+    with Writer.local(cluster.directory) as writer, within_limit(cluster):
+        cluster.publish(catalog(exports[0], tmp_path / "before1", members=1))
+
+        def change(first):
+            some = ids[first : first + STEP]
+            writer.set_attributes(some, {"regions": regions(some, 200)})
+
+        assert until_refused(change) > 0
+
+
+def test_a_rollback_target_takes_no_more_than_a_rollback_can_load(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    with Writer.local(cluster.directory) as writer, within_limit(cluster):
+        old = cluster.publish(exports[0])
+        cluster.publish(exports[1])
+        added = until_refused(lambda first: add(writer, exports[0].training_run, first))
+        controllers = cluster.nodes("controller")
+        cluster.kill(*controllers)
+        cluster.restart(*controllers)
+        assert until_refused(lambda first: add(writer, exports[0].training_run, added + first)) == 0
+        cluster.rollback(old, "--timeout", 300)
+        wait_until(lambda: added_items(cluster) == added, "the additions")
+
+
+def test_a_load_whose_additions_do_not_fit_waits_for_more_memory(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    old = cluster.publish(exports[0])
+    cluster.publish(exports[1])
+    with Writer.local(cluster.directory) as writer:
+        for first in range(0, 30 * STEP, STEP):
+            add(writer, exports[0].training_run, first)
+    with within_limit(cluster, 128 << 20):
+        cluster.wait_until_ready()
+        rollback = cluster.start_rollback(old)
+        cluster.wait_for_status("the sizes", lambda status: "MiB for added items" in json.dumps(status))
+        assert cluster.query({"require_complete": True})[0] == 200
+    with within_limit(cluster):
+        rollback.generation()
+        wait_until(lambda: added_items(cluster) == 30 * STEP, "the additions")
