@@ -8,6 +8,7 @@ import shutil
 
 import numpy as np
 import pytest
+from test_item_attributes import marked, set_creators
 from test_stored_formats import STORED, unpack
 
 from harness import faults, program
@@ -71,3 +72,42 @@ def test_a_damaged_last_entry_in_a_backup_is_named_and_mended(tmp_path, indexes,
     finally:
         program.finish(starting, check=False)
         restored.down()
+
+
+@pytest.mark.parametrize("ahead", ["generation", "fence"])
+def test_a_restored_log_goes_on_after_all_that_refers_to_it(tmp_path, indexes, catalog, late, add, ahead):
+    known, copy = np.load(catalog.ids)[:2], tmp_path / "restored/store"
+    with local_cluster(tmp_path / "lost", 1, 1, indexes=indexes) as lost:
+        lost.publish(catalog)
+        add(lost, 0)
+        shutil.copytree(lost.directory / "store/default/items", copy / "default/items", ignore=PASSING)
+        for row in range(1, 7):
+            add(lost, row)
+        if ahead == "fence":
+            set_creators(lost, known, [1, 1])
+        else:
+            position = lost.run("items position").stdout.strip()
+            index = catalog.build_index(1, tmp_path / "index", "--position", position)
+            lost.run("publish", "--tower", catalog.tower, "--index", index, "--histories", catalog.histories)
+    shutil.copytree(
+        lost.directory / "store", copy, ignore=shutil.ignore_patterns("items"), dirs_exist_ok=True
+    )
+    with local_cluster(copy.parent, 1, 1) as restored:
+        restored.wait_until_ready()
+        position = add(restored, 7)
+        set_creators(restored, np.r_[known, late[7]], [-7] * 3)
+        assert marked(restored, min_position=position) == {*known, late[7]}
+
+
+def test_a_replica_that_serves_nothing_does_not_vouch_for_a_change(start_cluster, catalog, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(catalog)
+    (replica,) = cluster.nodes("replica")
+    cluster.kill(replica)
+    faults.wipe_disk(replica)
+    (tmp_path / "change.csv").write_text(f"item_id,creator\n{np.load(catalog.ids)[0]},-7\n")
+    with faults.away(cluster.directory / "store/default/files"):
+        cluster.restart(replica)
+        await_problem(cluster, f"{replica.name}, generation 1")
+        refused = cluster.run("items set", "--attributes", tmp_path / "change.csv", check=False)
+    assert "no replica of shard 0" in refused.stderr

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "rollout/record/canary.h"
 
 namespace genpin {
 namespace {
@@ -13,15 +14,19 @@ constexpr std::chrono::milliseconds kLookInterval{250};
 
 // Empty if there is none.
 std::string ShardBehind(const ClusterState& state, uint64_t position) {
-  const auto has_read = [&](const pb::NodeStatus* replica) {
-    // Releases before 0.6 serve no attributes.
-    return replica->changes_read() >= position || replica->member().release().record_format() < kRecordFormat;
-  };
   for (const ModelName& model : state.Models()) {
     const pb::Record& record = *state.Of(model).record;
-    const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), record.floor());
-    for (size_t shard = 0; record.floor().id() != 0 && shard < ShardGroups(groups).size(); ++shard) {
-      if (std::ranges::none_of(groups[shard], has_read)) return absl::StrCat("shard ", shard);
+    for (const pb::GenerationRef& serving :
+         {record.floor(), OpenPercent(record) > 0 ? record.canary().generation() : pb::GenerationRef()}) {
+      const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), serving);
+      for (uint32_t shard = 0; serving.id() != 0 && shard < ShardGroups(groups).size(); ++shard) {
+        const auto has_read = [&](const pb::NodeStatus* replica) {
+          // Releases before 0.6 serve no attributes.
+          return (replica->changes_read() >= position && IsReady(*replica, serving, shard)) ||
+                 replica->member().release().record_format() < kRecordFormat;
+        };
+        if (std::ranges::none_of(groups[shard], has_read)) return absl::StrCat("shard ", shard);
+      }
     }
   }
   return "";

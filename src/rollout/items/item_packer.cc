@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/sha256.h"
@@ -32,7 +31,9 @@ std::span<const SegmentName> WorthPacking(std::span<const SegmentName> row) {
 absl::Status DropReplacedValues(pb::ItemSegment& pack) {
   std::map<std::string, absl::flat_hash_set<int64_t>> set_later;  // by attribute
   google::protobuf::RepeatedPtrField<pb::ItemBatch> kept;
-  for (const pb::ItemBatch& batch : pack.batches() | std::views::reverse) {
+  while (!pack.batches().empty()) {
+    const pb::ItemBatch batch = std::move(*pack.mutable_batches()->rbegin());
+    pack.mutable_batches()->RemoveLast();
     ASSIGN_OR_RETURN(const Attributes all, ColumnsOf(batch));
     for (size_t number = 0; const pb::Attribute& attribute : all.schema) {
       Attributes one{.columns = {all.columns[number++]}};

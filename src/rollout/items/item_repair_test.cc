@@ -93,6 +93,12 @@ class ItemRepairTest : public testing::Test, public Environment {
     CHECK_OK(Append(change));
   }
 
+  void RestoreGenerationBuiltAt(uint64_t position) {
+    pb::IndexDescription index = StoreCatalog(store, {});
+    index.set_position(position);
+    StoreManifest(catalog, index);
+    Elect();
+  }
   // Packs end at 40, 60 and 76, and their segments and entries are deleted.
   void WriteThreePacks() {
     for (const Range& range : {Range{1, 56}, {57, 76}, {77, 92}}) {
@@ -166,6 +172,23 @@ TEST_F(ItemRepairTest, APackAndItsSegmentsStandInForEachOther) {
   EXPECT_EQ(Sweep(), absl::OkStatus());
   EXPECT_EQ(Read().value(), Numbers({{1, 50}}));
   EXPECT_EQ(log.ListStored("a")->size(), 17);
+}
+
+TEST_F(ItemRepairTest, APackOfChangesStaysSmallHoweverLargeTheLogIs) {
+  constexpr int64_t kRows = 200'000;  // 4 MB
+  for (int64_t number = 0; number < 26; ++number) {
+    pb::ItemChange change = NumberedChange("", 0);
+    pb::ItemBatch& batch = *change.mutable_batches(0);
+    for (int row = 1; number < 10 && row < kRows; ++row) {
+      batch.add_ids((number * kRows) + row);
+      batch.mutable_columns(0)->add_values(0);
+      batch.mutable_columns(0)->add_starts(row + 1);
+    }
+    CHECK_OK(Append(change));
+  }
+  CHECK_OK(PackStream(log, StreamOf(log.ReadHead(etcd).value(), "")));
+  EXPECT_THAT(log.ListStored("", SegmentName::kPack).value(),
+              ElementsAre(testing::Field(&SegmentName::bytes, testing::Lt(32 << 20))));
 }
 
 TEST_F(ItemRepairTest, ALaterLossBesideAHoleStopsReaders) {
@@ -279,10 +302,7 @@ TEST_F(ItemRepairTest, NothingIsConfirmedIntoAStoreThatLacksTheHeadOrHasAnother)
 TEST_F(ItemRepairTest, ALogThatIsBehindAGenerationSkipsAheadForEveryWriterAndReader) {
   Add({1, 2});
   const pb::ItemLogHead before = ItemLog::ReadHint(etcd).value();
-  pb::IndexDescription index = StoreCatalog(store, {});
-  index.set_position(100'000);
-  StoreManifest(catalog, index);
-  writer->StartAfter(BuiltPositions(catalog).ReadHighest().value());
+  RestoreGenerationBuiltAt(100'000);
   Sleep({});
   Elect();
   EXPECT_EQ(Append(NumberedChange("a", 3)).value(), 100'001);
@@ -295,7 +315,7 @@ TEST_F(ItemRepairTest, WhatAnEarlierReleaseConfirmedBehindAGenerationIsAppendedA
   CHECK_OK(NoteRecovery(catalog, 1));
   Add({3, 40});
   Pack();
-  writer->StartAfter(50);
+  RestoreGenerationBuiltAt(50);
   Add({41, 41});
   EXPECT_EQ(NumbersIn(log, Stream(), 50).value(), Numbers({{3, 41}}));
 }

@@ -62,7 +62,9 @@ absl::Status ItemTrimmer::Sweep(ReadKept read_kept) {
     if (now.changes.contains(key)) RETURN_IF_ERROR(store.Delete(key));
   }
   ASSIGN_OR_RETURN(head, log_.ReadHead(etcd_));
-  RETURN_IF_ERROR(Delete(head, std::min(head.position(), looks_.front().position)));
+  // A repair needs the entries.
+  RETURN_IF_ERROR(
+      Delete(head, absl::IsDataLoss(unpacked) ? 0 : std::min(head.position(), looks_.front().position)));
   return unpacked;
 }
 

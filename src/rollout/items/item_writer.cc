@@ -13,6 +13,7 @@
 #include "rollout/items/log_end.h"
 #include "rollout/items/segment_chain.h"
 #include "rollout/record/store/recoveries.h"
+#include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
 namespace {
@@ -113,9 +114,10 @@ class EntryComposer final : public LogComposer {
     if (!stream.recent().empty()) segment.set_previous(*stream.recent().rbegin());
     const std::string bytes = segment.SerializeAsString();
     const SegmentName name = SegmentName::After(LastSegmentOf(stream), position, Sha256Of(bytes));
-    const absl::Status created =
-        log_.catalog().store().Create(ItemLog::SegmentPrefix(stream.training_run()) + name.ToString(), bytes);
-    if (!absl::IsAlreadyExists(created)) RETURN_IF_ERROR(created);
+    const std::string key = ItemLog::SegmentPrefix(stream.training_run()) + name.ToString();
+    const absl::Status created = log_.catalog().store().Create(key, bytes);
+    // What an earlier attempt or a lost cluster has left there may be damaged.
+    RETURN_IF_ERROR(absl::IsAlreadyExists(created) ? log_.catalog().store().Replace(key, bytes) : created);
     recent_.Note(name, segment);
     stream.add_recent(name.ToString());
     if (stream.recent_size() > kRecentSegments) stream.mutable_recent()->DeleteSubrange(0, 1);
@@ -163,62 +165,80 @@ absl::StatusOr<pb::ItemChange> TakeRepeat(const ItemLog& log, pb::ItemStream& st
 
 absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
                                       const std::vector<std::string>& relays) {
-  ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout));
-  const Etcd::Entry source{ItemLog::kHeadKey, found.Find(ItemLog::kHeadKey)};
-  ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ParseHead(source.value));
-  if (std::exchange(expected_, std::nullopt) != head.position()) {
-    ASSIGN_OR_RETURN(const bool lifted, CatchUp(head, source));
-    if (lifted) return true;
-  }
-  ASSIGN_OR_RETURN(const bool skipped, SkipAhead(head));
-  if (skipped) return true;
-  RETURN_IF_ERROR(Repeat(head));
-  head_ = head;
-  EntryComposer composer(log_, head, staged, admit, recent_);
+  ASSIGN_OR_RETURN(const bool lifted, Prepare(staged));
+  if (lifted) return true;
+  expected_.reset();
+  EntryComposer composer(log_, head_, staged, admit, recent_);
   ASSIGN_OR_RETURN(const std::optional<LogWriter::Entry> entry,
-                   writer_.Append({head.position(), head.digest()}, source, composer));
+                   writer_.Append({head_.position(), head_.digest()}, source_, composer));
   if (!entry) {
-    expected_ = head.position();
+    expected_ = head_.position();
     return false;
   }
   // It may be another writer's.
   ASSIGN_OR_RETURN(pb::ItemLogHead next, log_.ReadEntry(entry->position.version));
   next.mutable_relays()->Assign(relays.begin(), relays.end());
-  RETURN_IF_ERROR(writer_.Commit(*entry, source, next.SerializeAsString(), {}));
+  RETURN_IF_ERROR(writer_.Commit(*entry, source_, next.SerializeAsString(), {}));
   expected_ = confirmed_ = next.position();
   return true;
 }
 
-absl::StatusOr<bool> ItemWriter::CatchUp(const pb::ItemLogHead& head, const Etcd::Entry& source) {
-  RETURN_IF_ERROR(CheckStoreReaches(log_, head));
-  if (head.position() == 0) {
-    // A backup of a log that has just begun may have segments and no entry.
-    ASSIGN_OR_RETURN(const std::vector<uint64_t> entries, log_.catalog().ListNumbers(ItemLog::kEntries));
-    ASSIGN_OR_RETURN(const MendedEnd end, entries.empty() ? MendEnd(log_, head) : MendedEnd());
-    adopted_ = std::max(adopted_, end.rebuilt_through);
+absl::StatusOr<bool> ItemWriter::Prepare(uint64_t staged) {
+  ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {source_.key}}, kEtcdTimeout));
+  source_.value = found.Find(source_.key);
+  ASSIGN_OR_RETURN(head_, ItemLog::ParseHead(source_.value));
+  ASSIGN_OR_RETURN(uint64_t next, std::exchange(expected_, std::nullopt) == head_.position() ? 0 : CatchUp());
+  if (built_as_of_ != staged) {
+    ASSIGN_OR_RETURN(built_, ReadHighestBuiltPosition(log_.catalog(), manifests_));
+    built_as_of_ = staged;
   }
-  // The entries after a head that has gone back may be deleted or lost, and their numbers must not be used
-  // again.
-  const bool recent = 0 < confirmed_ && confirmed_ <= head.position();
-  ASSIGN_OR_RETURN(const pb::ItemLogHead newest, recent ? log_.Confirm(head) : log_.ReadNewest(head));
-  confirmed_ = newest.position();
-  // An entry that only lacks its commit goes the usual way, so that its clients get their receipts.
-  if (newest.position() <= head.position() + 1) return false;
+  if (next == 0) {
+    const bool behind = head_.position() < std::max({head_.entry().resumes_at(), built_, fence_});
+    ASSIGN_OR_RETURN(next, behind ? SkipAhead() : Repeat());
+  }
+  if (next == 0) {
+    expected_ = head_.position();
+    return false;
+  }
+  ASSIGN_OR_RETURN(const pb::ItemLogHead lifted, log_.ReadEntry(next));
   RETURN_IF_ERROR(
-      etcd_.Run({.expect = {source}, .writes = {{source.key, newest.SerializeAsString()}}}, kEtcdTimeout)
+      etcd_.Run({.expect = {source_}, .writes = {{source_.key, lifted.SerializeAsString()}}}, kEtcdTimeout)
           .status());
   return true;
 }
 
+absl::StatusOr<uint64_t> ItemWriter::CatchUp() {
+  RETURN_IF_ERROR(CheckStoreReaches(log_, head_));
+  if (head_.position() == 0) {
+    // A backup of a log that has just begun may have segments and no entry.
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> entries, log_.catalog().ListNumbers(ItemLog::kEntries));
+    ASSIGN_OR_RETURN(const MendedEnd end, entries.empty() ? MendEnd(log_, head_) : MendedEnd());
+    adopted_ = std::max(adopted_, end.rebuilt_through);
+  }
+  // The entries after a head that has gone back may be deleted or lost, and their numbers must not be used
+  // again.
+  const bool recent = 0 < confirmed_ && confirmed_ <= head_.position();
+  ASSIGN_OR_RETURN(const pb::ItemLogHead newest, recent ? log_.Confirm(head_) : log_.ReadNewest(head_));
+  if (!recent) {
+    const absl::StatusOr<pb::TakedownTerms> terms = TakedownLog(log_.catalog()).NewestTerms({UINT64_MAX});
+    if (absl::IsUnavailable(terms.status())) return terms.status();
+    fence_ = terms.ok() ? terms->item_position() : 0;
+    built_as_of_.reset();
+  }
+  confirmed_ = newest.position();
+  // An entry that only lacks its commit goes the usual way, so that its clients get their receipts.
+  return confirmed_ > head_.position() + 1 ? confirmed_ : 0;
+}
+
 // Readers and other writers look only at the next number, so the entry there announces the gap.
-absl::StatusOr<bool> ItemWriter::SkipAhead(const pb::ItemLogHead& head) const {
-  pb::ItemLogEntry entry = head.entry();
-  if (std::max(entry.resumes_at(), start_after_) <= head.position()) return false;
-  const uint64_t position = std::max(entry.resumes_at(), head.position() + 1);
-  if (entry.resumes_at() == 0 && head.position() < built_) RETURN_IF_ERROR(PlanRepeats(entry));
-  entry.set_resumes_at(start_after_ > position ? start_after_ : 0);
-  RETURN_IF_ERROR(StoreEntry(log_, position, head, entry));
-  return position > head.position() + 1;
+absl::StatusOr<uint64_t> ItemWriter::SkipAhead() const {
+  pb::ItemLogEntry entry = head_.entry();
+  const uint64_t position = std::max(entry.resumes_at(), head_.position() + 1);
+  if (entry.resumes_at() == 0 && head_.position() < built_) RETURN_IF_ERROR(PlanRepeats(entry));
+  const uint64_t goal = std::max(built_, fence_);
+  entry.set_resumes_at(goal > position ? goal : 0);
+  RETURN_IF_ERROR(StoreEntry(log_, position, head_, entry));
+  return position;
 }
 
 absl::Status ItemWriter::PlanRepeats(pb::ItemLogEntry& entry) const {
@@ -233,16 +253,18 @@ absl::Status ItemWriter::PlanRepeats(pb::ItemLogEntry& entry) const {
   return absl::OkStatus();
 }
 
-absl::Status ItemWriter::Repeat(pb::ItemLogHead head) {
+absl::StatusOr<uint64_t> ItemWriter::Repeat() {
+  pb::ItemLogHead head = head_;
   auto& streams = *head.mutable_entry()->mutable_streams();
   const auto stream = std::ranges::find_if(streams, &pb::ItemStream::repeat_through);
-  if (stream == streams.end()) return absl::OkStatus();
+  if (stream == streams.end()) return 0;
   ASSIGN_OR_RETURN(const pb::ItemChange change, TakeRepeat(log_, *stream));
   const auto admit_all = [](const pb::ItemChange&) { return absl::OkStatus(); };
   EntryComposer composer(log_, head, head.entry().staged(), admit_all, recent_);
   if (!change.batches().empty()) RETURN_IF_ERROR(composer.Add(change.SerializeAsString()));
   RETURN_IF_ERROR(composer.Finish(head.position() + 1).status());
-  return StoreEntry(log_, head.position() + 1, head, composer.entry());
+  RETURN_IF_ERROR(StoreEntry(log_, head.position() + 1, head, composer.entry()));
+  return head.position() + 1;
 }
 
 }  // namespace genpin

@@ -130,25 +130,24 @@ absl::StatusOr<MendedEnd> MendEnd(const ItemLog& log, const pb::ItemLogHead& hea
   return MendedEnd{.changed = true};
 }
 
-absl::StatusOr<uint64_t> BuiltPositions::ReadHighest(const std::vector<uint64_t>& occasion) {
-  if (occasion == occasion_) return highest_;
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> manifests, catalog_.store().List(StoreLayout::kManifests));
+absl::StatusOr<uint64_t> ReadHighestBuiltPosition(const StoreLayout& catalog,
+                                                  std::map<std::string, uint64_t>& known) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> manifests, catalog.store().List(StoreLayout::kManifests));
   std::map<std::string, uint64_t> stored;
   uint64_t highest = 0;
   for (const StoredObject& object : manifests) {
     const std::string digest = object.key.substr(object.key.rfind('/') + 1);
-    if (!known_.contains(digest)) {
-      absl::StatusOr<pb::Manifest> manifest = catalog_.ReadManifest(digest);
-      if (IsLost(manifest.status())) manifest = catalog_.ReadManifest(digest);  // the reply may have been bad
-      if (IsLost(manifest.status()) || absl::IsFailedPrecondition(manifest.status())) continue;
-      RETURN_IF_ERROR(manifest.status());
-      known_[digest] = manifest->index().position();
+    if (!known.contains(digest)) {
+      absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(digest);
+      if (!manifest.ok()) manifest = catalog.ReadManifest(digest);  // the reply may have been bad
+      if (absl::IsUnavailable(manifest.status())) return manifest.status();
+      if (!manifest.ok()) continue;  // no node could serve it either
+      known[digest] = manifest->index().position();
     }
-    highest = std::max(highest, stored[digest] = known_[digest]);
+    highest = std::max(highest, stored[digest] = known[digest]);
   }
-  known_ = std::move(stored);
-  occasion_ = occasion;
-  return highest_ = highest;
+  known = std::move(stored);
+  return highest;
 }
 
 }  // namespace genpin

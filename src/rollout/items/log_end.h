@@ -3,9 +3,7 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
-#include <vector>
 
 #include "rollout/items/item_log.h"
 
@@ -30,21 +28,9 @@ struct MendedEnd {
 // segments since. The caller vouches that this is the cluster's store.
 absl::StatusOr<MendedEnd> MendEnd(const ItemLog& log, const pb::ItemLogHead& head);
 
-// Finds the highest position that any stored generation was built with. Its replicas ignore the log up to
-// there, and a restored log may end earlier. Not thread-safe.
-class BuiltPositions {
- public:
-  explicit BuiltPositions(StoreLayout catalog) : catalog_(catalog) {}
-
-  // It reads each manifest once, and passes over those that no node could serve. It asks the store
-  // only if `occasion` is not that of the last call.
-  absl::StatusOr<uint64_t> ReadHighest(const std::vector<uint64_t>& occasion = {});
-
- private:
-  StoreLayout catalog_;
-  std::map<std::string, uint64_t> known_;  // by manifest
-  std::optional<std::vector<uint64_t>> occasion_;
-  uint64_t highest_ = 0;
-};
+// The highest position that any stored generation was built with. Its replicas ignore the log up to there,
+// and a restored log may end earlier. `known` spares later calls the reading of the same manifests.
+absl::StatusOr<uint64_t> ReadHighestBuiltPosition(const StoreLayout& catalog,
+                                                  std::map<std::string, uint64_t>& known);
 
 }  // namespace genpin
