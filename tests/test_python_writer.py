@@ -13,6 +13,7 @@ import pytest
 from genpin import Refused, Writer, seal
 from genpin._attribute_values import encode_attributes
 from genpin.v1 import items_pb2 as pb
+from harness.program import wait_until
 
 
 class Controller:
@@ -102,12 +103,27 @@ def test_a_run_that_is_aborted_meanwhile_fails_no_upload_but_a_refusal_does(cont
         writer.upload([8], embed)
 
 
-def test_a_run_that_refuses_an_upload_keeps_it_from_no_other(controllers, writer):
+def test_a_run_that_refuses_an_upload_keeps_it_from_no_other(controllers):
     own = controllers[0]
     own.runs += [pb.TrainingRun(name="broken", serving=True), pb.TrainingRun(name="newer", staged=True)]
-    with pytest.raises(KeyError, match="broken"):
-        writer.upload([7], lambda run, ids: {"old": embed, "newer": embed}[run](run, ids), unsealed=True)
+    with Writer(own.address, unsealed=True) as writer, pytest.raises(KeyError, match="broken"):
+        writer.upload([7], lambda run, ids: {"old": embed, "newer": embed}[run](run, ids))
     assert [(each.training_run, each.unsealed) for each in own.added] == [("old", True), ("newer", True)]
+
+
+def test_a_writer_connects_anew_once_its_name_has_moved(controllers, monkeypatch):
+    own, peers, found = controllers[0], set(), ["127.0.0.1:1"]
+    own.on_add = lambda context: peers.add(context.peer())
+    monkeypatch.setattr("genpin._names._look_up", lambda *_: frozenset(found))
+    monkeypatch.setattr("genpin._names.LOOK_UP_SECONDS", 0.25)
+
+    def connections():
+        found.append(f"127.0.0.1:{len(found) + 1}")
+        writer.upload([7], embed)
+        return len(peers)
+
+    with Writer(own.address.replace("127.0.0.1", "localhost")) as writer:
+        wait_until(lambda: connections() > 2, "new connections", 30)
 
 
 def test_a_large_call_is_split_and_goes_on_at_another_controller(controllers, writer):

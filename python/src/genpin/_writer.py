@@ -24,6 +24,7 @@ from genpin._exchange import MESSAGE_BYTES
 from genpin._gateways import GATEWAY_FAULTS, REFRESH_SECONDS, open_channel, split_addresses
 from genpin._messages import Refused, decode_error
 from genpin._models import as_array
+from genpin._names import Names
 from genpin._rows import Rows, as_ids
 from genpin._tls_files import TlsFiles
 from genpin.v1 import items_pb2 as pb
@@ -101,30 +102,37 @@ class Writer:
         *,
         tls_dir: str | PathLike[str] | None = None,
         timeout: float = 60,
+        unsealed: bool = False,
     ) -> None:
-        """`controllers` are the addresses of their --items-listen. `timeout` covers one message's retries."""
+        """`controllers` are the addresses of their --items-listen. `timeout` covers one message's retries.
+
+        `unsealed` lets sealed rows go to a run that was published without a seal.
+        """
         self._addresses = split_addresses(controllers, "controller")
         self._tls = None if tls_dir is None else TlsFiles(Path(tls_dir))
-        self._timeout = timeout
+        self._timeout, self._unsealed, self._names = timeout, unsealed, Names(self._addresses)
         self._lock, self._channels = threading.Lock(), dict[str, Any]()
         self._turn, self._refreshed, self._closed = 0, 0.0, False
+        self._named = self._names.addresses  # as of when the channels were opened
         self._position: int | None = None  # of the last reply
 
     @classmethod
-    def local(cls, directory: str | PathLike[str], *, timeout: float = 60) -> "Writer":
+    def local(
+        cls, directory: str | PathLike[str], *, timeout: float = 60, unsealed: bool = False
+    ) -> "Writer":
         """Connects to the cluster that `genpin cluster up --dir DIRECTORY` started."""
         cluster = json.loads((Path(directory) / "cluster.json").read_text())
         controllers = [node["grpc"] for node in cluster["nodes"] if node["role"] == "controller"]
         tls_dir = Path(cluster["certs"]) / "writer" if cluster.get("certs") else None
-        return cls(controllers, tls_dir=tls_dir, timeout=timeout)
+        return cls(controllers, tls_dir=tls_dir, timeout=timeout, unsealed=unsealed)
 
     def state(self) -> LogState:
         return _decode(self._retry(partial(self._send, "GetState", pb.GetStateRequest()), PATIENCE))
 
-    def upload(self, item_ids: ArrayLike, embed: Embed, *, unsealed: bool = False) -> int:
+    def upload(self, item_ids: ArrayLike, embed: Embed) -> int:
         """Adds items to every model's serving and staged run, even one that comes meanwhile.
 
-        Returns a position of the log by which all of that is durable. `unsealed` allows runs without a seal.
+        Returns a position of the log by which all of that is durable.
         If one run fails, the others still get the items before its error is raised.
         """
         ids, state, done = as_ids(item_ids), self.state(), set[str]()
@@ -133,24 +141,24 @@ class Writer:
         failures = list[Exception]()
         while run := next((run for run in state.live_runs if run not in done), None):
             with _noting_failure(failures):
-                state = self._add_embedded(run, ids, embed, unsealed)
+                state = self._add_embedded(run, ids, embed)
             done.add(run)
         if failures:
             raise failures[0]
         return state.position
 
-    def fill_gaps(self, embed: Embed, *, unsealed: bool = False) -> int:
+    def fill_gaps(self, embed: Embed) -> int:
         """Gives each serving or staged run what was added to any other run, and returns how many items.
 
         Call it every few seconds. That ends a hold for `fresh-gap`, and makes up for a rollback.
-        `unsealed` and failures are as in `upload`.
+        Failures are as in `upload`.
         """
         state, filled, failures = self.state(), 0, list[Exception]()
         for run, other in itertools.product(state.live_runs, ["", *state.runs]):
             with _noting_failure(failures):
                 ids = self._gap(run, other)
                 for first in range(0, len(ids), GAP_BATCH):
-                    self._add_embedded(run, ids[first : first + GAP_BATCH], embed, unsealed)
+                    self._add_embedded(run, ids[first : first + GAP_BATCH], embed)
                 filled += len(ids)
         if failures:
             raise failures[0]
@@ -202,7 +210,10 @@ class Writer:
     def close(self) -> None:
         with self._lock:
             channels, self._channels, self._closed = self._channels, {}, True
-        for channel in () if _forks.was_forked() else channels.values():
+        if _forks.was_forked():
+            return
+        self._names.close()
+        for channel in channels.values():
             channel.close()
 
     def __enter__(self) -> "Writer":
@@ -220,7 +231,7 @@ class Writer:
                 raise
             return as_ids([])
 
-    def _add_embedded(self, run: str, ids: np.ndarray, embed: Embed, unsealed: bool) -> LogState:
+    def _add_embedded(self, run: str, ids: np.ndarray, embed: Embed) -> LogState:
         """A run that has been aborted meanwhile needs nothing."""
         embedded = embed(run, ids.copy())
         rows, attributes = embedded if isinstance(embedded, tuple) else (embedded, None)
@@ -232,7 +243,7 @@ class Writer:
         if not np.array_equal(rows.ids, ids):
             raise ValueError("embed must return the rows of the ids that it is given, in their order")
         try:
-            return self._add(run, rows.ids, rows.vectors, rows.tags, attributes, unsealed)
+            return self.add(run, rows, attributes)
         except Refused:
             if run in (state := self.state()).runs or not state.live_runs:
                 raise
@@ -245,7 +256,6 @@ class Writer:
         vectors: np.ndarray,
         tags: np.ndarray | None,
         attributes: Attributes | None,
-        unsealed: bool = False,
     ) -> LogState:
         if vectors.dtype.kind != "f" or vectors.ndim != 2 or len(vectors) != len(ids):
             raise ValueError(
@@ -259,7 +269,7 @@ class Writer:
                 item_ids=ids[rows].tolist(),
                 vectors=vectors[rows].ravel().tolist(),
                 tags=[] if tags is None else tags[rows].tolist(),
-                unsealed=unsealed or tags is None,
+                unsealed=self._unsealed or tags is None,
                 attributes=_columns(cells, rows),
             )
 
@@ -334,6 +344,10 @@ class Writer:
             if self._tls and time.monotonic() > self._refreshed + REFRESH_SECONDS:
                 self._refreshed = time.monotonic()
                 self._channels = {} if self._tls.reread() else self._channels  # Open calls keep theirs.
+            self._names.start()
+            if (named := self._names.addresses) is not self._named:
+                # gRPC looks a name up again only when a connection ends.
+                self._named, self._channels = named, {}
             if address not in self._channels:
                 self._channels[address] = open_channel(grpc, address, self._tls.pems if self._tls else [], {})
             return self._channels[address]
