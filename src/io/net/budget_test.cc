@@ -1,6 +1,7 @@
 #include "io/net/budget.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -60,6 +61,14 @@ TEST_F(Budgets, OnlyAConnectionThatIsNearlyAloneMayPassHalfOfASmallBudget) {
   EXPECT_THAT(evicted, ElementsAre());
   other.Set(9 * kMiB);
   EXPECT_THAT(evicted, ElementsAre(0));
+}
+
+// An open fault: B503.
+TEST_F(Budgets, ALegalStreamOnASmallBudgetIsStillEndedBesideOthers) {
+  budget->AllowOnly(64 * kMiB);
+  const Charge stream(Open(), 40 * kMiB);
+  const Charge other(Open(), 9 * kMiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(evicted, ElementsAre()), "evicted");
 }
 
 TEST_F(Budgets, SmallStalledHoldersGoBeforeALargeBusyOne) {

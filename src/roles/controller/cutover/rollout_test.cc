@@ -879,6 +879,32 @@ TEST_F(Rollout, ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
+// An open fault: B741.
+TEST_F(Rollout, ACutoverStillTrustsSparesThatAnswerNoProbe) {
+  StageReady(2);
+  silent = {"1b", "1c"};
+  for (int probes = 0; probes < 20; ++probes, now += 1500ms) Advance();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.floor().id(), 1), "Which is: 2");
+}
+
+// An open fault: B816.
+TEST_F(Rollout, AGenerationThatStopsOnlyOneZonesGatewaysStillPasses) {
+  SetRate(1000);
+  StageReady(2);
+  nodes["gb"].mutable_member()->set_zone("fatal");
+  Tried("ga");
+  pb::NodeStatus successor = nodes["gb"];
+  for (const char* name : {"gc", "gd"}) {
+    ASSERT_THAT(Advance(), EndsWith(successor.member().name() + " to try generation 2 on live requests"));
+    nodes.erase(successor.member().name());
+    successor.mutable_member()->set_name(name);
+    successor.mutable_member()->set_incarnation(++starts);
+    nodes[name] = successor;
+  }
+  nodes.erase("gd");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Advance(), HasSubstr(Held("stopped-gateways"))), "committed");
+}
+
 TEST_F(Rollout, AGenerationThatStopsOneGatewayTwiceIsHeldThoughAnotherHasPassed) {
   SetRate(1000);
   StageReady(2);

@@ -734,6 +734,17 @@ TEST(Placement, ReplicasOutOfReachKeepTheirShardsWhenTheOthersTakeOver) {
   EXPECT_EQ(cluster.AllOwned(), expected);
 }
 
+// An open fault: B814.
+TEST(Placement, ShardsOfAMajorityOutOfReachAreStillMissingAfterAMinute) {
+  Placed cluster(8, 1);
+  cluster.StartAndServe(8);
+  pb::NodeStatus& gateway = cluster.AddGateway("gateway");
+  for (int node = 1; node < 8; ++node)
+    gateway.add_unreached(cluster.nodes[absl::StrCat(node)].member().incarnation());
+  cluster.Await(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(8)), "size 1");
+}
+
 TEST(Placement, AFleetThatWasWhollyAwayReturnsToItsLayout) {
   Placed cluster(8, 2);
   cluster.StartAndServe(8);

@@ -1,5 +1,6 @@
 #include "roles/gateway/api/standstills.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace genpin {
@@ -20,6 +21,12 @@ TEST(Standstills, WhatWaitedMayBeAsOldAsTheStandstill) {
   EXPECT_EQ(standstills.Doubt(kStart + 1s, kStart, kStart + 3s), 1s);
   EXPECT_EQ(standstills.Doubt(kStart + 2s, kStart + 3s, kStart + 3001ms), 2s);
   EXPECT_EQ(standstills.Doubt(kStart - 1ms, kStart - 2ms, kStart + 3002ms), 0ms);
+}
+
+// An open fault: B229.
+TEST(Standstills, AShortOneStillHidesARequestsAge) {
+  Standstills standstills(kStart);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(standstills.Doubt(kStart + 99ms, kStart, kStart + 100ms), 0ms), "Doubt");
 }
 
 TEST(Standstills, ALaterStampIsTrustedOnceTheStreamHasBeenRead) {
