@@ -27,8 +27,8 @@ constexpr int kLongOutage = 400;
 // The bounds, in seconds too. Each leaves time for an election.
 constexpr int kSeatedWithin = 5;
 constexpr int kServedWithin = 30;
-constexpr int kDrainedWithin = 30;    // besides the time to load
-constexpr int kRolledOutWithin = 75;  // of one leader
+constexpr int kDrainedWithin = 30;  // besides the time to load
+constexpr int kRolledOutWithin = 120;
 constexpr int kEvenWithin = 90;
 constexpr int kFewerSetsWithin = 400;
 
@@ -37,10 +37,7 @@ using Shards = std::vector<uint32_t>;
 class ChurningFleet final : FleetWorld {
  public:
   ChurningFleet(uint64_t seed, ChurnStory story, std::string* trace)
-      // With two copies, a cutover waits for a moment in which no dead machine's lease runs.
-      : FleetWorld(kShards, story.upheaval == Upheaval::kRollout ? 3 : 2 + (seed % 2), seed, FleetBug::kNone,
-                   trace),
-        story_(story) {}
+      : FleetWorld(kShards, 2 + (seed % 2), seed, FleetBug::kNone, trace), story_(story) {}
 
   ChurnOutcome Play() {
     width_ = story_.upheaval == Upheaval::kWiderRows ? kWidth / 4 : kWidth;
@@ -72,8 +69,7 @@ class ChurningFleet final : FleetWorld {
         return LimitMoves(0);
       case Upheaval::kRollout:
         Publish(kShards, /*rollback_of=*/0);
-        elections_left_ = 1;
-        return Await("the rollout's end", 2 * kRolledOutWithin, [&] { return record.acknowledged() == 2; });
+        return Await("the rollout's end", kRolledOutWithin, [&] { return record.acknowledged() == 2; });
       case Upheaval::kLostSet:
         for (FleetMachine* machine : Staying()) {
           if (Holds(machine->member().assignment(), kShards, 0)) Afflict(*machine, Trouble::kDead);
@@ -217,8 +213,7 @@ class ChurningFleet final : FleetWorld {
   void Run(int seconds) {
     for (; seconds > 0 && outcome_.violation.empty(); --seconds) {
       if (second_ % kChurnEvery == 0) Stir();
-      if (second_ > leaderless_until_ + kServedWithin && Below(kLeaderLasts - kServedWithin) == 0 &&
-          elections_left_-- > 0) {
+      if (second_ > leaderless_until_ + kServedWithin && Below(kLeaderLasts - kServedWithin) == 0) {
         leaderless_until_ = second_ + kElectionTakes;
         NewLeader();
       }
@@ -348,7 +343,6 @@ class ChurningFleet final : FleetWorld {
   int load_takes_ = kLoadTakes;
   size_t restarts_ = 0;
   int round_began_ = 0;
-  int elections_left_ = INT_MAX;
   int turns_ = 0;
   int excused_until_ = 0;
   std::vector<Known> known_;

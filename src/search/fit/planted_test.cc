@@ -134,7 +134,7 @@ TEST_P(Planted, ABadAnswerIsAcceptedNoMoreOftenThanTheLimit) {
   const double share = std::reduce(findings.lost.begin(), findings.lost.end()) /
                        std::reduce(findings.stated.begin(), findings.stated.end());
   EXPECT_LE(share, 1);
-  EXPECT_GT(share, 0.2) << "the planting is too mild to show anything";
+  EXPECT_GT(share, 0.3) << "the planting is too mild to show anything";
 }
 
 }  // namespace
