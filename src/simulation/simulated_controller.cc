@@ -16,15 +16,12 @@ SimulatedController::SimulatedController(World& world, const pb::ClusterConfig& 
       etcd_(ConnectEtcd(world, *process_)),
       store_(ConnectStore(world, *process_)),
       first_epoch_(world.scheduler.Random()),
-      driver_(
-          *etcd_, StoreLayout(*store_), *this,
-          [this, prober = std::move(prober)](const auto&... arguments) {
-            LiveNodes replies = prober(arguments...);
-            process_->Block(world_.Latency());
-            return replies;
-          },
-          [](const pb::Record&) { return ""; },
-          [this](const std::string& url, const pb::JudgeQuestion&) { return Judge(url); }) {
+      prober_([this, prober = std::move(prober)](const auto&... arguments) {
+        LiveNodes replies = prober(arguments...);
+        process_->Block(world_.Latency());
+        return replies;
+      }),
+      driver_(*etcd_, StoreLayout(*store_), *this, prober_) {
   world.scheduler.Trace("%s starts", name);
   world.scheduler.Spawn(process_, [this] { Roll(); });
   world.scheduler.Spawn(process_, [this] { Sweep(); });
@@ -70,7 +67,11 @@ LiveNodes SimulatedController::Misread(LiveNodes nodes) const {
 
 void SimulatedController::Roll() {
   for (;; process_->Sleep(world_.scheduler.UpTo(600ms))) {
-    if (!leads_()) continue;
+    if (!leads_()) {
+      guard_.reset();
+      continue;
+    }
+    GuardCanary();
     seen_ = world_.Statuses();  // a copy, which grows stale as a mirror's does
     pb::Traffic peak = world_.Peak();
     if (world_.bug == Bug::kNoPeak) peak.set_requests_per_second(world_.rate);
@@ -78,6 +79,15 @@ void SimulatedController::Roll() {
     const ViewDate date{Now(), world_.record() ? ParseRecord(*world_.record())->epoch() : 0};
     driver_.Advance(Misread(seen_), peak, date).IgnoreError();
   }
+}
+
+void SimulatedController::GuardCanary() {
+  if (!guard_) {
+    guard_.emplace(*etcd_, ModelName(), prober_,
+                   [this](const std::string& url, const pb::JudgeQuestion&) { return Judge(url); });
+  }
+  if (world_.record())
+    guard_->Watch(*ParseRecord(*world_.record()), Misread(world_.Statuses()), Now()).IgnoreError();
 }
 
 void SimulatedController::WriteTakedowns() {

@@ -4,12 +4,13 @@
 #include <memory>
 #include <string>
 
+#include "roles/controller/cutover/canary_guard.h"
 #include "roles/controller/cutover/rollout_driver.h"
 #include "simulation/world.h"
 
 namespace genpin::simulation {
 
-// One life of a controller: the real RolloutDriver, TakedownWriter and clean-up.
+// One life of a controller: the real RolloutDriver, CanaryGuard, TakedownWriter and clean-up.
 class SimulatedController final : private Environment {
  public:
   // Works while `leads` says so, which it may of several at once. Must outlive its threads.
@@ -29,6 +30,7 @@ class SimulatedController final : private Environment {
   std::future<JudgeReply> Judge(const std::string& url) const;
   LiveNodes Misread(LiveNodes nodes) const;
   void Roll();
+  void GuardCanary();
   void Sweep();
   void WriteTakedowns();
 
@@ -40,7 +42,9 @@ class SimulatedController final : private Environment {
   const std::shared_ptr<Store> store_;
   const uint64_t first_epoch_;
   LiveNodes seen_;
+  const Prober prober_;
   RolloutDriver driver_;
+  std::optional<CanaryGuard> guard_;  // while it leads
 };
 
 }  // namespace genpin::simulation

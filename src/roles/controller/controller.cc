@@ -18,6 +18,7 @@
 #include "io/http/node_routes.h"
 #include "io/store/deadline.h"
 #include "io/tls/asio.h"
+#include "roles/controller/cutover/canary_guard.h"
 #include "roles/controller/cutover/prober.h"
 #include "roles/controller/cutover/rollout_driver.h"
 #include "roles/controller/duty_store.h"
@@ -101,9 +102,9 @@ class RunningController final : public Controller {
                           .Listen(options_.items_listen, options_.security));
     for (const auto job :
          {&RunningController::Lead, &RunningController::KeepReporting, &RunningController::Plan,
-          &RunningController::Roll, &RunningController::Sweep, &RunningController::KeepTakedowns,
-          &RunningController::ListReplicas, &RunningController::CheckStore, &RunningController::CheckEtcd,
-          &RunningController::KeepModels}) {
+          &RunningController::Roll, &RunningController::GuardCanaries, &RunningController::Sweep,
+          &RunningController::KeepTakedowns, &RunningController::ListReplicas, &RunningController::CheckStore,
+          &RunningController::CheckEtcd, &RunningController::KeepModels}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
@@ -275,8 +276,13 @@ class RunningController final : public Controller {
     const auto find_gap = [this, model](const pb::Record& record) {
       return items_.gap(model).Objection(record);
     };
+    const auto read_bake = [this, model] {
+      const absl::MutexLock lock(mutex_);
+      return bakes_[model];
+    };
     return drivers_
-        .try_emplace(model, *etcd_, StoreLayout(rollout_store_, model), RealEnvironment(), prober_, find_gap)
+        .try_emplace(model, *etcd_, StoreLayout(rollout_store_, model), RealEnvironment(), prober_, find_gap,
+                     read_bake)
         .first->second;
   }
 
@@ -337,6 +343,24 @@ class RunningController final : public Controller {
         }
         fitness_.Note(Fitness::Duty::kRollout, duty, BootClock::now());
         return soon;
+      });
+    }
+  }
+
+  void GuardCanaries(const std::stop_token& stop) {
+    while (const auto term = NextTerm(stop)) {
+      std::map<ModelName, CanaryGuard> guards;
+      During(*term, stop, kTick, [&](const ClusterState& state, Instant as_of) {
+        std::map<ModelName, std::string> bakes;
+        for (const ModelName& model : state.Models()) {
+          if (!state.Of(model).record->has_canary()) continue;
+          const ClusterState own = state.For(model);
+          CanaryGuard& guard = guards.try_emplace(model, *etcd_, model, prober_).first->second;
+          bakes[model] = guard.Watch(*own.record, own.nodes, as_of).value_or("");
+        }
+        const absl::MutexLock lock(mutex_);
+        bakes_ = std::move(bakes);
+        return false;
       });
     }
   }
@@ -539,6 +563,7 @@ class RunningController final : public Controller {
   std::vector<std::string> absent_members_ ABSL_GUARDED_BY(mutex_);  // as problems
   std::set<std::string> in_roster_ ABSL_GUARDED_BY(mutex_);          // addresses
   pb::PlacementReport placement_report_ ABSL_GUARDED_BY(mutex_);
+  std::map<ModelName, std::string> bakes_ ABSL_GUARDED_BY(mutex_);  // what each canary waits for
   std::string sweep_problem_ ABSL_GUARDED_BY(mutex_);
   std::string takedown_problem_ ABSL_GUARDED_BY(mutex_);
 

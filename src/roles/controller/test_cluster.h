@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "roles/controller/cutover/canary_guard.h"
 #include "roles/controller/cutover/rollout_driver.h"
 #include "roles/controller/upkeep/founding.h"
 #include "roles/controller/upkeep/mend_history.h"
@@ -59,9 +60,15 @@ class TestCluster : public testing::Test, protected Environment {
   void Sleep(Duration duration) override {
     time += absl::FromChrono(duration);
     if (!driver || !etcd->values.contains(keys::kRecord)) return;
+    GuardCanary();
     if (LacksHistory(Record())) MendHistory(*etcd, catalog, Record()).IgnoreError();
     WriteTakedowns();
     waiting = driver->Advance(Nodes(), {});
+  }
+  void GuardCanary() {
+    LiveNodes listed = Nodes();
+    listed.erase(unlisted);
+    bake = guard->Watch(Record(), listed, Now()).value();
   }
   void WriteTakedowns() {
     ClusterState state;
@@ -78,6 +85,9 @@ class TestCluster : public testing::Test, protected Environment {
     driver.emplace(
         *etcd, StoreLayout(its_store), static_cast<Environment&>(*this),
         [this](const auto&, const auto&) { return Nodes(); }, [](const pb::Record&) { return ""; },
+        [this] { return bake; });
+    guard.emplace(
+        *etcd, ModelName(), [this](const auto&, const auto&) { return Nodes(); },
         [this](const auto&, const auto&) {
           return std::async(std::launch::deferred, [this] { return judge_reply; });
         });
@@ -123,6 +133,9 @@ class TestCluster : public testing::Test, protected Environment {
   const StoreLayout catalog{*store};
   Operator cluster{etcd, store, *this};
   std::optional<RolloutDriver> driver;  // none while no controller runs
+  std::optional<CanaryGuard> guard;
+  std::string bake;
+  std::string unlisted;  // a node that the guard can only probe
   std::optional<TakedownKeeper> takedown_keeper;
   std::optional<TakedownWriter> takedown_writer;
   absl::StatusOr<step::Wait> waiting;

@@ -36,6 +36,11 @@ std::string Exceeds(Share canary, Share stable, double negligible, std::string_v
                          what, 100 * stable.value());
 }
 
+double Events(const pb::CanaryReport& report) {
+  return report.failed_alone() + report.canary().answered() + report.canary().refused() +
+         report.stable().answered() + report.stable().refused();
+}
+
 }  // namespace
 
 std::string FaresWorse(const pb::CanaryReport& figures) {
@@ -60,9 +65,12 @@ void Bake::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now
   now_ = now;
   if (!began_) began_ = turned_ = now;
   for (const pb::NodeStatus& node : std::views::values(nodes)) {
-    if (BelongsTo(node, record.config()) &&
-        node.canary_report().generation() == record.canary().generation().id())
-      reports_[node.member().incarnation()] = node.canary_report();
+    if (!BelongsTo(node, record.config()) ||
+        node.canary_report().generation() != record.canary().generation().id())
+      continue;
+    // What etcd lists may be older than what a probe has brought.
+    pb::CanaryReport& known = reports_[node.member().incarnation()];
+    if (Events(node.canary_report()) >= Events(known)) known = node.canary_report();
   }
   total_.Clear();
   for (const pb::CanaryReport& report : std::views::values(reports_)) AddCounts(report, total_);

@@ -180,6 +180,32 @@ TEST_F(Canary, OutlastsARestartOfItsJudge) {
   EXPECT_EQ(Follow(cluster, claim), absl::OkStatus());
 }
 
+TEST_F(Canary, ANewLeaderClosesItsShareWithoutTheStore) {
+  judge_reply.word = JudgeReply::Word::kConsent;
+  Open(0, "url");
+  MemoryStore lost([this] { return time; });
+  RestartController(lost);
+  judge_reply.word = JudgeReply::Word::kObjection;
+  Pass(3s);
+  EXPECT_EQ(OpenPercent(Record()), 0);
+}
+
+TEST_F(Canary, AGatewayThatEtcdHasLostStillCountsAgainstIt) {
+  const pb::Claim claim = Open();
+  Pass(2s);
+  unlisted = "gb";
+  canary_report.set_failed_alone(1);
+  EXPECT_THAT(Retreat(claim), HasSubstr("failed on a live request"));
+}
+
+TEST_F(Canary, ABakeAsksEveryGatewayAtItsEnd) {
+  const pb::Claim claim = Open(4);
+  Pass(2s);
+  unlisted = "gb";
+  canary_report.set_failed_alone(1);
+  EXPECT_THAT(Retreat(claim), HasSubstr("failed on a live request"));
+}
+
 TEST_F(Canary, RetreatsAfterEtcdIsWiped) {
   Open();
   etcd->values.clear();

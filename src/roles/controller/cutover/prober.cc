@@ -37,7 +37,7 @@ class ProbeRound {
   void Ask(const pb::Member& member, const TlsContext& tls) {
     const absl::StatusOr<HostPort> address = HostPort::Parse(member.peer_address());
     const std::vector<int64_t> groups = ReadyGroups(member, generation_);
-    const auto full = [&](int64_t group) { return asked_[group] >= kMostInGroup; };
+    const auto full = [&](int64_t group) { return !asks_all() && asked_[group] >= kMostInGroup; };
     if (!address.ok() || std::ranges::all_of(groups, full)) return;
     for (const int64_t group : groups)
       wanted_[group] = std::min(++asked_[group], group == kGateways ? 1 : kEnoughInGroup);
@@ -52,6 +52,8 @@ class ProbeRound {
   }
 
  private:
+  bool asks_all() const { return generation_.id() == 0; }
+
   class Call final : public rpc::ClientCall {
    public:
     explicit Call(ProbeRound& round) : round_(round) {}
@@ -76,7 +78,7 @@ class ProbeRound {
   void Hear(pb::NodeStatus reply) {
     Lengthen(reply);
     replies_[reply.member().name()] = reply;
-    if (reply.member().draining()) return;
+    if (asks_all() || reply.member().draining()) return;
     for (const int64_t ready : ReadyGroups(reply.member(), generation_)) {
       const auto group = wanted_.find(ready);
       if (group != wanted_.end() && IsReady(reply, generation_, ready) && --group->second == 0)

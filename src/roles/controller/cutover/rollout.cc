@@ -313,24 +313,17 @@ std::optional<Step> Apply(std::span<const Rule> rules, const Candidate& it) {
 }
 
 // Nothing once it is to be promoted.
-std::optional<Step> SteerCanary(pb::Record record, const Bake& bake) {
+std::optional<Step> SteerCanary(const pb::Record& record, const std::string& bake) {
   const uint64_t id = record.staged().id();
   const pb::Canary::Course course = record.canary().course();
   if (course == pb::Canary::RETREAT) return step::Retreat{};
-  if (course == pb::Canary::UNDECIDED && record.announced_canary() < id)
+  if (course == pb::Canary::PROMOTION) return std::nullopt;
+  if (record.announced_canary() < id)
     return step::Wait{pb::WAIT_PERMITS, absl::StrCat("permits from before canary ", id, " to run out")};
-  const Bake::Decision decision = bake.Decide(record);
-  if (decision.course == pb::Canary::UNDECIDED && !IsOpenEverywhere(record))
+  if (!IsOpenEverywhere(record))
     return step::Wait{pb::WAIT_PERMITS,
                       absl::StrCat("permits from before canary ", id, " opened to run out")};
-  if (decision.course == pb::Canary::UNDECIDED) return step::Wait{pb::WAIT_CANARY, decision.text};
-  if (decision.course == pb::Canary::RETREAT) {
-    OrderRetreat(record, decision.text);
-    return step::Rewrite{record, absl::StrCat("canary ", id, " retreats, since ", decision.text)};
-  }
-  if (course == pb::Canary::PROMOTION) return std::nullopt;
-  record.mutable_canary()->set_course(pb::Canary::PROMOTION);
-  return step::Rewrite{record, absl::StrCat("canary ", id, " has passed its bake")};
+  return step::Wait{pb::WAIT_CANARY, bake.empty() ? absl::StrCat("a verdict on canary ", id) : bake};
 }
 
 Step Commit(pb::Record record) {
@@ -363,7 +356,6 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
     staged = {.id = record.staged().id(), .floor = record.floor().id()};
   if (staged.id == 0) return;
   staged.trial.Observe(record, nodes, now);
-  if (OpenPercent(record) > 0) staged.bake.Observe(record, nodes, now);
   const LiveNodes usable = Dependable(nodes, record);
   staged.loading.Observe(record, usable, now);
   if (auto& probe = staged.probe; probe && !std::exchange(probe->observed, true)) {
@@ -380,7 +372,6 @@ void RolloutMemory::Wrote(const pb::Record& before, const pb::Record& after) {
     staged.probed_in_vain = {};
     staged.loading = {};
     staged.trial = {};
-    staged.bake = {};
   }
   epoch = after.epoch();
   stamped = FenceOf(after);

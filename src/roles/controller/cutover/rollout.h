@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "roles/controller/cutover/bake.h"
 #include "roles/controller/cutover/copies.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/controller/cutover/trial.h"
@@ -40,7 +39,7 @@ struct RolloutMemory {
     uint64_t floor = 0;  // that it is compared with
     LoadWatch loading;
     TrialWatch trial;
-    Bake bake;
+    std::string bake;  // what it waits for as a canary
     std::optional<Profiles> profiles;
     std::optional<std::string> gap = "";  // as GapWatch::Objection
     std::string crowding;                 // as CrowdsOthersOut

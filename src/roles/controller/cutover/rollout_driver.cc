@@ -31,13 +31,13 @@ bool NodesMayBeReturning(const ClusterState& state, Duration led_for) {
 }
 
 RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober,
-                             GapFinder find_gap, JudgeCaller ask_judge)
+                             GapFinder find_gap, BakeReader read_bake)
     : etcd_(etcd),
       catalog_(catalog),
       environment_(environment),
       prober_(std::move(prober)),
       find_gap_(std::move(find_gap)),
-      ask_judge_(std::move(ask_judge)) {}
+      read_bake_(std::move(read_bake)) {}
 
 absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const pb::Traffic& peak,
                                                   const ViewDate& date, const Crowding& crowding) {
@@ -54,7 +54,7 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
     memory_.Observe(record_, nodes, now);
     memory_.staged.gap = find_gap_(record_);
     memory_.staged.crowding = crowding.generation == record_.staged().id() ? crowding.text : "";
-    ConsultJudge();
+    memory_.staged.bake = read_bake_();
     const Step step = NextStep(record_, nodes, peak, memory_, now, date.in_doubt);
     // This holds up neither a marker nor an acknowledgement.
     absl::Status claimed;
@@ -77,16 +77,6 @@ bool RolloutDriver::MayActOn(const ViewDate& date, Instant now) const {
   const uint64_t epoch = record_.epoch();
   return date.as_of >= now - kOldestToActOn &&
          (memory_.epoch == epoch || date.epoch.value_or(epoch) == epoch);
-}
-
-void RolloutDriver::ConsultJudge() {
-  Bake& bake = memory_.staged.bake;
-  if (judge_reply_.valid()) {
-    if (judge_reply_.wait_for(Duration()) == std::future_status::timeout) return;
-    bake.Hear(judge_reply_.get());
-  }
-  if (const std::optional<pb::JudgeQuestion> question = bake.NextQuestion(record_))
-    judge_reply_ = ask_judge_(record_.canary().terms().judge(), *question);
 }
 
 absl::Status RolloutDriver::LookAtStore() {

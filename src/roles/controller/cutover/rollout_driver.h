@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <future>
 #include <map>
 #include <optional>
 #include <set>
@@ -11,21 +10,21 @@
 #include "absl/status/statusor.h"
 #include "base/environment.h"
 #include "io/etcd/etcd.h"
-#include "roles/controller/cutover/judge.h"
 #include "roles/controller/cutover/rollout.h"
 #include "roles/controller/cutover/shared_nodes.h"
 #include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 
-// Asks nodes directly for their status, and returns the answers. It may stop at two for each group.
+// Asks nodes directly for their status, and returns the answers. Given a generation, it may stop at two
+// for each group that are ready on that.
 using Prober = std::function<LiveNodes(const std::vector<pb::Member>&, const pb::GenerationRef&)>;
 
 // As GapWatch::Objection.
 using GapFinder = std::function<std::optional<std::string>(const pb::Record&)>;
 
-// As AskJudge.
-using JudgeCaller = std::function<std::future<JudgeReply>(const std::string&, const pb::JudgeQuestion&)>;
+// What CanaryGuard::Watch last returned.
+using BakeReader = std::function<std::string()>;
 
 // A leader acts on no older view of etcd.
 inline constexpr std::chrono::seconds kOldestToActOn{4};
@@ -47,7 +46,7 @@ class RolloutDriver {
  public:
   RolloutDriver(
       Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober,
-      GapFinder find_gap = [](const pb::Record&) { return ""; }, JudgeCaller ask_judge = AskJudge);
+      GapFinder find_gap = [](const pb::Record&) { return ""; }, BakeReader read_bake = [] { return ""; });
 
   // Takes steps until there is something to wait for, and returns what. Call it again soon.
   // `crowding` is what CrowdsOthersOut says of the same view.
@@ -57,8 +56,6 @@ class RolloutDriver {
  private:
   bool MayActOn(const ViewDate& date, Instant now) const;
   void BuryWithdrawn();
-  // Never waits for the judge.
-  void ConsultJudge();
   absl::Status ReadRecord();
   absl::Status LookAtStore();
   // A node that is ahead of the record shows that etcd was restored, if the store bears it out. If not, the
@@ -83,8 +80,7 @@ class RolloutDriver {
   Environment& environment_;
   const Prober prober_;
   const GapFinder find_gap_;
-  const JudgeCaller ask_judge_;
-  std::future<JudgeReply> judge_reply_;
+  const BakeReader read_bake_;
   std::optional<pb::Claim> retreat_;  // claimed, and not yet seen in the record
   RolloutMemory memory_;
   std::string value_;  // record_, as etcd holds it

@@ -1,0 +1,13 @@
+# B2078: a bake took the silence of a gateway without etcd for health
+
+**Found by** a model testing canaries and models.
+
+**How it showed.** The canary failed 15 requests on a gateway that had lost etcd, and was promoted.
+
+**Cause.** Reports reached the leader only through etcd.
+
+**Fix.** The leader probes each gateway that etcd has listed during the canary: every 5 s while it is unlisted and answers, and all of them before a bake promotes. It does not wait for one that answers nowhere, which would never end after a scale-down.
+
+**Test.** `Canary.AGatewayThatEtcdHasLostStillCountsAgainstIt`, `ABakeAsksEveryGatewayAtItsEnd`, and `test_a_bake_does_not_take_a_gateways_silence_for_health`, which fails on 0.6.0.
+
+**Cost.** A promotion takes up to 2 s longer if a gateway is silent.

@@ -1,0 +1,55 @@
+// Watches an open canary, and orders its retreat or its promotion as an operator does. It needs only etcd, so
+// nothing that befalls the store keeps users on a bad canary. RolloutDriver carries the order out.
+#pragma once
+
+#include <functional>
+#include <future>
+#include <map>
+#include <set>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/environment.h"
+#include "io/etcd/etcd.h"
+#include "roles/controller/cutover/judge.h"
+#include "roles/controller/cutover/prober.h"
+
+namespace genpin {
+
+// As AskJudge.
+using JudgeCaller = std::function<std::future<JudgeReply>(const std::string&, const pb::JudgeQuestion&)>;
+
+// For one model, and one term of a leader. Not thread-safe. What it is given must outlive it.
+class CanaryGuard {
+ public:
+  CanaryGuard(Etcd& etcd, ModelName model, Prober prober, JudgeCaller ask_judge = AskJudge)
+      : etcd_(etcd), model_(std::move(model)), prober_(std::move(prober)), ask_judge_(std::move(ask_judge)) {}
+
+  // Takes the model's record and nodes as of `as_of`. Returns what the canary waits for, if anything. Call it
+  // again soon.
+  absl::StatusOr<std::string> Watch(const pb::Record& record, const LiveNodes& nodes, Instant as_of);
+
+ private:
+  struct Watched {
+    GenerationKey canary;
+    Bake bake;
+    std::map<std::string, pb::Member> gateways;  // all that etcd has listed meanwhile, by name
+    std::set<std::string> unreached;             // by their last probe
+    Instant next_probe;
+  };
+
+  // A gateway that has lost etcd serves on, so its report has to be fetched.
+  void AskGateways(const pb::Record& record, Instant as_of, absl::FunctionRef<bool(const std::string&)> asks);
+  // Never waits for the judge.
+  void ConsultJudge(const pb::Record& record);
+  absl::Status Order(const Bake::Decision& decision);
+
+  Etcd& etcd_;
+  const ModelName model_;
+  const Prober prober_;
+  const JudgeCaller ask_judge_;
+  std::future<JudgeReply> judge_reply_;
+  Watched watched_;
+};
+
+}  // namespace genpin
