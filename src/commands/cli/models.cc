@@ -37,10 +37,11 @@ void DefineChange(CLI::App& command, const Change& change, const Check& check = 
 
 absl::Status CheckGrowingArmsServe(const ClusterState& state, const pb::Route& route) {
   const pb::Route* const before = FindRoute(state.record->lineup(), route.name());
-  for (const ModelName& model : state.Models()) {
-    const std::string arm(model.text());
-    const uint32_t had = before == nullptr ? 0 : PlacesOf(*before)[arm];
-    if (PlacesOf(route)[arm] <= had || state.Of(model).record->floor().id() != 0) continue;
+  const std::vector<ModelName> recorded = state.Models();
+  for (const auto& [arm, places] : PlacesOf(route)) {
+    if (places <= (before == nullptr ? 0 : PlacesOf(*before)[arm])) continue;
+    const auto model = std::ranges::find(recorded, arm, &ModelName::text);
+    if (model != recorded.end() && state.Of(*model).record->floor().id() != 0) continue;
     return absl::FailedPreconditionError(absl::StrCat(
         "the model ", arm, " serves nothing yet, so its keys would be refused; publish to it first"));
   }
