@@ -7,6 +7,7 @@ from contextlib import contextmanager, suppress
 import numpy as np
 from towers import item_vectors, tower, write_export
 
+from harness import faults
 from harness.program import wait_until
 
 RARE = {"item_ids": [1, 777777]}
@@ -73,3 +74,29 @@ def asking(gateway, request_for):
     finally:
         over.set()
         thread.join()
+
+
+def with_canary(start_cluster, tmp_path, *flags):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(model(tmp_path, 0))
+    cluster.publish(picky(tmp_path, 1), "--canary", 50, *flags)
+    [gateway] = cluster.nodes("gateway")
+    wait_for_generations(gateway, {1, 2})
+    return cluster, gateway
+
+
+def bucket_behind(cable, cluster, nodes):
+    """Starts the nodes again, to reach the cluster's S3 store over the cable."""
+    bucket, _, endpoint = cluster.description()["store"].partition("http://")
+    address, *rest = endpoint.split("&")
+    url = "&".join([f"{bucket}http://{cable.lead_to(address)}", *rest])
+    nodes = [cluster.relaunch(node, {"--store": url}) for node in nodes]
+    cluster.wait_until_ready()
+    return nodes
+
+
+def gateway_behind(cable, cluster):
+    """The last one, whose calls to etcd now cross the cable."""
+    gateway = faults.put_behind(cable, cluster, cluster.nodes("gateway")[-1])
+    cluster.wait_until_ready()
+    return gateway

@@ -1,4 +1,4 @@
-# B1624: a gateway that returned with an old disk and without etcd refused a canary's callers
+# B1624: a gateway that returned with an old disk and without etcd refused a canary's callers, fixed in part (open)
 
 **Found by** the same record as B1626.
 
@@ -12,3 +12,5 @@ The 12 s allow for a change of leader, which cannot help a node without etcd. Re
 **Wrong guess.** We first kept the wait, so that a fleet that restarts does not overrun the store. But without etcd all gateways read at once after it anyway.
 
 **Tests.** `test_a_gateway_that_returns_empty_and_without_etcd_fetches_the_canary` checks its first answers, and `OnlyAGatewayThatEtcdDoesNotAnswerFetchesWithoutWaitingForAController` the wait.
+
+**What remains.** A node that starts once a retreat is staged does not load the canary. Until the retreat is committed, such a gateway refuses the canary's `min_generation`. `test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation` shows it.

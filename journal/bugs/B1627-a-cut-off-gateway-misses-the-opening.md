@@ -20,5 +20,7 @@ A gateway that was still loading the canary had moved keys too. It is now unread
 
 **Cost.** `publish --canary` takes 6.6 s longer, unless it bakes.
 
-**What is left.** A gateway whose load of the canary has *failed* gives its keys to the floor. Otherwise a broken canary would stop every gateway.
+**A remainder, now fixed.** A gateway gave the canary's keys to the floor while it restarted the canary's tower, when that tower was busy, or if it had failed to load it. The promise and the record's judge had been changed to allow that.
+Those requests now wait for the restart, as a floor's do. If the load has failed they are refused, which counts against the canary, and the other keys are served on. The exception has left the promise and the judge.
+`test_a_restarting_tower_moves_none_of_the_canarys_keys` fails on 0.6.0. The cost is availability: such a request used to get the floor's answer.
 Routes have no such gap since [B1621](B1621-route-set-returned-early.md), and an arm that a gateway lacks is refused.

@@ -69,11 +69,12 @@ absl::Status ModelNode::ReadStore() {
     ASSIGN_OR_RETURN(const pb::Lineup lineup, catalog_.ReadLineup());
     RETURN_IF_ERROR(view_.HearLineup(config, lineup));
   }
-  if (bug_ == ModelBug::kOneRoundForAll) {
-    for (const ModelName& model : view_.Models() | std::views::drop(1))
+  for (const ModelName& model : view_.Models() | std::views::drop(1)) {
+    if (bug_ == ModelBug::kOneRoundForAll) {
       RETURN_IF_ERROR(view_.HearStore(config, {}, began, model));
-  } else {
-    ReadOtherFences(catalog_, config, view_).IgnoreError();
+    } else {
+      ReadFenceOf(model, catalog_.store(), config, view_).IgnoreError();
+    }
   }
   return view_.HearStore(config, fence, began);
 }

@@ -5,7 +5,6 @@ A fix moves the test to the others on its subject, or replaces it with one at a 
 
 import pytest
 
-from harness import faults
 from harness.program import wait_until
 
 
@@ -19,23 +18,6 @@ def through_link(cluster, nodes, link):
     nodes = [cluster.relaunch(node, {"--store": link}) for node in nodes]
     cluster.wait_until_ready()
     return nodes
-
-
-def bucket_behind(cable, cluster, nodes):
-    """Starts the nodes again, to reach the cluster's S3 store over the cable."""
-    bucket, _, endpoint = cluster.description()["store"].partition("http://")
-    address, *rest = endpoint.split("&")
-    url = "&".join([f"{bucket}http://{cable.lead_to(address)}", *rest])
-    nodes = [cluster.relaunch(node, {"--store": url}) for node in nodes]
-    cluster.wait_until_ready()
-    return nodes
-
-
-def gateway_behind(cable, cluster):
-    """The last one, whose calls to etcd now cross the cable."""
-    gateway = faults.put_behind(cable, cluster, cluster.nodes("gateway")[-1])
-    cluster.wait_until_ready()
-    return gateway
 
 
 def serves(gateway, item):

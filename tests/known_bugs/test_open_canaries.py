@@ -1,124 +1,10 @@
 """Open bugs of canaries."""
 
-import os
-import signal
-
-import numpy as np
-from arms import RARE, asking, generation, generations, keyed, model, picky, wait_for_generations
-from open_bug import gateway_behind, shows
+from arms import generation, with_canary
+from open_bug import shows
 
 from harness import faults
-from harness.cable import Cable
 from harness.program import wait_until
-
-
-def with_canary(start_cluster, tmp_path, *flags):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(model(tmp_path, 0))
-    cluster.publish(picky(tmp_path, 1), "--canary", 50, *flags)
-    [gateway] = cluster.nodes("gateway")
-    wait_for_generations(gateway, {1, 2})
-    return cluster, gateway
-
-
-@shows("B2077")
-def test_a_failure_counts_against_a_canary_whatever_the_min_generation(start_cluster, tmp_path):
-    _, gateway = with_canary(start_cluster, tmp_path)
-    generation(gateway, keyed(0, **RARE, min_generation=2))
-    wait_until(lambda: 3 in generations(gateway), "the retreat", 30)
-
-
-@shows("B2078")
-def test_a_bake_does_not_take_a_gateways_silence_for_health(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 2)
-    cluster.publish(model(tmp_path, 0))
-    with Cable() as cable, asking(cluster.nodes("gateway")[0], keyed):
-        unheard = gateway_behind(cable, cluster)
-        rollout = cluster.start_publish(picky(tmp_path, 1), "--canary", 50, "--bake", 20)
-        wait_for_generations(unheard, {1, 2})
-        cable.cut()
-        generations(unheard, **RARE)
-        assert unheard.total("genpin_canary_failed_total") > 0
-        assert rollout.result().returncode != 0, "it was promoted"
-
-
-@shows("B2080")
-def test_a_new_leader_closes_a_failing_canary_without_the_store(start_cluster, tmp_path):
-    cluster, gateway = with_canary(start_cluster, tmp_path)
-    first = cluster.status()["controller"]
-    with faults.away(cluster.directory / "store"):
-        cluster.kill(cluster.node(first))
-        cluster.wait_for_status("a new leader", lambda status: status["controller"] not in (first, "", None))
-        generations(gateway, **RARE)
-        wait_for_generations(gateway, {1}, 20)
-
-
-@shows("B2081")
-def test_a_gateway_without_etcd_loads_a_canary_after_a_cutover(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 2)
-    cluster.publish(model(tmp_path, 0))
-    with Cable() as cable:
-        gateway = gateway_behind(cable, cluster)
-        cable.cut()
-        cluster.publish(model(tmp_path, 1))
-        wait_for_generations(gateway, {2})
-        cluster.publish(model(tmp_path, 2), "--canary", 50)
-        wait_for_generations(gateway, {2, 3}, 20)
-
-
-@shows("B2082")
-def test_another_models_held_generation_keeps_no_canary_from_loading(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(model(tmp_path, 0))
-    cluster.run("model create", "wide")
-    hollow = model(tmp_path, 1)
-    np.save(hollow.vectors, np.load(hollow.vectors) * (np.load(hollow.ids) < 1500)[:, None])
-    assert cluster.start_publish(hollow, "--model", "wide", "--leave-held").result().returncode != 0
-    assert cluster.publish(model(tmp_path, 2), "--canary", 50) == 3
-    [gateway] = cluster.nodes("gateway")
-    cluster.kill(gateway, *cluster.nodes("controller"))
-    faults.wipe_disk(gateway)
-    cluster.restart(gateway)
-    wait_for_generations(gateway, {1, 3}, 45)
-
-
-@shows("B2083", race=True)
-def test_a_replica_is_not_ready_before_it_has_the_canary(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(model(tmp_path, 0))
-    files = cluster.directory / "store/default/files"
-    of_the_floor = set(files.iterdir())
-    cluster.publish(model(tmp_path, 1), "--canary", 50)
-    [replica] = cluster.nodes("replica")
-    cluster.kill(replica)
-    faults.wipe_disk(replica)
-    # Its read of the canary's shard does not end.
-    shard = max(set(files.iterdir()) - of_the_floor, key=lambda path: path.stat().st_size)
-    shard.unlink()
-    os.mkfifo(shard)
-    cluster.restart(replica)
-    cluster.wait_for_status(
-        "the replica to load the canary",
-        lambda status: any(
-            [(held["generation"], held["state"] == "ready") for held in node["generations"]]
-            == [(1, True), (2, False)]
-            for node in status["nodes"]
-        ),
-    )
-    assert not replica.ready()
-
-
-@shows("B1627", race=True)
-def test_a_restarting_tower_moves_none_of_the_canarys_keys(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(model(tmp_path, 0))
-    [gateway] = cluster.nodes("gateway")
-    earlier = set(gateway.family())
-    cluster.publish(picky(tmp_path, 1), "--canary", 50)
-    request = next(keyed(key) for key in range(100) if generation(gateway, keyed(key)) == 2)
-    for pid in sorted(set(gateway.family()) - earlier, reverse=True):
-        os.kill(pid, signal.SIGKILL)
-    assert 1 not in {generation(gateway, request) for _ in range(500)}
 
 
 @shows("B1624", race=True)
@@ -134,17 +20,6 @@ def test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation(sta
     cluster.resume(replica)
     wait_until(lambda: isinstance(generation(gateway, {}), int), "an answer")
     assert generation(gateway, {"min_generation": 2}) in (2, 3)
-
-
-@shows("B2105")
-def test_vectors_of_the_serving_run_do_not_count_against_a_canary(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(serving := model(tmp_path, 0))
-    vector = {"values": np.load(serving.vectors)[7].tolist(), "training_run": serving.training_run}
-    own = {"item_ids": [], "query_vectors": [vector]}
-    with asking(cluster.nodes("gateway")[0], lambda number: keyed(number, **({} if number % 2 else own))):
-        result = cluster.start_publish(model(tmp_path, 1), "--canary", 50, "--bake", 60).result()
-    assert result.returncode == 0, result.stderr
 
 
 @shows("B2106")

@@ -2,11 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from arms import RARE, asking, keyed, model, picky, wait_for_generations
-from open_bug import bucket_behind, shows, through_link
+from arms import RARE, asking, keyed, model, picky
+from open_bug import shows
 
 from harness import faults
-from harness.cable import Cable
 from harness.program import wait_until
 
 
@@ -47,60 +46,6 @@ def test_a_model_that_is_staged_in_a_lull_gets_its_trial(start_cluster, tmp_path
     cluster.wait_for_status("a lull", lambda status: not status["requests_per_second"])
     cluster.publish(picky(tmp_path, 1), "--model", "wide", "--no-wait")
     wait_until(lambda: "live requests" in cluster.run("status", "--model", "wide").stdout, "the trial", 15)
-
-
-@shows("B2086")
-def test_a_gateway_without_the_store_serves_a_new_model(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 2)
-    cluster.publish(model(tmp_path, 0))
-    [gateway] = through_link(cluster, cluster.nodes("gateway")[1:], tmp_path / "link")
-    with faults.away(tmp_path / "link"):
-        cluster.run("model create", "wide")
-        cluster.publish(model(tmp_path, 1), "--model", "wide")
-        wait_for_generations(gateway, {2}, 15, model="wide")
-
-
-@shows("B2087")
-def test_route_set_refuses_a_model_that_has_no_record_yet(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(model(tmp_path, 0))
-    controllers = cluster.nodes("controller")
-    cluster.kill(*controllers)
-    cluster.run("model create", "wide", check=False)
-    lineups = cluster.directory / "store/default/lineups"
-    before = set(lineups.iterdir())
-    command = cluster.start("route set", "feed", "default=50", "wide=50")
-    wait_until(lambda: command.poll() is not None or set(lineups.iterdir()) != before, "its checks")
-    cluster.restart(*controllers)
-    assert "serves nothing" in command.communicate(timeout=120)[1]
-
-
-@shows("B2088")
-def test_without_etcd_a_slow_store_serves_many_models(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1, "--store", "s3")
-    cluster.publish(export := model(tmp_path, 0))
-    with ThreadPoolExecutor(7) as pool:
-        list(pool.map(lambda number: cluster.run("model create", f"arm{number}"), range(7)))
-    with Cable() as cable:
-        [gateway] = bucket_behind(cable, cluster, cluster.nodes("gateway"))
-        cluster.kill(*cluster.nodes("etcd"))
-        cable.reply_delay_s = 0.6
-        assert cluster.start_load(export, 20, 40, gateway=gateway.grpc).summary()["refused"] == 0
-
-
-@shows("B2102")
-def test_deleting_a_model_leaves_the_others_rollback_files(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(first := model(tmp_path, 0))
-    cluster.run("model create", "wide")
-    cluster.publish(model(tmp_path, 1))
-    shard = next(cluster.index(first).glob("shard-*")).read_bytes()
-    [replica] = cluster.nodes("replica")
-    kept = [path for path in replica.data_dir.rglob("*") if path.is_file() and path.read_bytes() == shard]
-    assert kept
-    cluster.run("model delete", "wide")
-    cluster.run("model create", "deep")  # Its fence gives the replica time.
-    assert all(path.exists() for path in kept)
 
 
 @shows("B1580")

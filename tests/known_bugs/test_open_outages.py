@@ -1,14 +1,11 @@
 """Open bugs that refuse requests while the store, etcd or a region is away."""
 
-import os
-import signal
 import time
-from contextlib import suppress
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from arms import model, wait_for_generations
-from open_bug import bucket_behind, shows, through_link, wait_until_down
+from arms import bucket_behind, model
+from open_bug import shows, through_link, wait_until_down
 
 from harness import faults
 from harness.cable import Cable
@@ -61,29 +58,6 @@ def test_filters_are_answered_in_part_if_the_reader_of_a_change_dies(start_clust
         cluster.kill(*cluster.nodes("controller"), level)  # No controller places the shard again.
         code, answer = cluster.query({"filter": [{"attribute": "creator", "none_of_ints": [-7]}]})
         assert code == 200 and answer["partial"], answer
-
-
-@shows("B2092", race=True)
-def test_a_silent_store_in_a_rollout_does_not_delay_a_new_tower(start_cluster, tmp_path):
-    body = "turned = Atan(pooled) user_vector = Add(pooled, turned)"  # It needs processes of its own.
-    cluster = start_cluster(1, 1, "--gateways", 1, "--store", "s3")
-    cluster.publish(model(tmp_path, 0, body))
-    with Cable() as cable:
-        [gateway] = bucket_behind(cable, cluster, cluster.nodes("gateway"))
-        cable.cut()
-        cluster.publish(model(tmp_path, 1, body), "--no-wait")
-        cluster.wait_for_status(
-            "the replica to load it",
-            lambda status: any(
-                (held["generation"], held["state"]) == (2, "ready")
-                for node in status["nodes"]
-                for held in node["generations"]
-            ),
-        )
-        for pid in gateway.family()[1:]:
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-        wait_for_generations(gateway, {1}, 12)
 
 
 @shows("B2093")

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from events import Event
 from history import History, flag
-from trouble import Trouble
 
 Timed = Iterator[tuple[str, float, str]]  # the promise, when, and what is wrong
 
@@ -69,9 +68,7 @@ def _check_route(history: History, name: str, draws: list[Draw], tally: Counter[
                 )
 
 
-def _check_canary(
-    history: History, trouble: Trouble, roll: Event, draws: list[Draw], tally: Counter[str]
-) -> Timed:
+def _check_canary(history: History, roll: Event, draws: list[Draw], tally: Counter[str]) -> Timed:
     number = roll["generation"]
     opened, until = history.canary_seen(number, "open")
     sides: dict[bytes, bool] = {}
@@ -90,18 +87,15 @@ def _check_canary(
             )
         if not draw.key or not draw.ordinary or draw.sent < opened:
             continue
-        if trouble.may_lack_canary(draw.gateway, draw.sent):
-            tally["keys that the manual excepts from a canary"] += 1
-        else:
-            if draw.typical:
-                counted[draw.key] = chosen
-            tally["keys met again in a canary"] += draw.key in sides
-            if sides.setdefault(draw.key, chosen) != chosen:
-                yield (
-                    "canary-keys",
-                    draw.sent,
-                    f"{draw.gateway}: a key changed sides of canary {number}, to {draw.generation}",
-                )
+        if draw.typical:
+            counted[draw.key] = chosen
+        tally["keys met again in a canary"] += draw.key in sides
+        if sides.setdefault(draw.key, chosen) != chosen:
+            yield (
+                "canary-keys",
+                draw.sent,
+                f"{draw.gateway}: a key changed sides of canary {number}, to {draw.generation}",
+            )
     if _is_off(sum(counted.values()), len(counted), float(flag(roll, "--canary"))):
         yield (
             "shares",
@@ -110,8 +104,8 @@ def _check_canary(
         )
 
 
-def check_arms(history: History, trouble: Trouble, draws: list[Draw], tally: Counter[str]) -> Timed:
+def check_arms(history: History, draws: list[Draw], tally: Counter[str]) -> Timed:
     for name in history.routes:
         yield from _check_route(history, name, draws, tally)
     for roll in history.canaries.values():
-        yield from _check_canary(history, trouble, roll, draws, tally)
+        yield from _check_canary(history, roll, draws, tally)

@@ -153,7 +153,7 @@ def judge(folder: Path) -> Verdict:
     answers = verdict.tables["Answers"]
     verdict.found += [(promise, begin["began"], text) for promise, text in check_means(answers)]
     verdict.add_plants(plant_records.plant_in_means(answers))
-    verdict.found += check_arms(history, trouble, verdict.draws, verdict.tables["Keys"])
+    verdict.found += check_arms(history, verdict.draws, verdict.tables["Keys"])
     verdict.found += check_commands(history, trouble, verdict.draws)
     verdict.add_plants(plant_records.plant_in_record(history, trouble, verdict.draws))
     _count_events(history, verdict.tables)

@@ -141,7 +141,7 @@ void Node::HintFloor(uint64_t floor) {
 }
 
 bool Node::ReloadIfLost(const Resident& generation) {
-  if (!parts_->context->serving.IsFloor(generation.key.id) || generation.Health().ok()) return false;
+  if (!parts_->context->serving.Serves(generation.key.id) || generation.Health().ok()) return false;
   parts_->context->wakeups.keeper.Notify();
   return true;
 }
@@ -156,6 +156,7 @@ std::optional<Pin> Node::PinTrial(const ModelName& model) const {
   if (!pin.ok()) return std::nullopt;
   pin->generation = Find(heard.ids.staged, 0);
   pin->canary = nullptr;
+  pin->canary_id = 0;
   return pin->generation && pin->generation->Health().ok() ? std::optional(*std::move(pin)) : std::nullopt;
 }
 
@@ -203,8 +204,8 @@ absl::Status Node::Ready() const {
   if (member.cluster_id().empty()) {
     return absl::UnavailableError(absl::StrCat("this node has not joined a cluster yet. ", status.problem()));
   }
-  if (!status.models().empty() && floor() != 0 && parts_->context->serving.starting())
-    return absl::UnavailableError("this node has not loaded every model yet; see genpin status");
+  if (floor() != 0 && parts_->context->serving.starting())
+    return absl::UnavailableError("this node has not loaded all that serves yet; see genpin status");
   if (parts_->context->gateway()) {
     ASSIGN_OR_RETURN(const Pin pin, PinFloor());
     RETURN_IF_ERROR(pin.generation->Health());

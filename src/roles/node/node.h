@@ -88,6 +88,7 @@ struct Pin {
   // Null unless there is one, and it is loaded. It may take the place of `generation` before a request
   // begins.
   std::shared_ptr<const Resident> canary;
+  uint64_t canary_id = 0;     // also if it is not loaded
   double canary_percent = 0;  // of routing keys
   std::string cluster_id;
   uint64_t lineup_version = 0;

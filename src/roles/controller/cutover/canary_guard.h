@@ -22,8 +22,8 @@ using JudgeCaller = std::function<std::future<JudgeReply>(const std::string&, co
 // For one model, and one term of a leader. Not thread-safe. What it is given must outlive it.
 class CanaryGuard {
  public:
-  CanaryGuard(Etcd& etcd, ModelName model, Prober prober, JudgeCaller ask_judge = AskJudge)
-      : etcd_(etcd), model_(std::move(model)), prober_(std::move(prober)), ask_judge_(std::move(ask_judge)) {}
+  CanaryGuard(Etcd& etcd, const ModelName& model, Prober prober, JudgeCaller ask_judge = AskJudge)
+      : etcd_(etcd), model_(model), prober_(std::move(prober)), ask_judge_(std::move(ask_judge)) {}
 
   // Takes the model's record and nodes as of `as_of`. Returns what the canary waits for, if anything. Call it
   // again soon.

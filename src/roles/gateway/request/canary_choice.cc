@@ -7,6 +7,14 @@
 #include "arrow/vendored/xxhash.h"
 
 namespace genpin {
+namespace {
+
+// Only keys are drawn at random, so only their requests can be compared.
+bool IsDrawn(const Pin& pin, const Ticket& ticket) {
+  return !ticket.request->routing_key().empty() && pin.canary_percent > 0 && ticket.canary_refusal.ok();
+}
+
+}  // namespace
 
 double PlaceOfKey(std::string_view routing_key, uint64_t draw) {
   return PlaceOfKey(routing_key, {reinterpret_cast<const char*>(&draw), sizeof draw});
@@ -17,34 +25,39 @@ double PlaceOfKey(std::string_view routing_key, std::string_view draw) {
   return 100 * std::ldexp(static_cast<double>(hash >> 32), -32);
 }
 
+bool IsForCanary(const Pin& pin, const Ticket& ticket) {
+  return ticket.canary_refusal.ok() &&
+         (ticket.min_generation() > pin.generation->key.id ||
+          (IsDrawn(pin, ticket) &&
+           PlaceOfKey(ticket.request->routing_key(), pin.canary_id) < pin.canary_percent));
+}
+
 Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally) {
-  const uint64_t id = pin.canary->key.id;
-  tally.Follow(id);
+  tally.Follow(pin.canary_id);
   Tickets taken;
   for (Ticket& ticket : tickets) {
-    const v1::CandidatesRequest& request = *ticket.request;
-    // Only keys are drawn at random, so only their requests can be compared.
-    const bool drawn = !request.routing_key().empty() && pin.canary_percent > 0 && ticket.canary_refusal.ok();
-    const bool canary = ticket.min_generation() > pin.generation->key.id ||
-                        (drawn && PlaceOfKey(request.routing_key(), id) < pin.canary_percent);
+    const bool canary = IsForCanary(pin, ticket);
     ticket.arm = nullptr;
-    if (drawn) ticket.arm = canary ? &tally.canary : &tally.stable;
+    if (IsDrawn(pin, ticket)) ticket.arm = canary ? &tally.canary : &tally.stable;
     if (canary) taken.push_back(std::move(ticket));
   }
   std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
   return taken;
 }
 
-bool FallsBack(Ticket& ticket, const absl::Status& why, uint64_t floor) {
-  // Such a request fails for its caller's vectors or a missing shard, and must not change sides over that.
+bool FallsBack(Ticket& ticket, const absl::Status& why) {
+  // These never meet the tower.
   if (!ticket.request->query_vectors().empty() || !ticket.request->like_item_ids().empty()) return false;
-  // These are a tower's and a filter's. Any other tells the caller that it must follow the new training run.
-  const bool of_model =
-      absl::IsInvalidArgument(why) || absl::IsUnavailable(why) || absl::IsResourceExhausted(why);
-  if (!of_model || ticket.arm == nullptr || ticket.min_generation() > floor) return false;
-  std::exchange(ticket.arm, nullptr)->Failed();
+  if (!absl::IsInvalidArgument(why)) return false;
+  if (ticket.arm != nullptr) std::exchange(ticket.arm, nullptr)->Failed();
   ticket.canary_refusal = why;
   return true;
+}
+
+bool CountsAgainstItsSide(const v1::CandidatesRequest& request, const absl::Status& refusal) {
+  // Each catalog lacks some items, and each training run takes only its own vectors.
+  return !absl::IsNotFound(refusal) &&
+         (request.query_vectors().empty() || !absl::IsFailedPrecondition(refusal));
 }
 
 }  // namespace genpin

@@ -15,10 +15,15 @@ namespace genpin {
 double PlaceOfKey(std::string_view routing_key, std::string_view draw);
 double PlaceOfKey(std::string_view routing_key, uint64_t draw);
 
-// Removes and returns the tickets that are for the canary of `pin`, and gives each ticket its side's tally.
+// By its key or its `min_generation`, unless the canary has refused it already.
+bool IsForCanary(const Pin& pin, const Ticket& ticket);
+// Removes and returns such tickets, and gives each ticket its side's tally.
 Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally);
 
 // The canary has made no query of the request, for the reason `why`. Returns whether the floor is to try.
-bool FallsBack(Ticket& ticket, const absl::Status& why, uint64_t floor);
+bool FallsBack(Ticket& ticket, const absl::Status& why);
+
+// Not if the caller must put the refusal down to the vectors or items that it named.
+bool CountsAgainstItsSide(const v1::CandidatesRequest& request, const absl::Status& refusal);
 
 }  // namespace genpin

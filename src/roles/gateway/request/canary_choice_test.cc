@@ -32,15 +32,26 @@ TEST(FallsBack, OnlyIfTheCanarysTowerWasAsked) {
   const auto falls_back = [&](const v1::CandidatesRequest& request, const absl::Status& why) {
     Ticket ticket(std::make_shared<SilentCall>(), &request, std::chrono::seconds(1));
     ticket.arm = &tally.canary;
-    return FallsBack(ticket, why, /*floor=*/1);
+    return FallsBack(ticket, why);
   };
   EXPECT_TRUE(falls_back({}, absl::InvalidArgumentError("the tower fails on this value")));
+  EXPECT_FALSE(falls_back({}, absl::UnavailableError("the tower is starting again")));
+  v1::CandidatesRequest of_its_user;
+  of_its_user.set_min_generation(2);
+  EXPECT_TRUE(falls_back(of_its_user, absl::InvalidArgumentError("the tower fails on this value")));
   v1::CandidatesRequest similar;
   similar.add_like_item_ids(7);
   EXPECT_FALSE(falls_back(similar, absl::UnavailableError("it may be on a missing shard")));
   v1::CandidatesRequest own;
   own.add_query_vectors();
   EXPECT_FALSE(falls_back(own, absl::InvalidArgumentError("it has another length")));
+}
+
+TEST(CountsAgainstItsSide, NotTheVectorsOfAnotherRun) {
+  v1::CandidatesRequest own;
+  own.add_query_vectors();
+  EXPECT_FALSE(CountsAgainstItsSide(own, absl::FailedPreconditionError("they are of another run")));
+  EXPECT_TRUE(CountsAgainstItsSide(own, absl::UnavailableError("no shard answered")));
 }
 
 TEST(CanaryTally, BeginsAnewWithEachCanary) {

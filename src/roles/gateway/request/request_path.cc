@@ -51,6 +51,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
     absl::StatusOr<Pin> pin = path.pin(tickets[0].model == nullptr ? ModelName() : tickets[0].model->name);
     if (!pin.ok() && path.node.reloading())
       AwaitReload(path, tickets, floor, [](const Ticket&) { return true; });
+    if (pin.ok() && pin->canary_id != 0 && pin->canary == nullptr && path.node.reloading())
+      AwaitReload(path, tickets, floor, [&](const Ticket& ticket) { return IsForCanary(*pin, ticket); });
     Refuse(path, tickets, [&](Ticket& ticket) {
       const std::string& named = ticket.request->cluster_id();
       ticket.foreign = !named.empty() && pin.ok() && named != pin->cluster_id;
@@ -60,7 +62,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     AwaitPosition(path, tickets, floor, now);
     if (tickets.empty()) return;
     if (pin->generation->key.id < floor) return StartSoon(path, std::move(tickets), floor);
-    if (pin->canary != nullptr) DivideWithCanary(path, tickets, *pin, floor, waited, batch);
+    if (pin->canary_id != 0) DivideWithCanary(path, tickets, *pin, floor, waited, batch);
     LookUpItems(path, *pin, tickets, batch,
                 [&path](Tickets told, uint64_t from) { Start(path, std::move(told), from); });
     if (tickets.empty()) return;
@@ -136,7 +138,11 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                const std::shared_ptr<const BatchToken>& batch) {
     std::vector<Ticket> taken =
         TakeForCanary(pin, tickets, path.metrics.models.Of(pin.generation->model).canary);
-    if (tickets.empty()) {
+    if (pin.canary == nullptr) {
+      Refuse(path, taken, [](const Ticket&) {
+        return absl::UnavailableError("this gateway could not load the canary; see genpin status");
+      });
+    } else if (tickets.empty()) {
       tickets = std::move(taken);
       pin.generation = pin.canary;
     } else if (!taken.empty()) {
@@ -145,16 +151,16 @@ class Flight : public std::enable_shared_from_this<Flight> {
   }
 
   // Takes the calls of the tickets that the canary could not embed, for the floor. If that can, it is proof
-  // against the canary.
-  void SettleWithCanary(std::span<const absl::Status> embedded) {
+  // against the canary, even if the caller takes no answer of so old a generation.
+  void SettleWithCanary(std::span<absl::Status> embedded) {
     std::vector<Ticket> again;
     for (size_t i = 0; i < tickets_.size(); ++i) {
       Ticket& ticket = tickets_[i];
       if (pin_.generation == pin_.canary) {
-        if (FallsBack(ticket, embedded[i], path_.node.FloorBeside(generation_.key.id)))
-          again.push_back(std::move(ticket));
+        if (FallsBack(ticket, embedded[i])) again.push_back(std::move(ticket));
       } else if (embedded[i].ok() && absl::IsInvalidArgument(ticket.canary_refusal)) {
         path_.metrics.models.Of(generation_.model).canary.FailedAlone(ticket.canary_refusal.message());
+        if (ticket.min_generation() > generation_.key.id) embedded[i] = ticket.canary_refusal;
       }
     }
     if (!again.empty()) StartSoon(path_, std::move(again), 0);
@@ -240,10 +246,13 @@ class Flight : public std::enable_shared_from_this<Flight> {
     for (size_t i = 0; i < tickets_.size(); ++i) {
       const absl::StatusOr<const Selection*> selection = selections_.Add(*tickets_[i].request);
       embedded[i] = queries[i].ok() ? selection.status() : queries[i].status();
-      if (embedded[i].ok()) queries_.emplace_back(*queries[i]).selection = *selection;
+      if (embedded[i].ok()) queries[i]->selection = *selection;
     }
     selections_.Report(path_.metrics.models.Of(generation_.model).attribute_use, began_);
     if (pin_.canary != nullptr) SettleWithCanary(embedded);
+    for (size_t i = 0; i < tickets_.size(); ++i) {
+      if (embedded[i].ok()) queries_.push_back(*queries[i]);
+    }
     const auto why = [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; };
     if (std::ranges::any_of(embedded, absl::IsUnavailable) && path_.node.ReloadIfLost(generation_))
       AwaitReload(path_, tickets_, 0, [&](const Ticket& ticket) { return absl::IsUnavailable(why(ticket)); });

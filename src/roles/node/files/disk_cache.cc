@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <functional>
-#include <map>
+#include <set>
 #include <system_error>
 #include <vector>
 
@@ -160,7 +160,7 @@ void DiskCache::MarkServed(uint64_t generation, std::string_view model) const {
     mark->Write(0, model.data(), model.size()).IgnoreError();
 }
 
-void DiskCache::Clean(uint64_t before, std::span<const uint64_t> in_use, size_t served_kept) const {
+void DiskCache::Clean(uint64_t before, std::span<const uint64_t> in_use, MayStay may_stay) const {
   std::vector<uint64_t> idle;
   for (const Path& directory : Entries(generations_)) {
     uint64_t id = 0;
@@ -170,10 +170,10 @@ void DiskCache::Clean(uint64_t before, std::span<const uint64_t> in_use, size_t 
     }
   }
   absl::c_sort(idle, std::greater());
-  std::map<std::string, size_t> served;  // by model
+  std::set<std::string> kept_for;  // models
   for (const uint64_t id : idle) {
     const absl::StatusOr<std::string> model = ReadFile(DirectoryOf(id) / kServedMark);
-    if (!model.ok() || ++served[*model] > served_kept) Remove(DirectoryOf(id));
+    if (!model.ok() || !may_stay(*model, id) || !kept_for.insert(*model).second) Remove(DirectoryOf(id));
   }
   for (const Path& path : Entries(files_)) {
     std::error_code ignored;

@@ -13,6 +13,7 @@
 #include <string>
 #include <string_view>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "base/sha256.h"
@@ -49,8 +50,10 @@ class Download {
 // the next Clean removes.
 class DiskCache {
  public:
-  // Served generations kept beside those in use, so that a rollback reads nothing from the store.
-  static constexpr size_t kKeptForRollback = 1;
+  // Whether a generation that has served may stay for a rollback. `model` is as for MarkServed.
+  using MayStay = absl::FunctionRef<bool(std::string_view model, uint64_t generation)>;
+  static bool Any(std::string_view /*model*/, uint64_t /*generation*/) { return true; }
+  static bool None(std::string_view /*model*/, uint64_t /*generation*/) { return false; }
 
   explicit DiskCache(const Path& directory)
       : files_(directory / "files"), generations_(directory / "generations") {}
@@ -78,9 +81,10 @@ class DiskCache {
   // `model` is empty for `default`.
   void MarkServed(uint64_t generation, std::string_view model = "") const;
 
-  // Removes the generations before `before`, except those `in_use` and the newest `served_kept`
-  // others of each model that were served. Then removes the files that no generation holds.
-  void Clean(uint64_t before, std::span<const uint64_t> in_use, size_t served_kept = kKeptForRollback) const;
+  // Removes the generations before `before`, except those `in_use` and each model's newest other one that
+  // `may_stay`, so that a rollback reads nothing from the store. Then removes the files that no generation
+  // holds.
+  void Clean(uint64_t before, std::span<const uint64_t> in_use, MayStay may_stay = Any) const;
 
  private:
   Path DirectoryOf(uint64_t generation) const { return generations_ / std::to_string(generation); }

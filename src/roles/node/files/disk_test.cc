@@ -47,7 +47,7 @@ TEST_F(DiskCacheTest, KeepsWhatIsInUseAndTheLastServedGeneration) {
   EXPECT_TRUE(Has("previous"));
   EXPECT_FALSE(Has("aborted"));
   EXPECT_TRUE(Has("serving"));
-  cache_.Clean(5, std::vector<uint64_t>{4}, 0);
+  cache_.Clean(5, std::vector<uint64_t>{4}, DiskCache::None);
   EXPECT_FALSE(Has("previous"));
 }
 

@@ -1,13 +1,17 @@
 #include "roles/node/loading/keeper.h"
 
 #include <algorithm>
+#include <future>
 #include <ranges>
 #include <utility>
 
 #include "absl/algorithm/container.h"
+#include "absl/cleanup/cleanup.h"
 #include "absl/log/log.h"
+#include "base/pause.h"
 #include "base/random_delay.h"
 #include "base/threads.h"
+#include "io/store/deadline.h"
 #include "roles/node/loading/allocator.h"
 #include "roles/node/loading/memory.h"
 
@@ -47,6 +51,22 @@ absl::Status Stalled() {
                    kLongestStandstill.count(), " s; check the disk"));
 }
 
+// A call to a silent store would not notice by itself.
+void EndingStoreCallsOnce(absl::FunctionRef<bool()> cancelled, absl::FunctionRef<void()> work) {
+  constexpr Duration kPoll = 200ms;
+  std::stop_source end;
+  // If no thread is to be had, it never runs.
+  [[maybe_unused]] const std::future<void> watch =
+      std::async(std::launch::async | std::launch::deferred, [&] {
+        while (Pause(end.get_token(), kPoll)) {
+          if (cancelled()) end.request_stop();
+        }
+      });
+  const absl::Cleanup stop_watching = [&] { end.request_stop(); };
+  const StoreDeadline deadline(end.get_token());
+  work();
+}
+
 }  // namespace
 
 Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
@@ -54,7 +74,7 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
       directory_(directory),
       means_{.sources = std::move(sources),
              .loader = std::move(loader),
-             .clean_disk = std::bind_front(&Keeper::CleanDisk, this)},
+             .clean_disk = [this] { CleanDisk(UINT64_MAX, DiskCache::None); }},
       first_memory_(AnonymousMemory()),
       stall_watch_(kLongestStandstill,
                    [this](bool stalled) {
@@ -137,7 +157,12 @@ Duration Keeper::Step(const std::stop_token& stop) {
   for (Line& line : std::views::values(lines_)) {
     const RolloutIds& ids = line.heard.ids;
     if (const std::optional<Duration> pause = Load(line, ids.floor, stop)) return *pause;
-    if (ids.staged != 0) staged[{!line.heard.Urgent(ids.staged), ids.staged}] = &line;
+    if (ids.staged != 0 && ids.staged != ids.canary)
+      staged[{!line.heard.Urgent(ids.staged), ids.staged}] = &line;
+  }
+  // A canary serves, so it waits for no turn.
+  for (Line& line : std::views::values(lines_)) {
+    if (const std::optional<Duration> pause = Load(line, line.heard.ids.canary, stop)) return *pause;
   }
   // One at a time, in the same order on every node. Else two might each get half of the memory for one.
   bool taken = false;
@@ -150,8 +175,8 @@ Duration Keeper::Step(const std::stop_token& stop) {
     taken = line->UnderWay(turn.second);
   }
 
-  for (Line& line : std::views::values(lines_)) {
-    if (const std::optional<Duration> pause = Tidy(line, stop)) return *pause;
+  for (auto& [model, line] : lines_) {
+    if (const std::optional<Duration> pause = Tidy(model, line, stop)) return *pause;
   }
   return node_.gateway() || Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
 }
@@ -177,7 +202,7 @@ std::optional<Duration> Keeper::Load(Line& line, uint64_t id, const std::stop_to
 }
 
 // With nothing to load, keep the disk as sound as the memory.
-std::optional<Duration> Keeper::Tidy(Line& line, const std::stop_token& stop) {
+std::optional<Duration> Keeper::Tidy(const ModelName& model, Line& line, const std::stop_token& stop) {
   for (const uint64_t id : {line.heard.ids.floor, line.heard.ids.staged}) {
     const std::vector<LocalCopy*> due = line.NextCopies(id, /*resident=*/true);
     if (due.empty()) continue;
@@ -186,9 +211,13 @@ std::optional<Duration> Keeper::Tidy(Line& line, const std::stop_token& stop) {
   }
   // Only now, as the generations in use may share files with a forgotten one.
   const uint64_t forgotten = line.heard.forgotten;
-  if (forgotten > line.forgotten && (line.copies.empty() || line.copies.begin()->first.first > forgotten)) {
+  if (forgotten > line.forgotten && HasHeardOfAll() &&
+      (line.copies.empty() || line.copies.begin()->first.first > forgotten)) {
     line.forgotten = forgotten;
-    CleanDisk(forgotten + 1, /*served_kept=*/0);
+    // A later one that was withdrawn may have the same files.
+    CleanDisk(UINT64_MAX, [&](std::string_view served, uint64_t id) {
+      return served != model.stored() || id > forgotten;
+    });
   }
   return std::nullopt;
 }
@@ -235,7 +264,7 @@ void Keeper::DropLost() {
     for (LocalCopy& copy : std::views::values(line.copies)) {
       std::shared_ptr<const Resident> lost = copy.TakeIfLost();
       if (lost == nullptr) continue;
-      if (node_.serving.IsFloor(lost->key.id)) node_.reload_expected = BootClock::now() + kRequestLife;
+      if (node_.serving.Serves(lost->key.id)) node_.reload_expected = BootClock::now() + kRequestLife;
       // Little is left of it to wait for.
       leaving_.push_back({std::move(lost), BootClock::now() - kFreePatience});
     }
@@ -247,7 +276,11 @@ void Keeper::FollowModels() {
   const auto deleted = [&](const auto& one) { return !absl::c_linear_search(models, one.first); };
   for (Line& line : lines_ | std::views::filter(deleted) | std::views::values)
     Drop(line, [](const Copies::value_type&) { return true; }, kLinger);
-  if (std::erase_if(lines_, deleted) > 0) CleanDisk(UINT64_MAX, /*served_kept=*/0);
+  if (std::erase_if(lines_, deleted) > 0) {
+    CleanDisk(UINT64_MAX, [&](std::string_view served, uint64_t) {
+      return std::ranges::count(models, served, &ModelName::stored) > 0;
+    });
+  }
 
   bool starting = false;
   for (const ModelName& model : models) {
@@ -259,6 +292,10 @@ void Keeper::FollowModels() {
     if (!line.UnderWay(canary)) node_.serving.StopAwaitingCanary(model, canary);
     starting = starting || !line.heard.heard || line.UnderWay(line.heard.ids.floor) || line.UnderWay(canary);
   }
+  // A replica learns only from its shards what it has to load.
+  starting = starting ||
+             (!node_.gateway() && std::ranges::all_of(std::views::values(lines_),
+                                                      [](const Line& line) { return line.copies.empty(); }));
   if (!starting) node_.serving.EndStart();
 }
 
@@ -369,11 +406,11 @@ ResidencyStep Keeper::NextStep(Line& line) {
 // Once it is known which old files the generation shares. Later generations stay: a node that has just
 // started may not have heard what is staged.
 void Keeper::MakeRoom(Line& line, uint64_t id) {
-  if (line.room_made_for.contains(id) ||
+  if (line.room_made_for.contains(id) || !HasHeardOfAll() ||
       !std::ranges::all_of(std::views::values(line.CopiesOf(id)), &LocalCopy::knows_files))
     return;
   line.room_made_for.insert(id);
-  CleanDisk(id, DiskCache::kKeptForRollback);
+  CleanDisk(id, DiskCache::Any);
 }
 
 void Keeper::Drop(Line& line, absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger) {
@@ -403,7 +440,18 @@ bool Keeper::FreeUnused() {
   return true;
 }
 
-// Work ends early if its generation is withdrawn or the serving one is lost. Unless it is urgent it yields to
+std::vector<std::shared_ptr<const Resident>> Keeper::ServingTowers() const {
+  std::vector<std::shared_ptr<const Resident>> towers;
+  if (!node_.gateway()) return towers;
+  for (const Line& line : std::views::values(lines_)) {
+    for (const uint64_t id : {line.heard.ids.floor, line.heard.fence.canary.id}) {
+      if (auto tower = node_.serving.Find(id, 0)) towers.push_back(std::move(tower));
+    }
+  }
+  return towers;
+}
+
+// Work ends early if its generation is withdrawn or a serving one is lost. Unless it is urgent it yields to
 // serving, and also ends if it becomes urgent. A thread cannot get its priority back, hence a new one each
 // time.
 void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work) {
@@ -416,16 +464,17 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
   const auto threads = [&](size_t wanted) {
     return [&copy, wanted] { return std::min(wanted, copy.most_threads()); };
   };
-  const std::shared_ptr<const Resident> serving = node_.serving.Find(node_.serving.floor(), 0);
+  const std::vector<std::shared_ptr<const Resident>> towers = ServingTowers();
   const auto lost = [&] {
-    return serving && serving->key.id == node_.serving.floor() && !serving->Health().ok();
+    return absl::c_any_of(
+        towers, [&](const auto& one) { return node_.serving.Serves(one->key.id) && !one->Health().ok(); });
   };
   if (urgent()) {
     // Only once, since a rollback may be what ends a series of such losses.
     const bool yields = interrupted_ != copy.key().id;
-    AtOwnPriority(
-        {.threads = threads(CoreCount()), .cancelled = [&] { return withdrawn() || (yields && lost()); }},
-        work);
+    const auto cancelled = [&] { return withdrawn() || (yields && lost()); };
+    AtOwnPriority({.threads = threads(CoreCount()), .cancelled = cancelled},
+                  [&] { EndingStoreCallsOnce(cancelled, work); });
     if (lost()) interrupted_ = copy.key().id;
     return;
   }
@@ -436,8 +485,12 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
   };
   InTheBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled, .rest = rest}, [&] {
     stall_watch_.WatchThisThread();
-    work();
+    EndingStoreCallsOnce(cancelled, work);
   });
+}
+
+bool Keeper::HasHeardOfAll() const {
+  return std::ranges::all_of(std::views::values(lines_), [](const Line& line) { return line.heard.heard; });
 }
 
 bool Keeper::Unfinished() const {
@@ -446,11 +499,11 @@ bool Keeper::Unfinished() const {
   });
 }
 
-void Keeper::CleanDisk(uint64_t before, size_t served_kept) const {
+void Keeper::CleanDisk(uint64_t before, DiskCache::MayStay may_stay) const {
   std::vector<uint64_t> ids;
   for (const Line& line : std::views::values(lines_))
     std::ranges::unique_copy(std::views::keys(std::views::keys(line.copies)), std::back_inserter(ids));
-  means_.sources.cache.Clean(before, ids, served_kept);
+  means_.sources.cache.Clean(before, ids, may_stay);
 }
 
 }  // namespace genpin

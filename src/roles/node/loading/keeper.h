@@ -73,7 +73,7 @@ class Keeper {
   void GiveWayToFloor(Line& line);
   // These two return how long to pause, if they have done something or must wait.
   std::optional<Duration> Load(Line& line, uint64_t id, const std::stop_token& stop);
-  std::optional<Duration> Tidy(Line& line, const std::stop_token& stop);
+  std::optional<Duration> Tidy(const ModelName& model, Line& line, const std::stop_token& stop);
   // Takes a step with the first, and with as many more as make up for the walk that found them.
   void Advance(Line& line, const std::vector<LocalCopy*>& due, const std::stop_token& stop);
   ResidencyStep NextStep(Line& line);
@@ -83,8 +83,11 @@ class Keeper {
   bool FreeUnused();
   void RetryAll();
   void Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work);
+  // Until then, another model's files only seem to be unused.
+  bool HasHeardOfAll() const;
   bool Unfinished() const;
-  void CleanDisk(uint64_t before, size_t served_kept) const;
+  std::vector<std::shared_ptr<const Resident>> ServingTowers() const;
+  void CleanDisk(uint64_t before, DiskCache::MayStay may_stay) const;
 
   NodeContext& node_;
   DataDirectory& directory_;

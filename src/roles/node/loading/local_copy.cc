@@ -69,7 +69,9 @@ bool LocalCopy::ManifestHasArrived() const {
 
 void LocalCopy::Advance(const std::stop_token& stop) {
   const absl::Status outcome = Step(stop);
-  if (!outcome.ok() && !(absl::IsCancelled(outcome) && BackgroundCancelled())) Fail(outcome);
+  if (!outcome.ok() &&
+      !((absl::IsCancelled(outcome) || absl::IsUnavailable(outcome)) && BackgroundCancelled()))
+    Fail(outcome);
 }
 
 void LocalCopy::Postpone() {
@@ -228,13 +230,13 @@ void LocalCopy::Fail(const absl::Status& failure) {
   // drops the file and fetches it, and until then no peer should copy from here.
   const bool fetched = (state_ == State::FETCHED || state_ == State::LOADING) && !absl::IsDataLoss(failure);
   // On a full disk, the generation that is wanted now comes before a quick rollback.
-  if (!fetched && IsFullDisk(failure)) means_.clean_disk(UINT64_MAX, 0);
+  if (!fetched && IsFullDisk(failure)) means_.clean_disk();
 
   fetch_.reset();
   repairing_ = resident_ != nullptr;
   problem_ = failure.message();
   // A gateway refuses all requests until it has the serving generation.
-  const bool outage = absl::IsUnavailable(failure) || (!shard_ && fetched && node_.serving.IsFloor(key_.id));
+  const bool outage = absl::IsUnavailable(failure) || (!shard_ && fetched && node_.serving.Serves(key_.id));
   backoff_ = std::clamp(2 * backoff_, kFirstBackoff, outage ? kLongestBackoffInOutage : kLongestBackoff);
   retry_at_ = BootClock::now() + backoff_;
   Report(fetched ? State::FETCHED : State::PENDING);

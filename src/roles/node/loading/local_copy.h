@@ -27,7 +27,7 @@ class LocalCopy {
     uint64_t other_memory = 0;   // as in NodeOptions
     mutable MemoryGauge memory;  // a new one for each of the keeper's steps
     // Removes unused generations below `before` from the disk, but for `served_kept` that have served.
-    std::function<void(uint64_t before, size_t served_kept)> clean_disk;
+    std::function<void()> clean_disk;  // of all that is not in use
   };
   // What Advance would do, the most pressing first: other nodes wait for the first two.
   enum class Next : uint8_t { kReadStore, kVerify, kLoad, kCopy, kNothing };

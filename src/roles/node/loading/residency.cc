@@ -40,7 +40,10 @@ void RolloutIds::HearFloor(uint64_t id) {
 
 void RolloutIds::HearCanary(uint64_t id) {
   canary = std::max(canary, id);
-  if (canary > floor) staged = std::max(staged, canary);
+  if (canary <= floor) return;
+  staged = std::max(staged, canary);
+  // A canary is made only after that, of which the store does not tell.
+  acknowledged = std::max(acknowledged, floor);
 }
 
 void RolloutIds::HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged,

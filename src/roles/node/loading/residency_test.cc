@@ -31,6 +31,13 @@ TEST(Residency, AThirdGenerationWaitsForTheAcknowledgement) {
   EXPECT_EQ(Next(ids, {5, 6}), (ResidencyStep{kUnload, 5}));
 }
 
+TEST(Residency, ACanaryShowsThatTheFloorIsAcknowledged) {
+  RolloutIds ids{.floor = 5, .acknowledged = 5};
+  ids.HearFloor(6);
+  ids.HearCanary(7);
+  EXPECT_EQ(Next(ids, {5, 6}), (ResidencyStep{kUnload, 5}));
+}
+
 TEST(Residency, DropsASupersededGeneration) {
   EXPECT_EQ(Next({.floor = 5, .staged = 7, .acknowledged = 5}, {5, 6}), (ResidencyStep{kUnload, 6}));
 }

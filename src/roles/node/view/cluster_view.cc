@@ -316,7 +316,8 @@ void ClusterView::LearnLineup(const pb::Lineup& lineup) {
   lineup_ = std::make_shared<const pb::Lineup>(lineup);
   std::erase_if(lines_, [&](const auto& one) { return !CheckHasModel(lineup, one.first.text()).ok(); });
   for (const ModelName& model : OtherModels(lineup)) {
-    if (Line& line = lines_[model]; gateway_ && !line.permit) line.permit.emplace(PermitLife(*config_));
+    if (Line& line = lines_[model]; gateway_ && !line.permit)
+      line.permit.emplace(PermitLife(*config_), first().permit->expiry());
   }
   wakeups_.heartbeat.Notify();
   wakeups_.store_reader.Notify();

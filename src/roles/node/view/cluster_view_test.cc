@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "rollout/record/lineup.h"
+
 namespace genpin {
 namespace {
 
@@ -55,6 +57,23 @@ TEST_F(ClusterViewTest, PinsOnlyOnceTheStoreHasAnswered) {
   EXPECT_LE(view_.StoreDueIn(), 0s);
   ASSERT_TRUE(FromStore(5).ok());
   EXPECT_EQ(Pinned(), 5);
+}
+
+TEST_F(ClusterViewTest, EtcdAloneBeginsANewModelsPermitOnlyWithoutAGap) {
+  pb::Record record = NewRecord(config_);
+  const auto pins_new_model = [&](const std::string& name) {
+    EXPECT_TRUE(AddModel(*record.mutable_lineup(), name).ok());
+    record.mutable_lineup()->set_version(record.lineup().version() + 1);
+    EXPECT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/true).ok());
+    EXPECT_TRUE(FromStore(5).ok());
+    pb::Record own = NewRecord(config_);
+    *own.mutable_floor() = RefOf(Key(6));
+    const ModelName model = ModelName::Parse(name).value();
+    EXPECT_TRUE(view_.HearRecord(own, BootClock::now(), /*wrote=*/true, model).ok());
+    return serving_.PinFloor(model).ok();
+  };
+  EXPECT_FALSE(pins_new_model("heard-of-without-a-permit"));
+  EXPECT_TRUE(pins_new_model("heard-of-with-one"));
 }
 
 TEST_F(ClusterViewTest, ARankOutlastsItsPlan) {

@@ -18,7 +18,7 @@ bool Permit::Finish(const Renewal& renewal, Instant now) {
   Learn(read);
 
   // After a gap in the permit, etcd may have been wiped or restored unseen. Only the store can tell.
-  const bool counts = renewal.store || (renewal.etcd && Held(now));
+  const bool counts = renewal.store || (renewal.etcd && (Held(now) || now < unbroken_until_));
   if (!counts || applied_ < read.takedowns) return false;
   expiry_ = std::max(expiry_, renewal.began + life_);
   return true;

@@ -23,8 +23,10 @@ struct Renewal {
 //   after each reading: Finish its Renewal
 class Permit {
  public:
-  // `life` is T.
-  explicit Permit(Duration life) : life_(life) {}
+  // `life` is T. A model that is new to a gateway has no gap behind it, so etcd alone can begin its permit
+  // for as long as the one lasts under which the gateway heard of it: until `unbroken_until`.
+  explicit Permit(Duration life, Instant unbroken_until = Instant::min())
+      : life_(life), unbroken_until_(unbroken_until) {}
 
   Duration renew_interval() const { return life_ / 4; }
 
@@ -49,6 +51,7 @@ class Permit {
 
  private:
   Duration life_;
+  Instant unbroken_until_;
   Fence highest_;
   uint64_t applied_ = 0;
   Instant expiry_ = Instant::min();

@@ -1,6 +1,7 @@
 #include "roles/node/view/serving.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -53,10 +54,10 @@ void Serving::StopAwaitingCanary(const ModelName& model, uint64_t id) {
   unawaited_canaries_[model] = id;
 }
 
-bool Serving::IsFloor(uint64_t id) const {
+bool Serving::Serves(uint64_t id) const {
   const std::scoped_lock lock(mutex_);
-  return id == terms_.floor.id ||
-         std::ranges::any_of(terms_.others, [&](const auto& other) { return other.second.floor.id == id; });
+  const auto serves = [id](const ModelTerms& model) { return id == model.floor.id || id == model.canary.id; };
+  return serves(terms_) || std::ranges::any_of(std::views::values(terms_.others), serves);
 }
 
 uint64_t Serving::FloorBeside(uint64_t generation) const {
@@ -94,6 +95,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
   if (own.canary.id != 0) {
     pin.canary = FindLocked(own.canary.id, 0);
     if (pin.canary && pin.canary->key != own.canary) pin.canary = nullptr;
+    pin.canary_id = own.canary.id;
     pin.canary_percent = own.canary_percent;
     const auto unawaited = unawaited_canaries_.find(model);
     awaits_canary = pin.canary == nullptr && (pin.canary_percent > 0 || starting_) &&

@@ -60,7 +60,8 @@ class Serving {
   absl::StatusOr<Pin> PinFloor(const ModelName& model = {}) const;
   // As in Node.
   absl::StatusOr<std::shared_ptr<const pb::Lineup>> PinLineup() const;
-  bool IsFloor(uint64_t id) const;
+  // Whether it is some model's floor or canary.
+  bool Serves(uint64_t id) const;
   // As in Node.
   uint64_t FloorBeside(uint64_t generation) const;
   std::shared_ptr<const Resident> Find(uint64_t id, uint32_t shard) const;

@@ -13,20 +13,18 @@ using namespace std::chrono_literals;
 constexpr Duration kLeastInterval = 100ms;
 // A permit has about 3 s left when the store is asked, and a round is two requests.
 constexpr Duration kHedgeDelay = 400ms;
+// For the other models' fences. One that takes longer is read on beside the next round.
+constexpr Duration kPatienceWithOthers = 1s;
 constexpr Duration kGatewayRetry = 500ms;
 constexpr Duration kReplicaRetry = 5s;
 
 }  // namespace
 
-absl::Status ReadOtherFences(const StoreLayout& catalog, const pb::ClusterConfig& config, ClusterView& view) {
-  absl::Status status;
-  for (const ModelName& model : view.Models()) {
-    if (model.is_default()) continue;
-    const Instant began = view.Now();
-    const absl::StatusOr<Fence> fence = StoreLayout(catalog.store(), model).ReadFence();
-    status.Update(fence.ok() ? view.HearStore(config, *fence, began, model) : fence.status());
-  }
-  return status;
+absl::Status ReadFenceOf(const ModelName& model, Store& store, const pb::ClusterConfig& config,
+                         ClusterView& view) {
+  const Instant began = view.Now();
+  ASSIGN_OR_RETURN(const Fence fence, StoreLayout(store, model).ReadFence());
+  return view.HearStore(config, fence, began, model);
 }
 
 StoreReader::StoreReader(NodeContext& node)
@@ -78,15 +76,34 @@ absl::Status StoreReader::ReadFence() {
   }
   // A gateway that has been away must not answer before it knows who has come meanwhile.
   if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
+  const Instant others_due = BootClock::now() + kPatienceWithOthers;
+  BeginOtherFences(*config);
   // Nor before it knows the other models. But one that is answering renews its permit first.
-  const bool hurried = node_.serving.permit_held();
-  absl::Status others = hurried ? absl::OkStatus() : ReadOtherFences(catalog_, *config, node_.view);
+  absl::Status others = node_.serving.permit_held() ? absl::OkStatus() : AwaitOtherFences(others_due);
   // If this names a newer takedown list, it earns its permit once that is applied.
   RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began));
-  if (hurried) others = ReadOtherFences(catalog_, *config, node_.view);
+  others.Update(AwaitOtherFences(others_due));
   others.Update(lineup.status());
   RETURN_IF_ERROR(Annotate(others, "cannot read the models from the store"));
   return Annotate(roster_outcome_, "cannot read the replicas' addresses from the store");
+}
+
+void StoreReader::BeginOtherFences(const pb::ClusterConfig& config) {
+  for (const ModelName& model : node_.view.Models()) {
+    if (model.is_default() || fence_readings_.contains(model)) continue;
+    fence_readings_[model] = std::async(std::launch::async | std::launch::deferred,
+                                        [=, this] { return ReadFenceOf(model, store_, config, node_.view); });
+  }
+}
+
+absl::Status StoreReader::AwaitOtherFences(Instant until) {
+  absl::Status status;
+  for (auto& [model, reading] : fence_readings_) {
+    if (reading.wait_for(until - BootClock::now()) != std::future_status::timeout)
+      status.Update(reading.get());
+  }
+  std::erase_if(fence_readings_, [](const auto& one) { return !one.second.valid(); });
+  return status;
 }
 
 absl::Status StoreReader::ReadRoster() {

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <future>
+#include <map>
 #include <thread>
 
 #include "io/store/hedged_store.h"
@@ -13,8 +14,9 @@
 
 namespace genpin {
 
-// Tells `view` the store's fences of the models beside `default`.
-absl::Status ReadOtherFences(const StoreLayout& catalog, const pb::ClusterConfig& config, ClusterView& view);
+// Tells `view` the store's fence of a model beside `default`.
+absl::Status ReadFenceOf(const ModelName& model, Store& store, const pb::ClusterConfig& config,
+                         ClusterView& view);
 
 class StoreReader {
  public:
@@ -26,6 +28,9 @@ class StoreReader {
  private:
   void Run(const std::stop_token& stop);
   absl::Status ReadFence();
+  void BeginOtherFences(const pb::ClusterConfig& config);
+  // The outcome of those readings that end by then.
+  absl::Status AwaitOtherFences(Instant until);
   absl::Status ReadRoster();
 
   NodeContext& node_;
@@ -35,6 +40,7 @@ class StoreReader {
   RosterReader rosters_{catalog_};
   std::future<absl::Status> roster_reading_;
   absl::Status roster_outcome_;
+  std::map<ModelName, std::future<absl::Status>> fence_readings_;
   TakedownFollower takedowns_{node_, catalog_};
   std::jthread thread_;
 };

@@ -1,0 +1,13 @@
+# B2092: a silent store in a rollout kept a gateway from replacing its tower
+
+**Found by** a model testing the store and etcd.
+
+**How it showed.** The serving tower's processes were killed, and requests were refused for 40 s.
+
+**Cause.** The loading thread noticed a cancellation only when bytes arrived. From reading, only the loss of the floor of `default` cancelled its work at all.
+
+**Fix.** Cancelled work now ends its calls to the store, and the loss of any model's serving or canary tower cancels it.
+
+**Test.** `test_a_silent_store_in_a_rollout_does_not_delay_a_new_tower`.
+
+**Cost.** A thread that looks five times a second while a node loads.
