@@ -31,7 +31,10 @@ class World : public Environment {
   Instant Now() override { return now_; }
   void Sleep(Duration duration) override {
     now_ += duration;
-    writer_.Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }).IgnoreError();
+    const auto admit = [&](const pb::ItemChange& change) {
+      return change.trim() > 0 && checks_trims ? CheckTrim(change, [&] { return kept; }) : absl::OkStatus();
+    };
+    writer_.Step(0, admit).IgnoreError();
   }
   uint64_t Random() override { return ++draws_; }
 
@@ -83,15 +86,16 @@ class World : public Environment {
     return ListMissing(log_, Head(), kept, {}, run, from_run);
   }
   ItemGap Gap(const KeptGeneration& from, const KeptGeneration& next) const { return {log_, from, next}; }
-  void Trim(ItemTrimmer::ReadKept read) {
-    CHECK_OK(ItemTrimmer(etcd_, log_.catalog(), *this, {}).Sweep(read));
+  absl::Status Trim(ItemTrimmer::ReadKept read) {
+    return ItemTrimmer(etcd_, log_.catalog(), *this, {}).Sweep(read);
   }
   void Trim() {
-    Trim([&] { return kept; });
+    CHECK_OK(Trim([&] { return kept; }));
   }
 
   HookedStore store{absl::UnixEpoch};
   std::vector<KeptGeneration> kept;
+  bool checks_trims = true;
 
  private:
   struct Addition {
@@ -195,7 +199,8 @@ TEST_F(ItemGapTest, TheGapOfARollbackOutlastsTrimming) {
   kept = {Export("a", kServing, 0), Export("b", kRollbackTarget, Add("b", {1}), {1})};
   Trim();
   EXPECT_THAT(Missing("a", "b").value(), ElementsAre(1));
-  Trim([&] { return std::vector{kept[1]}; });  // as 0.6.0 did
+  checks_trims = false;
+  CHECK_OK(Trim([&] { return std::vector{kept[1]}; }));  // as 0.6.0 did
   EXPECT_THAT(Missing("a", "b").status().message(), HasSubstr("trimmed"));
 }
 
@@ -216,8 +221,16 @@ TEST_F(ItemGapTest, ACopyInAnotherModelDoesNotBringBackWhatARefreshDropped) {
 
 TEST_F(ItemGapTest, AGenerationThatIsStagedDuringASweepKeepsItsAdditions) {
   Add("b", {1});
-  Trim([&] { return std::exchange(kept, {Export("b", kStaged, 0)}); });
+  CHECK_OK(Trim([&] { return std::exchange(kept, {Export("b", kStaged, 0)}); }));
   EXPECT_EQ(store.List(ItemLog::kSegments)->size(), 1);
+}
+
+TEST_F(ItemGapTest, ATrimThatWasHeldUpIsRefusedIfItsRunServesAgain) {
+  Add("b", {1});
+  const KeptGeneration again = Export("b", kServing, 0);
+  store.before_create = [&](std::string_view) { kept = {again}; };
+  EXPECT_THAT(Trim([&] { return kept; }).message(), HasSubstr("in use again"));
+  EXPECT_EQ(StreamOf(Head(), "b").trimmed(), 0);
 }
 
 TEST_F(ItemGapTest, ADamagedIdOfTheCatalogFillsNoGap) {

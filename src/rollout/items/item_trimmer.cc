@@ -32,6 +32,13 @@ bool IsTrimmedBeyond(const pb::ItemLogHead& head, uint64_t position) {
 
 }  // namespace
 
+absl::Status CheckTrim(const pb::ItemChange& trim, ItemTrimmer::ReadKept read_kept) {
+  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, read_kept());
+  if (UnusedThrough(trim.training_run(), trim.trim(), kept) == trim.trim()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("the additions to training run \"", trim.training_run(), "\" are in use again"));
+}
+
 absl::Status ItemTrimmer::Sweep(ReadKept read_kept) {
   Store& store = log_.catalog().store();
   ASSIGN_OR_RETURN(pb::ItemLogHead head, log_.ReadHead(etcd_));

@@ -47,4 +47,7 @@ class ItemTrimmer {
   std::deque<Look> looks_;                        // of which only the first may be older than the grace
 };
 
+// For the leader, as it takes a trim. That may have been held up while a generation of its run was staged.
+absl::Status CheckTrim(const pb::ItemChange& trim, ItemTrimmer::ReadKept read_kept);
+
 }  // namespace genpin

@@ -38,7 +38,10 @@ class EntryComposer final : public LogComposer {
     if (!change.ParseFromString(bytes)) return absl::InvalidArgumentError("the change is malformed");
     RETURN_IF_ERROR(CheckFormat("the change", change.format(), kItemLogFormat));
     if (change.has_repairs() || !change.lost().empty()) return Repair(change);
-    if (change.trim() > 0) return Trim(change);
+    if (change.trim() > 0) {
+      RETURN_IF_ERROR(admit_(change));
+      return Trim(change);
+    }
     const pb::ItemStream* const known = Find(change.training_run());
     if (change.training_run().empty() != (change.dim() == 0) || (known && known->dim() != change.dim()))
       return absl::InvalidArgumentError("the change's vectors have the wrong size");

@@ -108,6 +108,8 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
       return writer.Step(
           NewestStaged(*state),
           [&](const pb::ItemChange& change) {
+            if (change.trim() > 0)
+              return CheckTrim(change, [&] { return ReadKeptGenerations(etcd_, catalog_.store()); });
             return upgraded.ok() ? room.Take(*state, writer.head(), change) : upgraded;
           },
           RelaysIn(*state));
