@@ -62,3 +62,13 @@ def test_a_change_reaches_every_generations_spelling(start_cluster, exports, tmp
     with Writer.local(cluster.directory) as writer:
         writer.set_attributes([other], {"AgeRating": [18]})
     assert passing(cluster, "age_rating", 18) == {one, other}
+
+
+def test_a_change_holds_under_a_spelling_that_is_published_later(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(having(exports[0], tmp_path / "old-schema", AgeRating=0))
+    video = int(np.load(exports[0].ids)[0])
+    with Writer.local(cluster.directory) as writer:
+        writer.set_attributes([video], {"AgeRating": [18]})
+    cluster.publish(having(exports[0], tmp_path / "new-schema", age_rating=0))
+    assert passing(cluster, "age_rating", 18) == {video}

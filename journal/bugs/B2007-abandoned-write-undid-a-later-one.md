@@ -10,6 +10,7 @@ A late `AddItems` could likewise bring back an id that a refresh had dropped.
 **Fix.** Each batch names a position that the log had while its caller still waited. The leader refuses it if the stream has touched the same id and attribute since, or may have.
 The controller reads the position and then sends the caller an HTTP/2 ping. A caller that has given up sent its reset first, so the call is gone before the echo comes.
 That protects every caller, however late its bytes arrive. An overtaken call starts again by itself. A proxy answers pings in the caller's place, so a request may also bring its own position, as the Python writer's do.
+A model testing this fix found that a distant job which set 4,000 values was overtaken for ever by single writes. Those now yield to the largest overtaken change, for a few seconds at most.
 
 | Option, not built | Why not |
 |---|---|

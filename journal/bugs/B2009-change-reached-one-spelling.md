@@ -8,7 +8,8 @@
 
 **Fix.** A column is matched in each generation, and logged under every spelling found; see [B2008](B2008-another-generation-typed-a-write.md).
 A retired spelling can name another attribute of the serving generation. Such a spelling is left out, with a warning.
+A model testing this fix showed the other order: a spelling that is published after the change. So replicas match spellings too, as they read the log. Those of 0.6.0 do not, and still need each one logged.
 
-**Tests.** `test_a_change_reaches_every_generations_spelling` and `write_schema_test.cc`.
+**Tests.** `tests/test_attribute_types.py` and `write_schema_test.cc`.
 
 **Cost.** The log holds a column once for each spelling.

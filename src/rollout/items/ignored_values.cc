@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
+#include "search/filter/spelling.h"
 #include "search/format/attribute_sections.h"
 
 namespace genpin {
@@ -53,7 +54,7 @@ class Comparison {
       if (source == Source::kOldChange && item.origin == Source::kCatalog) continue;
       if (!is_change) item.origin = source;
       for (int number = 0; number < given_.schema.size(); ++number) {
-        if (is_change && !FindAttribute(attributes.schema, given_.schema[number].name())) continue;
+        if (is_change && !FindColumn(attributes.schema, given_.schema, number)) continue;
         item.differs[number] =
             !std::ranges::is_permutation(met.columns[number][row], given_.columns[number][item.row]);
       }

@@ -3,6 +3,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "rollout/items/batch_columns.h"
+#include "search/filter/spelling.h"
 #include "search/filter/unreadable.h"
 
 namespace genpin {
@@ -12,14 +13,13 @@ absl::Status LostValues::Read(const pb::ItemStream& stream, uint64_t& read) {
     for (const pb::ItemBatch& batch : segment.batches()) {
       if (PositionOf(segment, batch) <= read) continue;
       ASSIGN_OR_RETURN(const Attributes given, ColumnsOf(batch));
-      const Attributes kept = given.Under(index_.attributes(), batch.ids_size());
-      for (const pb::Attribute& attribute : given.schema) {
-        const std::optional<uint32_t> own = FindAttribute(index_.attributes(), attribute.name());
-        for (int row = 0; own && row < batch.ids_size(); ++row) {
-          if (IsUnreadable(kept.columns[*own][row])) {
-            lost_[*own].insert(batch.ids(row));
+      for (int number = 0; number < index_.attributes_size(); ++number) {
+        const std::optional<Column> kept = ColumnFor(given, index_.attributes(), number);
+        for (int row = 0; kept && row < batch.ids_size(); ++row) {
+          if (IsUnreadable((*kept)[row])) {
+            lost_[number].insert(batch.ids(row));
           } else if (stream.training_run().empty()) {  // A repeated addition mends nothing.
-            lost_[*own].erase(batch.ids(row));
+            lost_[number].erase(batch.ids(row));
           }
         }
       }

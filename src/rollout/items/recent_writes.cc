@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "absl/hash/hash.h"
 #include "rollout/items/item_client.h"
 
 namespace genpin {
@@ -19,6 +20,8 @@ std::vector<std::string> AttributesIn(const pb::ItemBatch& batch) {
   for (const pb::ItemColumn& column : batch.columns()) names.push_back(column.attribute().name());
   return names;
 }
+
+size_t DigestOf(const pb::ItemBatch& batch) { return absl::HashOf(batch.SerializeAsString()); }
 
 }  // namespace
 
@@ -68,8 +71,15 @@ bool RecentWrites::Overtakes(const SegmentName& last, uint64_t seen, const pb::I
   return false;
 }
 
+void RecentWrites::Await(const pb::ItemBatch& batch) {
+  if (batch.ids_size() <= awaited_.ids) return;
+  std::vector<int64_t> ids(batch.ids().begin(), batch.ids().end());
+  std::ranges::sort(ids);
+  awaited_ = {DigestOf(batch), batch.ids_size(), {{AttributesIn(batch), std::move(ids)}}};
+}
+
 absl::Status RecentWrites::Check(const pb::ItemStream& stream, const pb::ItemSegment& next,
-                                 const pb::ItemChange& change) const {
+                                 const pb::ItemChange& change) {
   if (change.seen().empty()) return absl::OkStatus();
   if (change.seen_size() != change.batches_size())
     return absl::InvalidArgumentError("the change has the wrong number of positions");
@@ -77,10 +87,23 @@ absl::Status RecentWrites::Check(const pb::ItemStream& stream, const pb::ItemSeg
   const Touched in_entry = change.training_run().empty() ? TouchedBy(next) : Touched();
   const SegmentName last = LastSegmentOf(stream);
   pb::ItemRefusal refusal;
+  if (awaited_.yields >= most_yields_) awaited_ = {};
+  const bool is_awaited = std::ranges::any_of(change.batches(), [&](const pb::ItemBatch& batch) {
+    return batch.ids_size() == awaited_.ids && DigestOf(batch) == awaited_.digest;
+  });
+  bool yields = false;
   for (int number = 0; const pb::ItemBatch& batch : change.batches()) {
-    if (Overlaps(in_entry, batch) || Overtakes(last, change.seen(number), batch)) refusal.add_batches(number);
+    if (Overlaps(in_entry, batch) || Overtakes(last, change.seen(number), batch)) {
+      refusal.add_batches(number);
+      if (change.training_run().empty()) Await(batch);
+    } else if (!is_awaited && awaited_.yields < most_yields_ && Overlaps(awaited_.touched, batch)) {
+      refusal.add_batches(number);
+      yields = true;
+    }
     ++number;
   }
+  awaited_.yields += yields ? 1 : 0;
+  if (refusal.batches().empty() && is_awaited) awaited_ = {};
   if (refusal.batches().empty()) return absl::OkStatus();
   refusal.set_overtaken(true);
   refusal.set_reason("another write may have touched these items since this attempt began; make a new one");

@@ -15,7 +15,7 @@ using Cell = std::pair<int64_t, std::string>;
 // Random changes, of which some were delayed for many entries. `exact` leaves out new leaders and lost races.
 void Simulate(uint64_t seed, size_t most_ids, bool exact) {
   std::mt19937_64 random(seed);
-  RecentWrites leader(most_ids);
+  RecentWrites leader(most_ids, /*most_yields=*/0);
   pb::ItemStream stream;
   std::map<Cell, uint64_t> written;
   for (uint64_t position = 1; position <= 200;) {
@@ -58,6 +58,29 @@ TEST(RecentWrites, RefusesJustTheBatchesThatWereOvertaken) {
 
 TEST(RecentWrites, LetsNoneOfThoseInWhateverItHasMissedOrForgotten) {
   for (uint64_t seed = 0; seed < 20; ++seed) Simulate(seed, seed, /*exact=*/false);
+}
+
+TEST(RecentWrites, OthersYieldToAnOvertakenChangeButNotForEver) {
+  const auto change_of = [](const std::vector<int64_t>& ids, uint64_t seen) {
+    pb::ItemChange change;
+    change.add_seen(seen);
+    change.add_batches()->mutable_ids()->Assign(ids.begin(), ids.end());
+    change.mutable_batches(0)->add_columns()->mutable_attribute()->set_name("views");
+    return change;
+  };
+  pb::ItemStream stream;
+  stream.add_recent(SegmentName::After({}, 1, Sha256Of("")).ToString());
+  for (const bool comes_again : {true, false}) {
+    RecentWrites leader(1000, /*most_yields=*/2);
+    const auto takes = [&](const std::vector<int64_t>& ids, uint64_t seen) {
+      return leader.Check(stream, {}, change_of(ids, seen)).ok();
+    };
+    EXPECT_FALSE(takes({1, 2, 3}, 0));
+    EXPECT_FALSE(takes({2}, 1));
+    EXPECT_TRUE(takes({4}, 1));
+    EXPECT_TRUE(comes_again ? takes({1, 2, 3}, 1) : !takes({2}, 1));
+    EXPECT_TRUE(takes({2}, 1));
+  }
 }
 
 }  // namespace

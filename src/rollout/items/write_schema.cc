@@ -164,12 +164,12 @@ absl::Status WriteSchema::CheckValues(const Attributes& given, const pb::Attribu
       is_held |= Decides(*generation) || !is_served;
       continue;
     }
+    if (!Reaches(*generation)) continue;
     const std::string words =
         absl::StrFormat("the attribute \"%s\" is %s in generation %d, which cannot hold the value of item %d",
                         own->name(), TypeName(*own), generation->id, ids[*lost]);
     if (refusal.empty()) refusal = words;
-    if (Reaches(*generation))
-      warnings.push_back(words + ", so requests that use it there do not get that item");
+    warnings.push_back(words + ", so requests that use it there do not get that item");
   }
   if (!is_held && !refusal.empty()) return absl::InvalidArgumentError(refusal);
   if (!is_served && run_.empty())

@@ -90,6 +90,23 @@ TEST(WriteSchema, AChangeReachesEverySpelling) {
   }
 }
 
+TEST(WriteSchema, AWriteReachesASpellingThatIsPublishedLater) {
+  const Attributes logged = One(Named("age_rating", Type::INT64), 18);
+  const auto served = [&](const std::vector<pb::Attribute>& schema) {
+    return logged.Under(Schema(schema.begin(), schema.end()), 1).columns[0][0].size();
+  };
+  EXPECT_EQ(served({Named("AgeRating", Type::INT64)}), 1);
+  EXPECT_EQ(served({Named("AgeRating", Type::INT64), Named("age_rating", Type::INT64)}), 0);
+}
+
+TEST(WriteSchema, AnotherRunsTypeRefusesNoAddition) {
+  std::vector kept = {With(Role::kServing, {}), With(Role::kServing, {Named("hashtag", Type::STRING)})};
+  kept[1].index.set_training_run("other");
+  std::vector<std::string> warnings;
+  EXPECT_TRUE(
+      WriteSchema(kept, "run").Resolve(One(Named("hashtag", Type::INT64), 2027), kIds, warnings).ok());
+}
+
 TEST(WriteSchema, AnotherModelsFloatsRoundNoInteger) {
   const KeptGeneration floats = With(Role::kServing, {Named("creator", Type::FLOAT)});
   const KeptGeneration integers = With(Role::kServing, {Named("creator", Type::INT64)});

@@ -15,6 +15,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "hwy/contrib/sort/vqsort.h"
+#include "search/filter/spelling.h"
 #include "search/filter/unreadable.h"
 
 namespace genpin {
@@ -173,7 +174,7 @@ Attributes Attributes::Copied() const {
 Attributes Attributes::Under(const Schema& other, size_t size) const {
   Attributes under{.schema = other};
   for (const pb::Attribute& attribute : other) {
-    const std::optional<uint32_t> own = FindAttribute(schema, attribute.name());
+    const std::optional<uint32_t> own = FindColumn(schema, other, under.columns.size());
     under.columns.push_back(own ? ConvertedColumn(columns[*own], schema[static_cast<int>(*own)], attribute)
                                 : SelectFrom({}, std::vector(size, kNoItem)));
   }

@@ -20,4 +20,23 @@ const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column
   return similar.size() == 1 ? similar[0] : nullptr;
 }
 
+std::optional<uint32_t> FindColumn(const Schema& columns, const Schema& schema, size_t attribute) {
+  const pb::Attribute& own = schema[static_cast<int>(attribute)];
+  if (const std::optional<uint32_t> exact = FindAttribute(columns, own.name())) return exact;
+  const std::string plain = PlainName(own.name());
+  for (uint32_t number = 0; const pb::Attribute& column : columns) {
+    if (PlainName(column.name()) == plain && KnownAttribute(schema, column.name()) == &own) return number;
+    ++number;
+  }
+  return std::nullopt;
+}
+
+std::optional<Column> ColumnFor(const Attributes& write, const Schema& schema, size_t attribute) {
+  const std::optional<uint32_t> number = FindColumn(write.schema, schema, attribute);
+  if (!number) return std::nullopt;
+  Schema one;
+  (*one.Add() = schema[static_cast<int>(attribute)]).set_name(write.schema[static_cast<int>(*number)].name());
+  return write.Under(one, write.columns[*number].size()).columns[0];
+}
+
 }  // namespace genpin

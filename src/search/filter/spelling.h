@@ -15,4 +15,10 @@ std::string PlainName(std::string_view name);
 // AGE_RATING does. Null if there is none.
 const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column);
 
+// The one of a write's `columns` that is for that attribute of `schema`: that of its name, or else the first
+// whose KnownAttribute it is.
+std::optional<uint32_t> FindColumn(const Schema& columns, const Schema& schema, size_t attribute);
+// That column with the attribute's type, as in Attributes::Under.
+std::optional<Column> ColumnFor(const Attributes& write, const Schema& schema, size_t attribute);
+
 }  // namespace genpin

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "search/filter/spelling.h"
 #include "search/fresh/prices.h"
 
 namespace genpin {
@@ -15,9 +16,9 @@ void AttributeChanges::Put(size_t attribute, int64_t id, Change change) {
 
 void AttributeChanges::Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes) {
   for (size_t number = 0; number < changed_.size(); ++number) {
-    const auto own = schema_.begin() + static_cast<int>(number);
-    if (!FindAttribute(changes.schema, own->name())) continue;
-    const Column column = changes.Under(Schema(own, own + 1), ids.size()).columns[0];
+    const std::optional<Column> found = ColumnFor(changes, schema_, number);
+    if (!found) continue;
+    const Column& column = *found;
     for (size_t item = 0; item < ids.size(); ++item) {
       Put(number, ids[item], {position, {column[item].begin(), column[item].end()}});
     }

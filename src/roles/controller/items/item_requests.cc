@@ -89,9 +89,10 @@ v1::ItemLogState StateOf(const std::vector<KeptGeneration>& kept) {
     run.set_serving(run.serving() || one.role == KeptGeneration::Role::kServing);
     run.set_staged(run.staged() || one.role == KeptGeneration::Role::kStaged);
     if (run.dim() != 0) continue;
-    run.set_dim(one.index.dim());
-    run.set_checkpoint(one.index.seal().checkpoint());
-    *run.mutable_steps() = one.index.seal().steps();
+    const pb::IndexDescription& index = WriteSchema(kept, run.name()).foremost().index;
+    run.set_dim(index.dim());
+    run.set_checkpoint(index.seal().checkpoint());
+    *run.mutable_steps() = index.seal().steps();
   }
   return state;
 }

@@ -12,6 +12,7 @@
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
 #include "rollout/items/segment_chain.h"
+#include "search/filter/spelling.h"
 #include "search/fresh/prices.h"
 
 namespace genpin {
@@ -256,13 +257,10 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListAllChanges(const pb::I
 }
 
 void AddedShards::Park(std::span<const int64_t> ids, const Attributes& changes) {
-  for (const pb::Attribute& attribute : changes.schema) {
-    const std::optional<uint32_t> number = FindAttribute(index().attributes(), attribute.name());
-    if (!number) continue;
-    const auto own = index().attributes().begin() + *number;
-    const Column column = changes.Under(Schema(own, own + 1), ids.size()).columns[0];
-    for (size_t row = 0; row < ids.size(); ++row) {
-      if (MayBeAdded(ids[row])) parked_.Note(ids[row], *number, column[row]);
+  for (int number = 0; number < index().attributes_size(); ++number) {
+    const std::optional<Column> column = ColumnFor(changes, index().attributes(), number);
+    for (size_t row = 0; column && row < ids.size(); ++row) {
+      if (MayBeAdded(ids[row])) parked_.Note(ids[row], number, (*column)[row]);
     }
   }
 }
