@@ -192,7 +192,7 @@ absl::Status LocalCopy::CheckMemory() {
 absl::Status LocalCopy::Reserve(uint64_t held, uint64_t total) {
   // The shard itself has yet to be loaded. Confirmed items of a serving generation come before room for
   // requests.
-  const uint64_t limit = means_.memory_limit - load_bytes_ + (node_.serving.IsFloor(key_.id) ? kHeadroom : 0);
+  const uint64_t limit = means_.memory_limit - load_bytes_ + (node_.serving.Serves(key_.id) ? kHeadroom : 0);
   const absl::Status status =
       means_.memory.Take(total - held, limit, node_.options.free_idle_memory).status();
   short_of_memory_ = absl::IsResourceExhausted(status);
