@@ -13,6 +13,7 @@ from arms import (
     wait_for_generations,
 )
 
+from harness import faults
 from harness.cable import Cable
 from harness.program import wait_until
 
