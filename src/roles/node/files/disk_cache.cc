@@ -152,6 +152,11 @@ absl::Status DiskCache::Hold(uint64_t generation, const std::string& digest) con
   return Link(generation, Path(kHeld) / digest, digest).status();
 }
 
+void DiskCache::Release(uint64_t generation, const pb::FileRef& shard) const {
+  Remove(DirectoryOf(generation) / kHeld / shard.sha256());
+  Remove(DirectoryOf(generation) / "index" / shard.name());
+}
+
 void DiskCache::MarkServed(uint64_t generation, std::string_view model) const {
   // Without the mark, a rollback only takes longer.
   const absl::StatusOr<File> mark = File::Open(DirectoryOf(generation) / kServedMark, O_WRONLY | O_CREAT);

@@ -78,6 +78,8 @@ class DiskCache {
   absl::StatusOr<Path> Link(uint64_t generation, const Path& name, const std::string& digest) const;
   // Makes a cached file belong to the generation, without a name.
   absl::Status Hold(uint64_t generation, const std::string& digest) const;
+  // Undoes that for a shard, whole or partial, so that the next Clean may remove it.
+  void Release(uint64_t generation, const pb::FileRef& shard) const;
   // `model` is empty for `default`.
   void MarkServed(uint64_t generation, std::string_view model = "") const;
 

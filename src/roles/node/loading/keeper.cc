@@ -14,6 +14,7 @@
 #include "io/store/deadline.h"
 #include "roles/node/loading/allocator.h"
 #include "roles/node/loading/memory.h"
+#include "rollout/manifest/manifest.h"
 
 namespace genpin {
 namespace {
@@ -74,7 +75,11 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
       directory_(directory),
       means_{.sources = std::move(sources),
              .loader = std::move(loader),
-             .clean_disk = [this] { CleanDisk(UINT64_MAX, DiskCache::None); }},
+             .clean_disk =
+                 [this] {
+                   ReleaseMovedShards();
+                   CleanDisk(UINT64_MAX, DiskCache::None);
+                 }},
       first_memory_(AnonymousMemory()),
       stall_watch_(kLongestStandstill,
                    [this](bool stalled) {
@@ -167,6 +172,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   // One at a time, in the same order on every node. Else two might each get half of the memory for one.
   bool taken = false;
   for (const auto& [turn, line] : staged) {
+    if (GiveWayToEarlierTurn(*staged.begin()->second, *line)) return 0s;
     if (taken) {
       for (LocalCopy& copy : std::views::values(line->CopiesOf(turn.second))) copy.Postpone();
       continue;
@@ -257,6 +263,21 @@ void Keeper::GiveWayToFloor(Line& line) {
     LOG(INFO) << "generation " << staged << " is unloaded, to make room for generation " << id;
     Drop(one, [&](const Copies::value_type& entry) { return entry.first.first == staged; }, 0s);
   }
+}
+
+bool Keeper::GiveWayToEarlierTurn(Line& first, Line& later) {
+  const uint64_t waiting = first.heard.ids.staged;
+  const uint64_t id = later.heard.ids.staged;
+  if (id == waiting || later.gave_way_to_staged == waiting ||
+      std::ranges::none_of(std::views::values(first.CopiesOf(waiting)), &LocalCopy::short_of_memory))
+    return false;
+  const auto copies = std::views::values(later.CopiesOf(id));
+  const auto resident = [](const LocalCopy& copy) { return copy.resident() != nullptr; };
+  if (std::ranges::all_of(copies, resident) || std::ranges::none_of(copies, resident)) return false;
+  later.gave_way_to_staged = waiting;
+  LOG(INFO) << "generation " << id << " is unloaded, to make room for generation " << waiting;
+  Drop(later, [&](const Copies::value_type& entry) { return entry.first.first == id; }, 0s);
+  return true;
 }
 
 void Keeper::DropLost() {
@@ -497,6 +518,20 @@ bool Keeper::Unfinished() const {
   return std::ranges::any_of(std::views::values(lines_), [](const Line& line) {
     return std::ranges::any_of(std::views::values(line.copies), &LocalCopy::unfinished);
   });
+}
+
+void Keeper::ReleaseMovedShards() const {
+  const DiskCache& cache = means_.sources.cache;
+  for (const Line& line : std::views::values(lines_)) {
+    for (const uint64_t id : {line.heard.ids.floor, line.heard.ids.staged}) {
+      const GenerationKey key = line.heard.Wanted(id);
+      const absl::StatusOr<pb::Manifest> manifest =
+          ParseManifest(cache.ReadIntact(key.manifest).value_or(""), key.manifest);
+      for (int shard = 0; manifest.ok() && shard < manifest->index().shards_size(); ++shard) {
+        if (!line.heard.Holds(key, shard)) cache.Release(id, manifest->index().shards(shard));
+      }
+    }
+  }
 }
 
 void Keeper::CleanDisk(uint64_t before, DiskCache::MayStay may_stay) const {

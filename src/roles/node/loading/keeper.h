@@ -61,6 +61,7 @@ class Keeper {
     std::set<uint64_t> room_made_for;
     uint64_t forgotten = 0;  // the disk has no generation up to this one
     GaveWay gave_way;
+    uint64_t gave_way_to_staged = 0;  // only once, since that one may never fit
   };
 
   // Does one thing, and returns how long there is nothing more to do.
@@ -71,6 +72,8 @@ class Keeper {
   void Follow(const ModelName& model, Line& line);
   // A node that lacks memory for a floor unloads what is staged, of any model.
   void GiveWayToFloor(Line& line);
+  // If `first` lacks memory for its staged generation, `later` lets go of its own, unless that is whole.
+  bool GiveWayToEarlierTurn(Line& first, Line& later);
   // These two return how long to pause, if they have done something or must wait.
   std::optional<Duration> Load(Line& line, uint64_t id, const std::stop_token& stop);
   std::optional<Duration> Tidy(const ModelName& model, Line& line, const std::stop_token& stop);
@@ -87,6 +90,8 @@ class Keeper {
   bool HasHeardOfAll() const;
   bool Unfinished() const;
   std::vector<std::shared_ptr<const Resident>> ServingTowers() const;
+  // Until the disk is full, it keeps the shards that have moved away, since they may come back.
+  void ReleaseMovedShards() const;
   void CleanDisk(uint64_t before, DiskCache::MayStay may_stay) const;
 
   NodeContext& node_;

@@ -199,6 +199,45 @@ TEST_F(KeeperTest, ANodeAsksOnlyForTheStagedGenerationWhoseTurnItIs) {
   EXPECT_TRUE(asks_for({3}));
 }
 
+TEST_F(KeeperTest, APartlyLoadedGenerationMakesWayForAnEarlierTurn) {
+  before_load_ = [](const LocalGeneration& files) {
+    return files.key.id == 3 && files.shard == 1 ? absl::UnavailableError("slow") : absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kReplica, 2);
+  record_.mutable_lineup()->set_version(1);
+  record_.mutable_lineup()->add_models("wide");
+  pb::Record other = record_;
+  *record_.mutable_floor() = Make(1, {.peak = 1});
+  *record_.mutable_staged() = Make(3, {.peak = 3});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(3); }));
+  *other.mutable_staged() = Make(2, {.peak = 3});
+  ASSERT_EQ(node_->view.HearRecord(other, BootClock::now(), false, ModelName::Parse("wide").value()),
+            absl::OkStatus());
+  EXPECT_TRUE(Eventually([&] { return Has(2, 0) && Has(2, 1); }));
+}
+
+TEST_F(KeeperTest, AFullDiskLetsGoOfTheShardsThatHaveMoved) {
+  // Only a failure that has the files fetched again counts as the disk's.
+  before_load_ = [](const LocalGeneration& files) {
+    return files.key.id == 2 ? absl::DataLossError(std::strerror(ENOSPC)) : absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kReplica, 2);
+  *record_.mutable_floor() = Make(1, {});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(1, 0) && Has(1, 1); }));
+  plan_.mutable_assignment()->mutable_layouts(0)->mutable_shards()->RemoveLast();
+  node_->view.HearPlan(plan_);
+  ASSERT_TRUE(Eventually([&] { return !Has(1, 1); }));
+  *record_.mutable_staged() = Make(2, {});
+  Tell();
+  const auto on_disk = [&](int shard) {
+    return cache_.OpenFile(SampleManifest(1, 1, 2).index().shards(shard).sha256()).ok();
+  };
+  EXPECT_TRUE(Eventually([&] { return !on_disk(1); }));
+  EXPECT_TRUE(on_disk(0));
+}
+
 // A node that rests goes on loading, so it would load the first shard before it read the second.
 TEST_F(KeeperTest, ABusyNodeDoesNotRestWhileItHasATurnAtTheStore) {
   pb::Manifest manifest = SampleManifest(2, 2, 2);
