@@ -33,8 +33,9 @@ struct LayoutTurn {
     return absl::c_count_if(machines, [&](const Machine& one) { return !one.drained && one.*which; });
   }
 
-  bool HasAFloor() const {
-    return absl::c_any_of(records, [&](const pb::Record* one) { return Has(one->floor()); });
+  bool Serves() const {
+    return absl::c_any_of(
+        records, [&](const pb::Record* one) { return Has(one->floor()) || Has(one->canary().generation()); });
   }
 
   // Half of what the largest shard takes, with one generation of each model and one more that is rolling out.

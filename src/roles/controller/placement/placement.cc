@@ -254,7 +254,7 @@ pb::PlacementReport Placement::Update(const Records& records, const LiveNodes& n
     const Cut cut{shards, static_cast<uint32_t>(ChooseSetCount(turn, row_width_, joins_, reasons))};
     if (cut.sets == 0) continue;
     Assign(turn, cut, ChooseSets(turn, cut), handover);
-    if (turn.HasAFloor() && !roll_call_.incomplete()) StandIn(turn, cut);
+    if (turn.Serves() && !roll_call_.incomplete()) StandIn(turn, cut);
   }
   for (size_t index = 0; index < machines.size(); ++index) {
     if (const Machine& one = machines[index]; one.node != nullptr)

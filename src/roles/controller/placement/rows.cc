@@ -119,8 +119,8 @@ class Set {
     const int64_t shards = end_ - first_;
     const int64_t lack = Lack(tally.members + Heads(out, in));
     const Spread::Sums zones = tally.zones.After(out.zone, in.zone);
-    return {lack * lack, Lack(tally.hosts.After(out.host, in.host).places),
-            Lack(zones.places) * Lack(zones.places),
+    const int64_t hosts_lacking = Lack(tally.hosts.After(out.host, in.host).places);
+    return {lack * lack, hosts_lacking * hosts_lacking, Lack(zones.places) * Lack(zones.places),
             kScale * shards * shards / std::max<int64_t>(1, tally.cores + in.cores - out.cores),
             zones.squares};
   }

@@ -112,7 +112,7 @@ size_t ChooseSetCount(const LayoutTurn& turn, size_t row_width, JoinWave& joins,
   }
   // A first layout that has all the machines that it can use has nothing to wait for.
   if (wanted == present || (present == 0 && working >= widest * replicas)) return wanted;
-  const bool unserved = present == 0 && turn.HasAFloor();
+  const bool unserved = present == 0 && turn.Serves();
   if (!joins.Wait(unserved ? kLongestUnservedJoinWait : kLongestJoinWait)) return wanted;
   report.set_wait(pb::PlacementReport::JOINERS);
   report.set_sets_wanted(wanted);
