@@ -1,4 +1,4 @@
-# B1082: a zone that was cut off tried every peer before the store
+# B1082: a zone that was cut off tried every peer before the store, fixed in part (open)
 
 **Found by** [a run on separate machines](../a-thousand-nodes.md), which dropped the packets between one zone's nodes and the others' in a rollout.
 
@@ -14,3 +14,5 @@ Some replicas still took 50 s, since a status forgets the failed peers with each
 **Cost.** In such a cut the store is read once more for that zone. Otherwise fewer bytes cross zones.
 
 **What failed.** On paper, confining a whole zone once two peers have failed any of its nodes. Under churn that is always so, and every rollout would read the store once for each zone.
+
+**Still open.** `Rollout.ACutoverStillLeavesAZoneThatIsCutOffBehind` shows what remains, and is expected to fail.

@@ -1,4 +1,4 @@
-# B1580: an arm that was ramped up and back lost its first keys
+# B1580: an arm that was ramped up and back lost its first keys, fixed in part (open)
 
 **Found by** the same record as B1480. It was never released.
 
@@ -20,3 +20,5 @@ The result depends only on the route's name and its changes, so two clusters tha
 **Cost.** About 20 bytes in the record for each stretch that has moved. Requests look their place up as before.
 
 **What remains.** If two arms are paused at 0% and resumed in another order, they may get each other's keys, as `default` gives up its newest.
+
+**Still open.** `test_undoing_two_changes_of_a_route_gives_each_arm_its_users` shows what remains, and is expected to fail.

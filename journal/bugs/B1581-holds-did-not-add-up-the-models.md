@@ -1,4 +1,4 @@
-# B1581: the holds for cost, and the room for added items, did not add up the models
+# B1581: the holds for cost, and the room for added items, did not add up the models, fixed in part (open)
 
 **Found by** reading. It was never released.
 

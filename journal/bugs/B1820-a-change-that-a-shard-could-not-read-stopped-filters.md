@@ -1,4 +1,4 @@
-# B1820: a change of attributes that one shard could not read stopped all filtered requests
+# B1820: a change of attributes that one shard could not read stopped all filtered requests, fixed in part (open)
 
 **Found by** a record of clients under faults, made by a model that had not written the code. It was never released.
 
@@ -21,3 +21,5 @@ Reports are spread over 10 ms for each replica of the fleet, up to 10 s, so that
 **Cost.** `items set` takes at least 0.25 s longer, and fails while a shard has no copy.
 
 **What is left.** If the only copies that have read a change then die, filtered requests are still refused.
+
+**Still open.** `test_filters_are_answered_in_part_if_the_reader_of_a_change_dies` shows what remains, and is expected to fail.

@@ -7,3 +7,5 @@
 **Likely cause.** The leader still named it as a source. In `takedown_relay.cc` a source reads the store with no deadline, which blocked for 14 s, and it never fetches from another source. Once it is two versions behind, no peer can catch it up.
 
 **Fix.** None yet. `Share` needs a deadline, and a source that has not read the offered version should fetch it from the others.
+
+**Still open.** `test_takedowns_stop_no_gateway_of_a_zone_without_the_store` shows what remains, and is expected to fail.

@@ -1,4 +1,4 @@
-# B229: a request on a stream took a later one's time of arrival
+# B229: a request on a stream took a later one's time of arrival, fixed in part (open)
 
 **Found by** a model testing the core under faults.
 
@@ -20,3 +20,5 @@ They replace `StampedSocket.BytesThatWaitedKeepTheirOwnTimeOfArrival`, an expect
 
 **Cost.** After a standstill longer than their deadline, live requests take a second trip. Shorter standstills can still make an answer late by their length.
 Unary calls that share a connection are as before, since gRPC's own deadline ends them at the client.
+
+**Still open.** `Standstills.AShortOneStillHidesARequestsAge` shows what remains, and is expected to fail.

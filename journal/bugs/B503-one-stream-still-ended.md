@@ -1,4 +1,4 @@
-# B503: an idle gateway of 256 MiB ended a lone stream of legal batches
+# B503: an idle gateway of 256 MiB ended a lone stream of legal batches, fixed in part (open)
 
 **Found by** a model testing the core.
 
@@ -12,3 +12,5 @@
 tester's script ends none of its 20 streams.
 
 **Cost.** Clients may make such a gateway hold 16 MiB more. Beside other clients that hold much, or with a smaller limit, such a stream can still be ended.
+
+**Still open.** `Budgets.ALegalStreamOnASmallBudgetIsStillEndedBesideOthers` shows what remains, and is expected to fail.

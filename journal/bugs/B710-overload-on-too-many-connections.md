@@ -1,4 +1,4 @@
-# B710: an overload on more connections than the limit collapsed
+# B710: an overload on more connections than the limit collapsed, fixed in part (open)
 
 **Found by** a model testing overload through JSON.
 

@@ -1,4 +1,4 @@
-# B741: one replica's restarts let a commit spend another shard's last spare copy
+# B741: one replica's restarts let a commit spend another shard's last spare copy, fixed in part (open)
 
 **Found by** a model testing the nodes.
 
@@ -13,3 +13,5 @@
 **Cost.** As before B622, a commit that leaves a shard one copy waits for as long as such processes leave or return at least every 6 s. A replica that loses etcd within 18 s of its own start, amid restarts, can still count as lost.
 
 **What failed.** Nothing was tried in vain. A clock for each replica or set was rejected, since two that restart in turn might never be settled at once.
+
+**Still open.** `Rollout.ACutoverStillTrustsSparesThatAnswerNoProbe` shows what remains, and is expected to fail.

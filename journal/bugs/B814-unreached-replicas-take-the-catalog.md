@@ -1,4 +1,4 @@
-# B814: replicas out of reach were told to load the whole catalog
+# B814: replicas out of reach were told to load the whole catalog, fixed in part (open)
 
 **Found by** a model that cut a gateway off from all replicas for 90 s. Gateways short of CPU did the same at 500 nodes.
 
@@ -12,3 +12,5 @@ out of reach is never given other shards, since none would help it. The same run
 **Test.** `Placement.ReplicasOutOfReachKeepTheirShardsWhenTheOthersTakeOver`, `Placement.AFleetThatWasWhollyAwayReturnsToItsLayout`, and `FleetChurn` with `Firewall` and `StarvedGateway`.
 
 **Cost.** If over half are really cut off from the gateways but still in etcd, a shard with no copy among the rest is missing for 5 minutes.
+
+**Still open.** `Placement.ShardsOfAMajorityOutOfReachAreStillMissingAfterAMinute` shows what remains, and is expected to fail.

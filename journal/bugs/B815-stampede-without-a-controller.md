@@ -1,4 +1,4 @@
-# B815: without a controller, every node reads the store
+# B815: without a controller, every node reads the store, fixed in part (open)
 
 **Found by** a model that rolled out to 250 nodes with both controllers away for 30 s.
 
@@ -15,3 +15,5 @@
 **Test**. `test_without_a_controller_only_the_serving_generation_is_read_from_the_store`.
 
 **Cost**. A rollout that loses its controllers loads after they return, and not meanwhile.
+
+**Still open.** `test_without_a_controller_one_copy_of_a_shard_reads_the_store` shows what remains, and is expected to fail.

@@ -1,4 +1,4 @@
-# B816: a lost zone held a sound generation
+# B816: a lost zone held a sound generation, fixed in part (open)
 
 **Found by** a model testing large fleets.
 
@@ -13,3 +13,5 @@ A shortage is a hold only after 30 s without progress. See [cutover-under-churn.
 **Test**. `Churn.AZoneIsLostAtAnyMomentAndAtAnyPace` and `Churn.OneOfManyGatewaysIsReplacedEverySecond` fail on the old rule. `Rollout.AShortageIsAHoldOnlyOnceItMakesNoProgress`.
 
 **Cost**. A rollback that lacks copies is reported as held after 30 s, not 5 s. `accept --for copies` works before that too.
+
+**Still open.** `Rollout.AGenerationThatStopsOnlyOneZonesGatewaysStillPasses` shows what remains, and is expected to fail.

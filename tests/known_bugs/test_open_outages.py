@@ -24,22 +24,6 @@ def test_takedowns_stop_no_gateway_of_a_zone_without_the_store(start_cluster, tm
             wait_until_down(cluster.nodes("gateway"), item, 10)
 
 
-@shows("B2089")
-def test_gateways_that_serve_nothing_block_no_takedown(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 3, "--store", "s3")
-    cluster.publish(model(tmp_path, 0))
-    cluster.takedown("add", [6])
-    sound, *others = cluster.nodes("gateway")
-    with Cable() as cable:
-        others = bucket_behind(cable, cluster, others)
-        cable.cut()
-        for node in others:
-            cluster.relaunch(node, {})
-        cluster.run("model create", "unused")  # Its fence gives them time to be listed.
-        cluster.start("takedown add", 7)
-        wait_until_down([sound], 7, 30)
-
-
 @shows("B1820")
 def test_filters_are_answered_in_part_if_the_reader_of_a_change_dies(start_cluster, attributed, tmp_path):
     cluster = start_cluster(2, 2, "--gateways", 1)

@@ -1,6 +1,7 @@
 // The keeper with a real disk, and generations that only say how much memory they take.
 #include "roles/node/loading/keeper.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/json.h"
@@ -104,8 +105,8 @@ class KeeperTest : public ScratchTest {
 
   pb::Record record_;
   pb::NodePlan plan_;
-  std::array<Sizes, 4> sizes_;
-  std::array<std::atomic<int>, 4> loads_{};
+  std::array<Sizes, 5> sizes_;
+  std::array<std::atomic<int>, 5> loads_{};
   std::atomic<bool> flag_ = false;
   // Set before the start.
   std::function<absl::Status(const LocalGeneration&)> before_load_ = [](auto&) { return absl::OkStatus(); };
@@ -124,6 +125,54 @@ TEST_F(KeeperTest, NothingIsSetAsideForAGenerationThatFitsOnlyByTheEstimate) {
   Tell();
   ASSERT_TRUE(Eventually([&] { return Has(1) && ShortOfMemory(2); }));
   EXPECT_TRUE(Eventually([&] { return keeper_->room().for_requests > 8 * kUnit; }));
+}
+
+// An open fault: B2208.
+TEST_F(KeeperTest, AFurtherShardStillTakesTheMemoryOfAWholeCanary) {
+  Start(NodeOptions::Role::kReplica, 3);
+  pb::Assignment::Layout& layout = *plan_.mutable_assignment()->mutable_layouts(0);
+  layout.mutable_shards()->RemoveLast();
+  node_->view.HearPlan(plan_);
+  *record_.mutable_floor() = Make(1, {.peak = 3, .claimed = 2});
+  *record_.mutable_staged() = *record_.mutable_canary()->mutable_generation() = Make(2, {.peak = 2});
+  Tell();
+  const auto has_the_canary = [&](uint32_t shard) { return Has(2, shard); };
+  const std::array<uint32_t, 2> shards = {0, 1};
+  ASSERT_TRUE(Eventually([&] { return std::ranges::all_of(shards, has_the_canary); }));
+  std::vector<std::weak_ptr<const Resident>> copies;
+  copies.reserve(shards.size());
+  for (const uint32_t shard : shards) copies.push_back(node_->serving.Find(2, shard));
+  layout.add_shards(2);
+  node_->view.HearPlan(plan_);
+  ASSERT_TRUE(Eventually([&] { return Has(1, 2); }));
+  const bool all_dropped = std::ranges::all_of(copies, [](const auto& copy) { return copy.expired(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(all_dropped), "all_dropped");
+}
+
+// An open fault: B2209. On another node the rollback may have the memory, and then neither ends.
+TEST_F(KeeperTest, ARollbackStillWaitsForTheMemoryOfAnotherModelsRollout) {
+  Start(NodeOptions::Role::kReplica);
+  *record_.mutable_floor() = Make(1, {.peak = 3});
+  record_.mutable_lineup()->set_version(1);
+  record_.mutable_lineup()->add_models("wide");
+  Tell();
+  pb::Record wide;
+  *wide.mutable_config() = record_.config();
+  *wide.mutable_floor() = Make(2, {.peak = 1});
+  *wide.mutable_staged() = Make(3, {.peak = 4});
+  ASSERT_EQ(node_->view.HearRecord(wide, BootClock::now(), false, *ModelName::Parse("wide")),
+            absl::OkStatus());
+  ASSERT_TRUE(Eventually([&] { return Has(3); }));
+  pb::Claim rollback;
+  rollback.set_rollback_of(1);
+  *rollback.mutable_generation() = Make(4, {.peak = 3});
+  ASSERT_EQ(StageIn(record_, rollback, false), absl::OkStatus());
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(4) || ShortOfMemory(4); }));
+  // The keeper looks at its three copies in each step.
+  const int64_t looks = Loaded::looks + 30;
+  ASSERT_TRUE(Eventually([&] { return node_->wakeups.keeper.Notify(), Loaded::looks > looks; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Has(4)), "Has(4)");
 }
 
 TEST_F(KeeperTest, AStagedTowerMakesWayEachTimeThatTheServingOneIsLost) {

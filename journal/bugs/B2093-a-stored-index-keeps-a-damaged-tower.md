@@ -1,0 +1,11 @@
+# B2093: after `index build --store`, publishing again does not replace a damaged tower (open)
+
+**Found by** a model testing the store and etcd.
+
+**How it showed.** A gateway with an empty disk stayed down.
+
+**Cause.** `publish` skips every stored file of the right size, though the build wrote only the index's.
+
+**Fix.** None yet.
+
+**Test.** `test_publishing_a_stored_index_again_replaces_a_damaged_tower` is expected to fail.

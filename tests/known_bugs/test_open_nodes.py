@@ -1,0 +1,60 @@
+"""Open bugs in what nodes report, fetch and keep."""
+
+import json
+import shutil
+
+from arms import asking, model
+from open_bug import shows
+from test_artifacts import forget_artifacts
+from test_stored_formats import STORED, publish_flags, unpack
+
+from harness.cluster import local_cluster
+from harness.footprint import fetched_bytes
+from harness.program import wait_until
+
+
+@shows("B2310")
+def test_a_gateway_that_reaches_no_replica_is_not_ready(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(model(tmp_path, 0))
+    cluster.kill(*cluster.nodes("replica"))
+    [gateway] = cluster.nodes("gateway")
+    wait_until(lambda: not gateway.ready(), "a balancer to be told", 30)
+
+
+@shows("B815")
+def test_without_a_controller_one_copy_of_a_shard_reads_the_store(start_cluster, tmp_path):
+    cluster = start_cluster(1, 3, "--gateways", 1)
+    cluster.publish(model(tmp_path, 0))
+    cluster.wait_until_ready()
+    replicas = cluster.nodes("replica")
+    cluster.kill(*cluster.nodes("controller"), *replicas)
+    for replica in replicas:
+        forget_artifacts(replica)
+    cluster.restart(*replicas)
+    for replica in replicas:
+        replica.wait_until_ready()
+    assert sum(fetched_bytes([replica], "store") > 100_000 for replica in replicas) == 1
+
+
+@shows("B1622", race=True)
+def test_a_models_status_lists_only_its_own_refusals(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(model(tmp_path, 0))
+    cluster.run("model create", "wide")
+    with asking(cluster.nodes("gateway")[0], lambda _: {"min_generation": 9}):
+        wait_until(lambda: "min_generation" in cluster.run("status").stdout, "the refusals to be listed")
+        assert "min_generation" not in cluster.run("status", "--model", "wide").stdout
+
+
+@shows("B87")
+def test_no_sample_users_weights_outlast_the_first_publish_after_an_upgrade(tmp_path):
+    stored = unpack(STORED / "format-3.tar.xz", tmp_path)
+    shutil.copytree(stored / "store", stored / "cluster/store")
+    lines = (stored / "export/histories.jsonl").read_text().splitlines()
+    sample = [json.loads(line)["weights"] for line in lines]
+    with local_cluster(stored / "cluster", 2, 1) as cluster:
+        cluster.run("publish", *publish_flags(stored))
+    manifests = [json.loads(path.read_text()) for path in stored.glob("cluster/store/*/manifests/*")]
+    known = [answer["request"]["weights"] for manifest in manifests for answer in manifest["tower_answers"]]
+    assert not any(weights in sample for weights in known)
