@@ -41,6 +41,14 @@ def answer_to(cluster, request):
     return wait_until(ask, "an answer")
 
 
+def test_item_vectors_come_with_any_exclusions(cluster):
+    seen = np.argsort(-(VECTORS @ VECTORS[:16].T).max(1))[:1900]
+    request = {"like_item_ids": list(range(16)), "exclude_item_ids": seen.tolist(), "count": 32}
+    answer = answer_to(cluster, request | {"min_per_vector": 2, "return_item_vectors": True})
+    ids = list(map(int, answer["itemIds"]))
+    assert len(ids) == 32 and np.allclose(answer["itemVectors"], VECTORS[ids].ravel(), atol=1e-4)
+
+
 def test_no_answer_is_too_large_for_a_client(cluster):
     request = {"like_item_ids": list(range(16)), "count": 117, "return_item_vectors": True}
     code, refusal = cluster.query(request | {"return_user_vector": True})

@@ -13,7 +13,8 @@ namespace {
 
 bool NeedsLookUp(const Ticket& ticket, const Pin& pin) {
   const v1::CandidatesRequest& request = *ticket.request;
-  if (request.like_item_ids().empty() && !request.has_explain_item_id()) return false;
+  if (request.like_item_ids().empty() && !request.has_explain_item_id() && ticket.wanted_vectors.empty())
+    return false;
   return ticket.found == nullptr || ticket.found->generation != pin.generation->key.id ||
          ticket.found->position < request.min_position();
 }
@@ -26,6 +27,7 @@ Round RoundFor(const Pin& pin, const Tickets& tickets) {
   for (const Ticket& ticket : tickets) {
     const v1::CandidatesRequest& request = *ticket.request;
     ids.insert(request.like_item_ids().begin(), request.like_item_ids().end());
+    ids.insert(ticket.wanted_vectors.begin(), ticket.wanted_vectors.end());
     if (request.has_explain_item_id()) ids.insert(request.explain_item_id());
     needs_attributes |= request.has_explain_item_id();
   }
@@ -83,6 +85,22 @@ void RefuseExplanations(const RequestPath& path, Tickets& tickets, const absl::S
 const FoundItem* FoundItems::Find(int64_t id) const {
   const auto item = items.find(id);
   return item == items.end() ? nullptr : &item->second;
+}
+
+std::optional<std::vector<float>> LookedUpVectors(Ticket& ticket, std::span<const int64_t> ids) {
+  std::vector<float> vectors;
+  bool has_all = true;
+  for (const int64_t id : ids) {
+    if (const FoundItem* const item = ticket.found ? ticket.found->Find(id) : nullptr) {
+      vectors.insert(vectors.end(), item->vector.begin(), item->vector.end());
+    } else {
+      has_all = false;
+      if (std::ranges::count(ticket.wanted_vectors, id) == 0) ticket.wanted_vectors.push_back(id);
+    }
+  }
+  if (has_all) return vectors;
+  ticket.found = nullptr;
+  return std::nullopt;
 }
 
 void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -21,6 +22,9 @@ struct FoundItems {
   std::vector<uint32_t> missing_shards;
   absl::flat_hash_map<int64_t, FoundItem> items;
 };
+
+// The vectors of an answer's items, end to end. Or else the ticket must start again, and then asks for them.
+std::optional<std::vector<float>> LookedUpVectors(Ticket& ticket, std::span<const int64_t> ids);
 
 // Starts tickets again, on a worker. `floor` is the lowest generation that is still worth asking for.
 using Resume = std::function<void(Tickets tickets, uint64_t floor)>;

@@ -383,8 +383,15 @@ class Flight : public std::enable_shared_from_this<Flight> {
       const absl::Status why = WhyNotWait(ticket, position_, now);
       return why.ok() ? early_.push_back(std::move(ticket)) : outcomes.Refuse(ticket, why);
     }
+    Answer whole = answer;
+    std::optional<std::vector<float>> vectors;
+    if (ticket.request->return_item_vectors() && !queries_[request].item_vectors) {
+      vectors = LookedUpVectors(ticket, answer.item_ids);
+      if (!vectors) return early_.push_back(std::move(ticket));
+      whole.item_vectors = *vectors;
+    }
     if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[request], answer, position_);
-    outcomes.Respond(ticket, pin_, queries_[request], answer, position_);
+    outcomes.Respond(ticket, pin_, queries_[request], whole, position_);
   }
 
   // Only a selection goes by attributes, so the requests that have shared its frame start again.
@@ -413,7 +420,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::vector<Query> queries_;
   std::optional<SearchBatch> search_;
   uint64_t position_ = UINT64_MAX;  // of the item log; the lowest of any round
-  std::vector<Ticket> early_;       // for their `min_position`; they start again
+  std::vector<Ticket> early_;       // for their `min_position` or their items' vectors; they start again
   int rounds_ = 0;
   Duration queueing_{};  // before the first
   Duration gathering_{};

@@ -15,6 +15,9 @@ namespace {
 // So that a response stays within the 4 MiB that a gRPC client takes by default.
 constexpr size_t kMostItemValues = 960'000;
 constexpr size_t kMostValuesWithTheUsers = 1'030'000;
+// Replicas send a vector with each hit of each query vector, excluded ones too. Beyond this, those of the
+// answer are looked up afterwards.
+constexpr size_t kMostValuesWithHits = 2 * kMostItemValues;
 
 uint32_t CountOf(const v1::CandidatesRequest& request) {
   constexpr uint32_t kDefaultCount = 200;
@@ -85,11 +88,13 @@ absl::StatusOr<Query> RequestVectors::QueryOf(const v1::CandidatesRequest& reque
     return absl::InvalidArgumentError(absl::StrFormat(
         "with return_item_vectors and %d dimensions, the limit on count is %d", dim, most_values / dim));
   }
+  const bool are_few =
+      (CountOf(request) + request.exclude_item_ids_size()) * vectors.size() <= kMostValuesWithHits;
   return Query{.vector = vectors,
                .count = CountOf(request),
                .excluded = request.exclude_item_ids(),
                .min_per_vector = request.min_per_vector(),
-               .item_vectors = request.return_item_vectors()};
+               .item_vectors = request.return_item_vectors() && are_few};
 }
 
 absl::StatusOr<Query> RequestVectors::FromLikedItems(const v1::CandidatesRequest& request,
