@@ -5,6 +5,7 @@ import itertools
 import json
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -171,3 +172,13 @@ def test_a_column_whose_index_has_the_ids_must_have_their_order(name):
     assert encode_attributes(ages, np.array([8, 7]))["age"][0].ints == [18]
     with pytest.raises(ValueError, match="index of ids"):
         encode_attributes(ages, np.array([7, 8]))
+
+
+def test_an_attribute_in_a_frames_index_is_sent():
+    class Frame(dict):
+        index = SimpleNamespace(names=["item_id", "age"])
+
+        def reset_index(self, levels):
+            return self | {name: [18] for name in levels}
+
+    assert encode_attributes(Frame(reports=[3]), np.array([7])).keys() == {"reports", "age"}

@@ -122,10 +122,11 @@ def test_sparks_partitions_and_times_are_attributes(tmp_path):
 
 
 def test_ids_that_pandas_saved_as_floats_are_integers(tmp_path):
-    table = pa.table({"item_id": IDS, "creator_id": [5.0, None, 6.0, 5.0], "bid": [1.0] * 4})
+    floats = {name: [1.0] * 4 for name in ("bid", "ctr_ID", "ctr_by_creator_id")}
+    table = pa.table({"item_id": IDS, "creator_id": [5.0, None, 6.0, 5.0]} | floats)
     assert stored(tmp_path, build(tmp_path, table)) == {
         "creator_id": ("INT64", [[5], [], [6], [5]]),
-        "bid": ("FLOAT", [[1]] * 4),
+        **{name: ("FLOAT", [[1]] * 4) for name in floats},
     }
 
 
@@ -272,6 +273,7 @@ def test_csv_has_the_types_that_its_cells_leave_no_doubt_of(tmp_path):
         (b"item_id,a\n0,G\n77,None\n", "could be text or no value"),
         (b"item_id,a\n0,G\n77,N/A\n", "could be text or no value"),
         (b"item_id,a\n0,4.81516E+11\n", "may have lost digits"),
+        (b"item_id,creator_id\n0,4.81516e+11\n", "may have lost digits"),
         (b"item_id;a\n0;12.000\n77;5\n", "a fraction or thousands"),
         (b"item_id,releaseDate\n0,43831\n77,\n-1,51136.5\n", "count of days"),
         *(

@@ -14,7 +14,7 @@ import pytest
 from pipeline import NumpyModel, catalog, embed, trained, write_items, write_tower
 from test_sealed_pairs import passes, refusal
 
-from genpin import Refused, Writer, _checkpoints, _models, seal
+from genpin import Refused, Writer, _checkpoints, _layers, _models, seal
 from harness.export import Export
 
 A, B = np.float32([[1, 2], [3, 4]])
@@ -116,6 +116,21 @@ def test_a_model_is_evaluated_until_its_last_user_is_done(monkeypatch):
         first.__exit__(None, None, None)
         assert not model.training
     assert model.training
+
+
+def test_what_a_layer_caches_while_it_runs_does_not_count():
+    class Layer:
+        def __init__(self):
+            self.training, self._buffers, self.by_length, self.genres = True, {"cos": None}, {}, ["cats"]
+
+    layer, loaded = Layer(), _layers.attributes_as_loaded(Layer())
+    for length in range(2):
+        with _layers.running([layer]):
+            layer._buffers["cos"] = layer.by_length[length] = [length]
+            assert _layers.attributes_as_loaded(layer) == loaded
+        assert _layers.attributes_as_loaded(layer) == loaded
+    layer.genres = ["news"]
+    assert _layers.attributes_as_loaded(layer) != loaded
 
 
 def as_of_0_6_0(model, ids):

@@ -16,6 +16,7 @@
 
 A former id counts only against a seal that has no better. So a run that 0.6.0 sealed takes uploads and refreshes from the new helpers, and a new run takes those of 0.6.0, each with the earlier protection.
 A module's lone numbers and strings, such as a dropout rate or a step count, are left out, since sound jobs differ in them.
+At first a cache that `embed` filled, as rotary embeddings do, changed the id, so a service's second upload was refused. A model testing the fix found that. What a layer sets while the helpers run it now counts with its earlier value.
 
 **Test.** `tests/test_sealed_models.py`.
 

@@ -78,7 +78,10 @@ def _by_name(table: Any) -> Any:
         return dict(zip(table.column_names, table.columns, strict=True))
     if hasattr(table, "get_columns"):  # Polars
         return {column.name: column for column in table.get_columns()}
-    return table
+    # Beside the ids, the index of pandas may hold attributes.
+    levels = getattr(getattr(table, "index", None), "names", ())
+    others = [name for name in levels if name is not None and not _NAME_OF_IDS.fullmatch(str(name))]
+    return table.reset_index(others) if others and len(levels) > 1 else table
 
 
 def _check_labels(name: str, column: Any, ids: list[int]) -> None:

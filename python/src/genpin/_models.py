@@ -3,7 +3,6 @@
 import copy
 import math
 import sys
-import threading
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import cache
@@ -13,11 +12,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from genpin._layers import attributes_as_loaded, running
+
 _SCALARS = (str, bytes, int, float, np.generic, type(None))
 _SAMPLED = 4096  # values of a tensor, or members of a list
-
-_evaluated: dict[int, list[bool]] = {}  # by a layer's id: the mode in which each of its users found it
-_evaluated_lock = threading.Lock()
 
 
 def _is_torch(value: object, kind: str) -> bool:
@@ -136,14 +134,16 @@ def _unsaved(module: Any) -> Iterator[tuple[str, Any]]:
     """The buffers, tensors and vocabularies that a PyTorch module leaves out of its state_dict."""
     nn = sys.modules["torch"].nn
     for path, layer in module.named_modules():
-        kept = {name: getattr(layer, name, None) for name in layer._non_persistent_buffers_set}
         # What PyTorch's own layers and wrappers keep follows from their parameters, or tells of devices.
         is_bare = type(layer) in (nn.Module, nn.ModuleDict, nn.ModuleList, nn.Sequential)
-        if is_bare or not type(layer).__module__.startswith("torch."):
-            for name, value in vars(layer).items():
-                if name != "_buffers" and (_is_vocabulary(value) or all(map(_is_constant, _members(value)))):
-                    kept[name] = value
-        yield from ((f"{path}.{name}".lstrip("."), value) for name, value in kept.items())
+        is_users = is_bare or not type(layer).__module__.startswith("torch.")
+        for name, value in attributes_as_loaded(layer).items():
+            if name in layer._buffers:
+                counts = name in layer._non_persistent_buffers_set
+            else:
+                counts = is_users and (_is_vocabulary(value) or all(map(_is_constant, _members(value))))
+            if counts:
+                yield f"{path}.{name}".lstrip("."), value
 
 
 def parts_of(model: Any, name: str = "", saved: bool = True) -> Iterator[Part]:
@@ -198,30 +198,13 @@ def _modules(model: Any) -> Iterator[Any]:
 
 
 @contextmanager
-def _without_training(layers: list[Any]) -> Iterator[None]:
-    """Threads may share a layer, so the last to finish restores it."""
-    with _evaluated_lock:
-        for layer in layers:
-            _evaluated.setdefault(id(layer), []).append(layer.training)
-            layer.training = False  # Exported modules refuse eval().
-    try:
-        yield
-    finally:
-        with _evaluated_lock:
-            for layer in layers:
-                layer.training = _evaluated[id(layer)].pop()
-                if not _evaluated[id(layer)]:
-                    del _evaluated[id(layer)]
-
-
-@contextmanager
 def evaluating(model: Any) -> Iterator[None]:
     """Runs PyTorch modules without dropout and gradients, and leaves them as they were."""
     torch, layers = (
         sys.modules.get("torch"),
         [layer for module in _modules(model) for layer in module.modules()],
     )
-    with torch.no_grad() if torch else nullcontext(), _without_training(layers):
+    with torch.no_grad() if torch else nullcontext(), running(layers):
         yield
 
 

@@ -183,10 +183,8 @@ absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& fie
   pb::Attribute attribute;
   attribute.set_name(field.name());
   // pandas saves integers with gaps as floats.
-  attribute.set_type(arrow::is_floating(inner.id()) && NamesIds(field.name()) &&
-                             PlainName(field.name()).ends_with("id")
-                         ? pb::Attribute::INT64
-                         : *type);
+  attribute.set_type(arrow::is_floating(inner.id()) && NamesAnId(field.name()) ? pb::Attribute::INT64
+                                                                               : *type);
   attribute.set_list(IsList(outer));
   return attribute;
 }

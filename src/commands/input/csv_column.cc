@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "base/text.h"
 #include "commands/input/attribute_cells.h"
+#include "commands/input/ids.h"
 
 namespace genpin {
 namespace {
@@ -59,7 +60,7 @@ class TextColumn {
     std::optional<int64_t> code = Find(*kCode);
     if (!code && numbers->type_id() == arrow::Type::DOUBLE) code = Find(*kLong);
     if (code) return Bad(*code, "would lose digits as a number; write it plainly");
-    RETURN_IF_ERROR(CheckNumbersAreExact(false));
+    RETURN_IF_ERROR(CheckNumbersAreExact(NamesAnId(name_)));
     return numbers;
   }
 
@@ -78,7 +79,7 @@ class TextColumn {
   // What spreadsheets make of long numbers, thousands and dates would read as other numbers.
   absl::Status CheckNumbersAreExact(bool whole) const {
     static const LazyRE2 kExponent = {R"([-+]?[\d.]+[eE][-+]?\d+)"};
-    static const LazyRE2 kShortened = {R"(-?\d(\.\d{1,5})?E\+1\d)"};
+    static const LazyRE2 kShortened = {R"(-?\d(\.\d{1,5})?E\+0?1\d)"};
     static const LazyRE2 kThousands = {R"(-?[1-9]\d{0,2}\.\d{3})"};
     static const LazyRE2 kFraction = {R"(.*\.(\d{0,2}|\d{4,})|-?(0?|\d{4,})\.\d+)"};
     if (const auto row = Find(whole ? *kExponent : *kShortened))

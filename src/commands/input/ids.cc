@@ -49,12 +49,14 @@ std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const
   if (!wanted.empty()) return where([&](const std::string& column) { return column == wanted; });
   std::vector<size_t> found = among({"itemid", "itemids"});
   if (!found.empty() || among({"id", "ids", "videoid", "videoids"}).empty()) return found;
-  return where(NamesIds);
+  static const LazyRE2 kIdWord = {"(?i:(^|[^a-z]|video)ids?($|[^a-z]))|[a-z]I[dD]s?$"};
+  return where([](const std::string& column) { return RE2::PartialMatch(column, *kIdWord); });
 }
 
-bool NamesIds(std::string_view name) {
-  static const LazyRE2 kIdWord = {"(?i:(^|[^a-z]|video)ids?($|[^a-z]))|[a-z]I[dD]s?$"};
-  return RE2::PartialMatch(name, *kIdWord);
+bool NamesAnId(std::string_view name) {
+  static const LazyRE2 kId = {"([-_ ]id|[A-Z]_ID|[a-z] ?I[dD])$"};
+  static const LazyRE2 kOfAnId = {"(?i:[-_ ](by|per|for|of)[-_ ])|[a-z](By|Per|For|Of)[A-Z]"};
+  return RE2::PartialMatch(name, *kId) && !RE2::PartialMatch(name, *kOfAnId);
 }
 
 bool NamesItems(std::string_view name) {
