@@ -35,7 +35,7 @@ class _Use:
         """The earlier value of each attribute that has been set or has grown."""
         earlier = {}
         for name, value in _attributes(layer).items():
-            if value is not self.attributes.get(name):
+            if name not in self.attributes or value is not self.attributes[name]:
                 earlier[name] = self.attributes.get(name)
             elif name in self.lengths and len(value) > (length := self.lengths[name]):
                 earlier[name] = (
