@@ -2,9 +2,8 @@
 
 import json
 import re
-import subprocess
 
-from harness.network import Network, isolated
+from harness.network import Network, isolated, use_own_tmp
 from harness.program import wait_until
 
 
@@ -15,8 +14,7 @@ def test_replicas_etcd_and_the_store_are_dialled_again_without_a_name_server(
     network = Network(tmp_path)
     network.names["here.test"] = ["127.0.0.1"]
     # SeaweedFS names sockets in /tmp by its ports, which a cluster outside this network may have too.
-    own_tmp = "mount --rbind /tmp /mnt && mount -t tmpfs none /tmp && ln -s /mnt/*/ /tmp"
-    subprocess.run(own_tmp, shell=True, check=True)
+    use_own_tmp(tmp_path.parent)
     cluster = start_cluster(1, 1, "--store", "s3")
     described = cluster.description()
     ours = [node for node in described["nodes"] if node["role"] in ("controller", "gateway", "replica")]

@@ -46,6 +46,18 @@ def _run(*command: object) -> None:
     subprocess.run(list(map(str, command)), check=True)
 
 
+def use_own_tmp(kept: Path) -> None:
+    """In an `isolated` test, hides all of /tmp but `kept`, the checkout and the toolchain."""
+    assert _INSIDE in os.environ
+    needed = [path for path in (kept, ROOT, Path(sys.prefix)) if path.is_relative_to("/tmp")]
+    descriptors = [os.open(path, os.O_PATH) for path in needed]
+    _run("mount", "-t", "tmpfs", "none", "/tmp")
+    for path, descriptor in zip(needed, descriptors):
+        path.mkdir(parents=True, exist_ok=True)
+        _run("mount", "--no-canonicalize", "--rbind", f"/proc/{os.getpid()}/fd/{descriptor}", path)
+        os.close(descriptor)
+
+
 class Network:
     """Make one in an `isolated` test. `names` maps full names to addresses, and may be changed.
 
