@@ -8,8 +8,8 @@ And a replica that restarted while the store was away stayed unready, although i
 ## The design
 
 **A pack is a short cut in the chain.** Its name says what its first segment follows, and how its last is followed. Readers walk back from the head, and take the longest object at each step.
-So no entry names a pack, and writing one needs no agreement. The leader packs every 30 s: additions up to 8 MiB, and changes up to 256 MiB. An open pack is written again once the later objects are as large.
-The trimmer deletes what a pack has covered for six hours, after it has verified the pack. Until then either stands in for the other in `items repair`.
+So no entry names a pack, and writing one needs no agreement. The leader packs every 30 s: additions up to 8 MiB, and changes up to 32 MiB ([B2058](bugs/B2058-packing-exhausted-the-controller.md)). An open pack is written again once the later objects are as large.
+The trimmer deletes what a pack has covered for six hours, after it has verified the pack. Until then either stands in for the other.
 
 **A pack of changes keeps the last of each value,** with its position, so an export's `--position` can still fall inside it.
 
@@ -47,6 +47,5 @@ In the unit tests, 450 segments become under 40 objects, and 184 overlapping cha
 
 ## What is left
 
-- A replica whose shards have moved since it loaded a generation needs the store to restart.
 - One with an empty disk makes the relays read all of its run's additions, for its own share of them.
 - Additions take twice their room in the store for six hours.

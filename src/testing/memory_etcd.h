@@ -17,6 +17,7 @@ namespace genpin {
 class MemoryEtcd final : public Etcd {
  public:
   absl::StatusOr<Result> Run(const Transaction& transaction, Duration /*timeout*/ = {}) override {
+    if (down) return absl::UnavailableError("etcd is down");
     if (before_run) before_run(transaction);
     const absl::MutexLock lock(mutex_);
     std::map<std::string, Entry> entries;
@@ -65,6 +66,7 @@ class MemoryEtcd final : public Etcd {
   }
 
   std::atomic<bool> quiet = false;
+  std::atomic<bool> down = false;
   std::function<void(const Transaction&)> before_run;
 
  private:

@@ -154,6 +154,8 @@ class RunningController final : public Controller {
       if (!sweep_problem_.empty()) report.add_problems(sweep_problem_);
       if (leadership_.term() != nullptr) *report.mutable_placement() = placement_report_;
     }
+    for (const std::string& problem : items_.Problems())
+      report.add_problems(absl::StrCat(options_.name, ": ", problem));
     leadership_.Report(report).IgnoreError();
     view_.Check(leadership_.report_key());
   }
@@ -493,7 +495,7 @@ class RunningController final : public Controller {
       const StoreDeadline deadline(kStoreTimeout * std::ssize(state->Models()), stop);
       const absl::Status status =
           state->record.ok() ? CheckCurrentStore(catalog_, *state) : catalog_.ReadConfig().status();
-      fitness_.Note(Fitness::Duty::kStore, status, BootClock::now());
+      fitness_.Note(Fitness::Duty::kStore, status.ok() ? items_.CheckStore() : status, BootClock::now());
       TryToStoreRoster();
       if (const absl::Status sound = store_->CheckCreateOnly(); absl::IsFailedPrecondition(sound))
         return options_.give_up(sound);

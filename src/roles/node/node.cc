@@ -173,7 +173,10 @@ Standpoint Node::standpoint() const {
   return {serving.Get(&Serving::Terms::rank), BootClock::now() >= serving.Get(&Serving::Terms::list_old_at)};
 }
 
-void Node::ReportChangesRead(uint64_t position) { parts_->context->status.SetChangesRead(position); }
+void Node::ReportItemLog(uint64_t position, const absl::Status& problem) {
+  parts_->context->status.SetChangesRead(position);
+  parts_->context->status.SetProblem(OwnStatus::Concern::kItemLog, problem);
+}
 
 void Node::ReportUnreached(const std::vector<uint64_t>& incarnations) {
   parts_->context->status.SetUnreached(incarnations);

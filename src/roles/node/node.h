@@ -222,8 +222,9 @@ class Node {
   Standpoint standpoint() const;
   // Gateways: the incarnations of the live replicas that it cannot connect to.
   void ReportUnreached(const std::vector<uint64_t>& incarnations);
-  // For a replica: its shards all have the changes of attributes up to this position of the item log.
-  void ReportChangesRead(uint64_t position);
+  // For a replica: its shards all have the changes of attributes up to this position of the item log, and
+  // `problem` is what stops them, if anything does.
+  void ReportItemLog(uint64_t position, const absl::Status& problem);
 
   // Replicas: the shard, if it is resident and ready. One that has moved is found for a little longer than
   // it is listed.

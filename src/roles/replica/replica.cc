@@ -12,6 +12,7 @@
 #include "roles/node/loading/memory.h"
 #include "roles/replica/added/item_follower.h"
 #include "roles/replica/added/repeat_service.h"
+#include "roles/replica/added/shelf_sharing.h"
 #include "roles/replica/scan_service.h"
 #include "rollout/record/peer_methods.h"
 
@@ -37,11 +38,13 @@ class RunningReplica final : public Replica {
     ASSIGN_OR_RETURN(TlsContext peer_tls, TlsClientContext(options.security));
     relay_.emplace(ItemLog(StoreLayout(*store_)), [this] { return last_spare_.load(); });
     options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
+    shelves_.emplace(options.data_dir);
+    options.peer_methods[kReadShelfMethod] = [this] { return shelves_->NewCall(); };
     follower_.emplace(
         *etcd_, StoreLayout(*store_), options.data_dir, std::move(peer_tls),
         std::bind_front(&RunningReplica::takedowns, this), registry_,
-        [this](uint64_t position, const absl::Status&) {
-          if (started_) node_->ReportChangesRead(position);
+        [this](uint64_t position, const absl::Status& problem) {
+          if (started_) node_->ReportItemLog(position, problem);
         },
         std::bind_front(&RunningReplica::Spare, this));
     repeats_.emplace(*follower_);
@@ -117,6 +120,7 @@ class RunningReplica final : public Replica {
   std::unique_ptr<Store> store_;
   std::shared_ptr<Etcd> etcd_;
   std::optional<SegmentRelay> relay_;
+  std::optional<ShelfService> shelves_;
   std::optional<ItemFollower> follower_;
   std::optional<RepeatService> repeats_;
   std::unique_ptr<Node> node_;

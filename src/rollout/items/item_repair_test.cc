@@ -81,9 +81,10 @@ class ItemRepairTest : public testing::Test, public Environment {
     return RepairStream(etcd, log, *this, Stream(), on_loss);
   }
   std::vector<Range> Repair() {
+    const StreamRepair repair = TryToRepair().value();
     std::vector<Range> ranges;
-    for (const StreamRepair repair = TryToRepair().value(); const pb::ItemHole& hole : repair.given_up)
-      ranges.emplace_back(hole.after() + 1, hole.through());
+    ranges.reserve(repair.given_up.size());
+    for (const pb::ItemHole& hole : repair.given_up) ranges.emplace_back(hole.after() + 1, hole.through());
     return ranges;
   }
   void RepairAsVersion060(std::initializer_list<uint64_t> lost) {

@@ -7,14 +7,18 @@
 #include "absl/log/log.h"
 #include "base/pause.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "io/etcd/etcd_mirror.h"
 #include "io/store/deadline.h"
 #include "roles/controller/items/item_room.h"
 #include "roles/controller/items/unloaded_run.h"
 #include "roles/controller/upkeep/sweep.h"
 #include "rollout/items/item_packer.h"
+#include "rollout/items/item_repair.h"
 #include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
+#include "rollout/items/log_end.h"
+#include "rollout/items/segment_chain.h"
 #include "rollout/record/store/own_store.h"
 
 namespace genpin {
@@ -33,8 +37,10 @@ constexpr Duration kEtcdTimeout = 3s;
 constexpr Duration kGapInterval = 250ms;
 constexpr Duration kPackInterval = 30s;
 constexpr Duration kTrimInterval = 10min;
+constexpr Duration kTrimRetry = 1min;
 constexpr int kSecondsBetweenWarnings = 10;
 constexpr size_t kMostRelays = 16;
+constexpr char kCannotWrite[] = "cannot write the item log";
 
 // Incarnations are random, so these lie in all zones, and few change when a replica comes or goes.
 std::vector<std::string> RelaysIn(const ClusterState& state) {
@@ -73,10 +79,33 @@ GapWatch& ItemDuties::gap(const ModelName& model) {
   return gaps_.try_emplace(model, etcd_, catalog_).first->second;
 }
 
+absl::Status ItemDuties::CheckStore() const {
+  return CheckStoreReaches(ItemLog(catalog_), ItemLog::ReadHint(etcd_).value_or(pb::ItemLogHead()));
+}
+
+std::vector<std::string> ItemDuties::Problems() const {
+  std::vector<std::string> problems;
+  const absl::MutexLock lock(mutex_);
+  for (const auto& [failure, cause] : problems_) {
+    if (!cause.empty()) problems.push_back(absl::StrCat(failure, ": ", cause));
+  }
+  return problems;
+}
+
+// An outage of etcd or of the store shows by itself.
+void ItemDuties::NoteOutcome(std::string_view failure, const absl::Status& status,
+                             const std::stop_token& stop) {
+  LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
+      << failure << ": " << status.message();
+  const absl::MutexLock lock(mutex_);
+  problems_[std::string(failure)] = absl::IsUnavailable(status) ? "" : ValidUtf8(status.message());
+}
+
 void ItemDuties::KeepWriting(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
   while (Pause(stop, kStandbyTick)) {
     if (led_() != nullptr) WriteWhileLeading(stop);
+    NoteOutcome(kCannotWrite, absl::OkStatus(), stop);
   }
 }
 
@@ -100,11 +129,14 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
     }
     if (!due.exchange(false)) continue;
     const auto step = [&]() -> absl::StatusOr<bool> {
-      RETURN_IF_ERROR(CheckCurrentStore(catalog_, *state->record));
+      RETURN_IF_ERROR(CheckCurrentStore(catalog_, *state));
       // Earlier replicas would ignore the log. While none is in sight, changes wait for the leader to be
       // sure.
       const absl::Status upgraded = CheckUpgraded(*state->record, "a change of items");
-      if (!upgraded.ok() && AllAreUpgraded(*state)) return absl::UnavailableError(upgraded.message());
+      if (!upgraded.ok() && AllAreUpgraded(*state)) {
+        RETURN_IF_ERROR(writer.Prepare(NewestStaged(*state)).status());
+        return absl::UnavailableError(upgraded.message());
+      }
       return writer.Step(
           NewestStaged(*state),
           [&](const pb::ItemChange& change) {
@@ -115,8 +147,7 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
           RelaysIn(*state));
     };
     const absl::StatusOr<bool> worked = step();
-    LOG_IF_EVERY_N_SEC(WARNING, !worked.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
-        << "cannot write the item log: " << worked.status().message();
+    NoteOutcome(kCannotWrite, worked.status(), stop);
     if (!worked.value_or(true)) continue;
     due = true;
     Pause(stop, began + (worked.ok() ? kEntryInterval : kRetryInterval) - kTick - BootClock::now());
@@ -141,15 +172,18 @@ void ItemDuties::KeepWatchingGap(const std::stop_token& stop) {
 
 void ItemDuties::KeepPacking(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
+  const ItemLog log(catalog_);
   uint64_t packed = 0;  // the head's position when all was
   const auto pack = [&](const pb::Record& record) -> absl::Status {
-    ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout));
-    ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ParseHead(found.Find(ItemLog::kHeadKey)));
+    ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ReadHint(etcd_));
     if (head.position() == packed) return absl::OkStatus();
     RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
     absl::Status status;
     for (const pb::ItemStream& stream : head.entry().streams()) {
-      if (LastSegmentOf(stream).position > packed) status.Update(PackStream(ItemLog(catalog_), stream));
+      // Until the log says where such a hole begins, readers would pass a later loss beside it.
+      if (!OpenHoles(stream).empty())
+        status.Update(RepairStream(etcd_, log, RealEnvironment(), stream, OnLoss::kFail).status());
+      if (LastSegmentOf(stream).position > packed) status.Update(PackStream(log, stream));
     }
     if (status.ok()) packed = head.position();
     return status;
@@ -157,8 +191,7 @@ void ItemDuties::KeepPacking(const std::stop_token& stop) {
   while (Pause(stop, kPackInterval)) {
     const std::shared_ptr<const ClusterState> state = led_();
     const absl::Status status = state == nullptr ? absl::OkStatus() : pack(*state->record);
-    LOG_IF(WARNING, !status.ok() && !stop.stop_requested())
-        << "cannot pack the item log: " << status.message();
+    NoteOutcome("cannot pack the item log", status, stop);
   }
 }
 
@@ -174,10 +207,9 @@ void ItemDuties::KeepTrimming(const std::stop_token& stop) {
     RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
     return ReadKeptGenerations(etcd_, catalog_, record);
   };
-  while (Pause(stop, kTrimInterval)) {
-    const absl::Status status = trimmer.Sweep(read_kept);
-    LOG_IF(WARNING, !status.ok() && !stop.stop_requested())
-        << "cannot trim the item log: " << status.message();
+  for (absl::Status status; Pause(stop, status.ok() ? kTrimInterval : kTrimRetry);) {
+    status = trimmer.Sweep(read_kept);
+    NoteOutcome("cannot trim the item log", status, stop);
   }
 }
 

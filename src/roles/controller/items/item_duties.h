@@ -19,8 +19,13 @@ class ItemDuties {
   ItemDuties(Etcd& etcd, StoreLayout catalog, Led led);
 
   GapWatch& gap(const ModelName& model);
+  // Fails if this controller's store lacks the log's end, and it had better not lead.
+  absl::Status CheckStore() const;
+  // For `status`.
+  std::vector<std::string> Problems() const;
 
  private:
+  void NoteOutcome(std::string_view failure, const absl::Status& status, const std::stop_token& stop);
   void KeepWriting(const std::stop_token& stop);
   void WriteWhileLeading(const std::stop_token& stop);
   void KeepWatchingGap(const std::stop_token& stop);
@@ -30,7 +35,8 @@ class ItemDuties {
   Etcd& etcd_;
   const StoreLayout catalog_;
   const Led led_;
-  absl::Mutex mutex_;
+  mutable absl::Mutex mutex_;
+  std::map<std::string, std::string> problems_ ABSL_GUARDED_BY(mutex_);  // by duty
   std::map<ModelName, GapWatch> gaps_ ABSL_GUARDED_BY(mutex_);
   std::jthread writer_;
   std::jthread gap_watcher_;

@@ -19,6 +19,8 @@ namespace genpin {
 namespace {
 
 constexpr size_t kMasksKept = 16;
+// In an earlier index, the ids whose home is one shard must be gathered from all.
+constexpr uint32_t kFormatWithHomes = 4;
 // A reader that is far behind shows its progress in parts of this size, which are quick to build.
 constexpr size_t kItemsAtOnce = 1 << 15;
 constexpr std::chrono::seconds kPatienceWithStore{2};
@@ -78,12 +80,13 @@ ServedShard::Mask AddedPart::Only(const std::vector<uint32_t>& shards) const {
 }
 
 AddedShards::AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
-                         std::vector<uint32_t> shards, Path data_dir)
+                         std::vector<uint32_t> shards, Path data_dir, const std::vector<uint32_t>& shelved)
     : reader_(std::move(reader)),
       manifest_(std::move(manifest)),
       shards_(std::move(shards)),
       held_(index().shards_size()),
-      data_dir_(std::move(data_dir)) {
+      data_dir_(std::move(data_dir)),
+      shelf_(data_dir_, LabelOfAdditions(index(), shelved.empty() ? shards_ : shelved)) {
   for (const uint32_t shard : shards_) held_[shard] = true;
 }
 
@@ -205,7 +208,23 @@ void AddedShards::FindRepeats(const pb::FindRepeatsRequest& addition,
 absl::Status AddedShards::ReadCatalog() {
   if (in_catalog_) return absl::OkStatus();
   const auto local = [&](std::string_view digest) { return DiskCache(data_dir_).OpenFile(digest); };
-  ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards_, local));
+  if (index().format() >= kFormatWithHomes) {
+    ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards_, local));
+    return absl::OkStatus();
+  }
+  Sha256 catalog;
+  for (const pb::FileRef& shard : index().shards()) catalog.Update(shard.sha256());
+  const std::string file = catalog.Finish();
+  std::optional<pb::ItemSegment> kept = shelf_.Read(file);
+  if (!kept) {
+    ASSIGN_OR_RETURN(const std::vector<int64_t> ids,
+                     ReadCatalogIdsOf(log_.catalog().store(), index(), shelf_.shards(), local));
+    kept.emplace().add_batches()->mutable_ids()->Assign(ids.begin(), ids.end());
+    shelf_.Write(file, *kept);
+  }
+  std::vector<int64_t>& own = in_catalog_.emplace();
+  for (const pb::ItemBatch& batch : kept->batches())
+    std::ranges::copy_if(batch.ids(), std::back_inserter(own), [&](int64_t id) { return Holds(id); });
   return absl::OkStatus();
 }
 
@@ -219,10 +238,10 @@ absl::Status AddedShards::Fetch(const pb::ItemStream& stream, std::span<const Se
   const std::string& run = stream.training_run();
   const SegmentShelf& shelf = run.empty() ? changes_shelf_ : shelf_;
   const auto fetch = [&](const SegmentName& name) -> absl::StatusOr<pb::ItemSegment> {
-    if (std::optional<pb::ItemSegment> kept = shelf.Read(name)) return *std::move(kept);
+    if (std::optional<pb::ItemSegment> kept = shelf.Read(name.ToString())) return *std::move(kept);
     absl::StatusOr<pb::ItemSegment> segment =
-        reader_->Read(run, name, run.empty() ? 0 : held_.size(), shards_);
-    if (segment.ok()) shelf.Write(name, *segment);
+        reader_->Read(run, name, shelf.label().shard_count(), shelf.shards());
+    if (segment.ok()) shelf.Write(name.ToString(), *segment);
     return segment;
   };
   uint64_t freed = 0;

@@ -73,9 +73,9 @@ class AddedShards {
     pb::FindRepeatsResponse::Vector vector = pb::FindRepeatsResponse::UNKNOWN;
   };
 
-  // `shards` ascend. It begins with no items.
+  // `shards` ascend. So do `shelved`, if its shelf is one of more shards than those. It begins with no items.
   AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
-              std::vector<uint32_t> shards, Path data_dir = {});
+              std::vector<uint32_t> shards, Path data_dir = {}, const std::vector<uint32_t>& shelved = {});
 
   const std::vector<uint32_t>& shards() const { return shards_; }
   std::shared_ptr<const View> view() const;
@@ -137,8 +137,8 @@ class AddedShards {
   const std::vector<uint32_t> shards_;
   std::vector<bool> held_;  // by shard
   const Path data_dir_;
-  const SegmentShelf shelf_ = SegmentShelf::OfAdditions(data_dir_, index(), shards_);
-  const SegmentShelf changes_shelf_ = SegmentShelf::OfChanges(data_dir_);
+  const SegmentShelf shelf_;
+  const SegmentShelf changes_shelf_{data_dir_, {}};
 
   absl::Mutex advancing_;
   SegmentName last_ ABSL_GUARDED_BY(advancing_);  // that was taken

@@ -10,6 +10,7 @@
 #include "absl/log/check.h"
 #include "absl/synchronization/notification.h"
 #include "io/grpc/server.h"
+#include "io/store/deadline.h"
 #include "roles/node/files/disk_cache.h"
 #include "roles/replica/added/item_follower.h"
 #include "rollout/items/batch_columns.h"
@@ -344,6 +345,45 @@ TEST_F(AddedShardsTest, ARestartNeedsNoStoreUnlessItsDiskLacksMoreThanTheNewestE
   EXPECT_EQ(start(*away).value()->view()->position, newest + 1);
 }
 
+TEST_F(AddedShardsTest, WithoutEtcdAReplicaWaitsForASlowStore) {
+  class SlowStore final : public MemoryStore {
+   public:
+    explicit SlowStore(const MemoryStore& content) : MemoryStore(content) {}
+
+    absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
+      const bool in_time = StoreDeadline::Current().end > BootClock::now() + std::chrono::minutes(1);
+      return in_time ? MemoryStore::List(prefix) : absl::UnavailableError("the listing takes a minute");
+    }
+  };
+  Write("run", Ids(200, 50), 1);
+  Write("run", Ids(250, 50), 1);
+  SlowStore slow(store);
+  etcd.down = true;
+  prometheus::Registry registry;
+  ItemFollower follower(etcd, StoreLayout(slow), {}, nullptr, [] { return Takedowns(); }, registry);
+  EXPECT_EQ(Held(*follower.Join({.manifest = manifest, .shard = own[0], .shards = own}).value()),
+            Due(Ids(200, 100), 1, own));
+}
+
+TEST_F(AddedShardsTest, WithoutEtcdAReplicaFindsTheFirstAddition) {
+  // Unlike the one in memory, this store may be used by several threads.
+  std::filesystem::create_directories(directory / "store");
+  const std::unique_ptr<Store> shared = OpenStore((directory / "store").string()).value();
+  MemoryEtcd cut_off;
+  cut_off.down = true;
+  prometheus::Registry registry;
+  ItemFollower follower(cut_off, StoreLayout(*shared), {}, nullptr, [] { return Takedowns(); }, registry);
+  const auto added = follower.Join({.manifest = manifest, .shard = own[0], .shards = own}).value();
+  Write("run", Ids(200, 50), 1);
+  for (const auto objects = store.List(StoreLayout::kRoot); const StoredObject& object : *objects)
+    CHECK_OK(shared->Create(object.key, store.Get(object.key).value()));
+  for (const Instant end = BootClock::now() + std::chrono::minutes(2); added->view()->position == 0;) {
+    ASSERT_LT(BootClock::now(), end);
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  EXPECT_EQ(Held(*added), Due(Ids(200, 50), 1, own));
+}
+
 TEST(AttributeChangesTest, NoReaderSeesOneColumnChangedWithoutTheOther) {
   const auto both = [](size_t items, Value value) {
     Attributes attributes = Ratings(items, value);
@@ -418,10 +458,10 @@ TEST_F(AddedShardsTest, ALaterWriteMayLoseAValueAndOnlyAChangeMendsIt) {
 }
 
 TEST_F(AddedShardsTest, TheDiskKeepsTheRunsInUseAndTheLatestTwoOthers) {
-  const SegmentName name{1, std::string(64, 'a')};
-  std::vector shelves = {SegmentShelf::OfChanges(directory)};
+  const std::string name = SegmentName{1, std::string(64, 'a')}.ToString();
+  std::vector shelves = {SegmentShelf(directory, {})};
   for (uint32_t shard = 0; shard < 4; ++shard)
-    shelves.push_back(SegmentShelf::OfAdditions(directory, manifest->index(), {&shard, 1}));
+    shelves.emplace_back(directory, LabelOfAdditions(manifest->index(), {&shard, 1}));
   for (auto time = std::filesystem::file_time_type::clock::now(); const SegmentShelf& shelf : shelves) {
     shelf.Write(name, {});
     std::filesystem::last_write_time(shelf.directory(), time += std::chrono::seconds(1));

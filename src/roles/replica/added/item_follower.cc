@@ -9,6 +9,8 @@
 #include "base/threads.h"
 #include "io/store/deadline.h"
 #include "roles/node/loading/allocator.h"
+#include "roles/replica/added/shelf_sharing.h"
+#include "rollout/record/keys.h"
 
 namespace genpin {
 namespace {
@@ -68,14 +70,21 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
     std::erase_if(shards, [&](uint32_t shard) { return std::ranges::binary_search(added->shards(), shard); });
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
-  ASSIGN_OR_RETURN(const Allowance allowance, AllowanceFor(files, shards));
-  auto added = std::make_shared<AddedShards>(reader_, files.manifest, shards, data_dir_);
+  std::shared_ptr<AddedShards> added;
+  const auto read = [&](const pb::ItemLogHead& end) -> absl::Status {
+    const std::vector<uint32_t> shelved =
+        SegmentShelf::Find(data_dir_, LabelOfAdditions(files.manifest->index(), shards), files.shard)
+            .shards();
+    std::vector<uint32_t> together;
+    std::ranges::set_intersection(shards, shelved, std::back_inserter(together));
+    added = std::make_shared<AddedShards>(reader_, files.manifest, together, data_dir_, shelved);
+    ASSIGN_OR_RETURN(const Allowance allowance, AllowanceFor(files, together));
+    return Blame(added->Advance(end, takedowns_(), allowance));
+  };
+  absl::Status level = read(head);
+  if (absl::IsUnavailable(level) && CopyFromPeer(files)) level = read(head);
   // The store may have gone between the newest entry's commit and its reading. Then no replica has that one.
-  absl::Status level = added->Advance(head, takedowns_(), allowance);
-  if (absl::IsUnavailable(level)) {
-    added = std::make_shared<AddedShards>(reader_, files.manifest, shards, data_dir_);
-    level = added->Advance(WithoutNewestEntry(head), takedowns_(), allowance);
-  }
+  if (absl::IsUnavailable(level)) level = read(WithoutNewestEntry(head));
   RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
   {
     const absl::MutexLock lock(mutex_);
@@ -85,6 +94,28 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
   }
   follower_wakeup_.Notify();
   return added;
+}
+
+bool ItemFollower::CopyFromPeer(const LocalGeneration& files) {
+  const Etcd::Result members = etcd_.Run({.reads = {keys::kMembers}}, kEtcdTimeout).value_or(Etcd::Result());
+  const auto has_shard = [&](const pb::Member::Ready& ready) {
+    return ready.generation() == files.key.id && std::ranges::binary_search(ready.shards(), files.shard);
+  };
+  for (const auto& [key, value] : members.values) {
+    pb::Member peer;
+    if (!peer.ParseFromString(value) || std::ranges::none_of(peer.ready(), has_shard)) continue;
+    const absl::Status copied =
+        CopyShelves(*reader_, peer.peer_address(), files.manifest->index(), files.shard, data_dir_);
+    if (copied.ok()) return true;
+    LOG_EVERY_N_SEC(WARNING, kSecondsBetweenWarnings)
+        << "cannot copy the item log from " << peer.name() << ": " << copied.message();
+  }
+  return false;
+}
+
+absl::Status ItemFollower::Blame(const absl::Status& status) const {
+  if (!absl::IsDataLoss(status) || !absl::IsNotFound(log_.catalog().ReadConfig().status())) return status;
+  return absl::UnavailableError("the store holds no cluster, as if it were not mounted");
 }
 
 absl::StatusOr<Allowance> ItemFollower::AllowanceFor(const LocalGeneration& files,
@@ -203,7 +234,7 @@ void ItemFollower::Follow(const std::stop_token& stop) {
   AtOwnPriority({.threads = [] { return 1; }, .cancelled = [&] { return stop.stop_requested(); }}, [&] {
     while (!stop.stop_requested()) {
       absl::Status status = FindHead();
-      status.Update(Advance());
+      status.Update(Blame(Advance()));
       // An outage of the store shows by itself.
       on_read_(ChangesRead(), absl::IsDataLoss(status) ? status : absl::OkStatus());
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
@@ -220,8 +251,7 @@ absl::Status ItemFollower::FindHead() {
   const bool doubted = doubted_;
   lock.Release();
   if (!doubted) {
-    if (known.position() == 0 || mirror_.as_of() > BootClock::now() - kPatienceWithEtcd)
-      return absl::OkStatus();
+    if (All().empty() || mirror_.as_of() > BootClock::now() - kPatienceWithEtcd) return absl::OkStatus();
     ASSIGN_OR_RETURN(pb::ItemLogHead head, log_.Confirm(known));
     Raise(std::move(head));
     return absl::OkStatus();

@@ -55,6 +55,10 @@ class ItemFollower {
   void Hear(const EtcdMirror::News& news);
   absl::StatusOr<pb::ItemLogHead> ReadHead();
   pb::ItemLogHead KnownHead() const;
+  // Returns whether some peer has given its shelves for that shard.
+  bool CopyFromPeer(const LocalGeneration& files);
+  // A store that is not mounted has lost nothing.
+  absl::Status Blame(const absl::Status& status) const;
   void Follow(const std::stop_token& stop);
   absl::Status FindHead();
   absl::Status Advance();

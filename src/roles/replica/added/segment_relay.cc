@@ -26,6 +26,7 @@ constexpr size_t kRelaysTried = 6;
 // Until the next relay is asked too. However slow the store is, only relays then read it.
 constexpr Duration kHedgeDelay = 150ms;
 constexpr std::chrono::milliseconds kCallTimeout = 1500ms;
+constexpr std::chrono::milliseconds kCopyTimeout = 10s;
 constexpr Duration kShunTime = 10s;
 
 absl::StatusOr<pb::ItemSegment> PartOf(const pb::ItemSegment& whole, const pb::ReadSegmentRequest& request) {
@@ -84,11 +85,14 @@ class Replies {
 
 class SegmentCall final : public rpc::ClientCall {
  public:
-  SegmentCall(pb::ReadSegmentRequest request, std::function<void(absl::StatusOr<std::string>)> done)
-      : request_(std::move(request)), done_(std::move(done)) {}
+  SegmentCall(const google::protobuf::MessageLite& request,
+              std::function<void(absl::StatusOr<std::string>)> done)
+      : done_(std::move(done)) {
+    rpc::AppendMessage(request, request_);
+  }
 
   bool Pull(std::string& out, bool /*going_away*/) override {
-    rpc::AppendMessage(request_, out);
+    out += request_;
     return true;
   }
   absl::Status OnMessage(std::string_view message) override {
@@ -100,20 +104,31 @@ class SegmentCall final : public rpc::ClientCall {
   void OnDone(const absl::Status& status) override { status.ok() ? done_(std::move(bytes_)) : done_(status); }
 
  private:
-  const pb::ReadSegmentRequest request_;
+  std::string request_;
   const std::function<void(absl::StatusOr<std::string>)> done_;
   std::string bytes_;
 };
 
 }  // namespace
 
+void ReplyInChunks(const std::function<absl::StatusOr<std::string>(std::string_view)>& serve,
+                   const CallQueue::Calls& calls) {
+  for (const auto& call : calls) {
+    const absl::StatusOr<std::string> reply = serve(call->request());
+    std::string messages;
+    for (size_t first = 0; reply.ok() && first < reply->size(); first += kChunkBytes) {
+      pb::FileChunk chunk;
+      chunk.set_data(std::string_view(*reply).substr(first, kChunkBytes));
+      rpc::AppendMessage(chunk, messages);
+    }
+    call->End(reply.status(), std::move(messages));
+  }
+}
+
 SegmentRelay::SegmentRelay(ItemLog log, SpareMemory spare)
-    : log_(log), spare_(std::move(spare)), calls_(kThreads, 0, [this](const CallQueue::Calls& calls) {
-        for (const auto& call : calls) {
-          absl::StatusOr<std::string> messages = Serve(call->request());
-          call->End(messages.status(), messages.ok() ? *std::move(messages) : "");
-        }
-      }) {}
+    : log_(log),
+      spare_(std::move(spare)),
+      calls_(kThreads, 0, std::bind_front(ReplyInChunks, std::bind_front(&SegmentRelay::Serve, this))) {}
 
 absl::StatusOr<std::string> SegmentRelay::Serve(std::string_view bytes) {
   pb::ReadSegmentRequest request;
@@ -124,14 +139,7 @@ absl::StatusOr<std::string> SegmentRelay::Serve(std::string_view bytes) {
   const StoreDeadline deadline(2 * kCallTimeout);
   ASSIGN_OR_RETURN(const auto whole, Get(request.training_run(), *name));
   ASSIGN_OR_RETURN(const pb::ItemSegment part, PartOf(*whole, request));
-  const std::string sealed = StoreLayout::Seal(part);
-  std::string messages;
-  for (size_t first = 0; first < sealed.size(); first += kChunkBytes) {
-    pb::FileChunk chunk;
-    chunk.set_data(std::string_view(sealed).substr(first, kChunkBytes));
-    rpc::AppendMessage(chunk, messages);
-  }
-  return messages;
+  return StoreLayout::Seal(part);
 }
 
 absl::StatusOr<std::shared_ptr<const pb::ItemSegment>> SegmentRelay::Get(std::string_view run,
@@ -200,6 +208,15 @@ absl::StatusOr<pb::ItemSegment> SegmentReader::Read(std::string_view run, const 
   return PartOf(whole, request);
 }
 
+absl::StatusOr<std::string> SegmentReader::Call(const std::string& peer, const char* method,
+                                                const google::protobuf::MessageLite& request) {
+  const auto replies = std::make_shared<Replies>();
+  const auto done = [replies](absl::StatusOr<std::string> bytes) { replies->Add({0, std::move(bytes)}); };
+  RETURN_IF_ERROR(Ask(peer, method, request, kCopyTimeout, done));
+  std::optional<Replies::Reply> reply = replies->Next(kCopyTimeout);
+  return reply ? std::move(reply->sealed) : absl::UnavailableError("it does not answer");
+}
+
 std::vector<std::string> SegmentReader::RelaysFor(const SegmentName& name) {
   const absl::MutexLock lock(mutex_);
   const Instant now = BootClock::now();
@@ -222,7 +239,9 @@ std::optional<pb::ItemSegment> SegmentReader::AskInTurn(std::span<const std::str
       const auto done = [replies, turn = asked](absl::StatusOr<std::string> sealed) {
         replies->Add({turn, std::move(sealed)});
       };
-      if (const absl::Status sent = Ask(relays[asked++], request, done); !sent.ok()) done(sent);
+      if (const absl::Status sent = Ask(relays[asked++], kReadSegmentMethod, request, kCallTimeout, done);
+          !sent.ok())
+        done(sent);
     }
     const std::optional<Replies::Reply> reply =
         replies->Next(asked < relays.size() ? hedge_delay : kCallTimeout);
@@ -249,7 +268,9 @@ void SegmentReader::Shun(std::span<const std::string> relays, std::string_view w
   }
 }
 
-absl::Status SegmentReader::Ask(const std::string& relay, const pb::ReadSegmentRequest& request,
+absl::Status SegmentReader::Ask(const std::string& relay, const char* method,
+                                const google::protobuf::MessageLite& request,
+                                std::chrono::milliseconds timeout,
                                 std::function<void(absl::StatusOr<std::string>)> done) {
   ASSIGN_OR_RETURN(HostPort server, HostPort::Parse(relay));
   try {
@@ -259,11 +280,11 @@ absl::Status SegmentReader::Ask(const std::string& relay, const pb::ReadSegmentR
     return absl::UnavailableError(error.what());
   }
   const auto call = std::make_shared<SegmentCall>(request, std::move(done));
-  loop_->Post([this, relay, server = std::move(server), call] {
+  loop_->Post([this, relay, method, timeout, server = std::move(server), call] {
     std::shared_ptr<rpc::ClientConnection>& connection = connections_[relay];
     if (connection == nullptr || !connection->TakesCalls())
       connection = rpc::ClientConnection::Open(loop_->io(), server, tls_, Dialing::kAnyNode);
-    connection->Begin(kReadSegmentMethod, kCallTimeout.count(), call);
+    connection->Begin(method, timeout.count(), call);
   });
   return absl::OkStatus();
 }

@@ -29,6 +29,10 @@ inline constexpr char kReadSegmentMethod[] = "/genpin.pb.ItemRelay/ReadSegment";
 // What a replica's generations, with those on their way, leave beyond the least for its requests.
 using SpareMemory = std::function<uint64_t()>;
 
+// Ends each call with what `serve` makes of its request, as a stream of pb::FileChunk.
+void ReplyInChunks(const std::function<absl::StatusOr<std::string>(std::string_view)>& serve,
+                   const CallQueue::Calls& calls);
+
 // Thread-safe. It must outlive the server that has its calls.
 class SegmentRelay {
  public:
@@ -74,15 +78,18 @@ class SegmentReader {
   // It has the items whose home is one of `shards`, of `shard_count`. With a count of 0, it has all.
   absl::StatusOr<pb::ItemSegment> Read(std::string_view run, const SegmentName& name,
                                        uint32_t shard_count = 0, const std::vector<uint32_t>& shards = {});
+  // Calls another method of a peer that replies in chunks, and waits for all of them.
+  absl::StatusOr<std::string> Call(const std::string& peer, const char* method,
+                                   const google::protobuf::MessageLite& request);
 
  private:
   std::vector<std::string> RelaysFor(const SegmentName& name);
   // Takes the first sound reply. A relay that is cut off from the store says nothing, so none is waited out.
   std::optional<pb::ItemSegment> AskInTurn(std::span<const std::string> relays,
                                            const pb::ReadSegmentRequest& request, Duration hedge_delay);
-  // Unless this fails, `done` gets the sealed segment, on another thread.
-  absl::Status Ask(const std::string& relay, const pb::ReadSegmentRequest& request,
-                   std::function<void(absl::StatusOr<std::string>)> done);
+  // Unless this fails, `done` gets the reply, on another thread.
+  absl::Status Ask(const std::string& relay, const char* method, const google::protobuf::MessageLite& request,
+                   std::chrono::milliseconds timeout, std::function<void(absl::StatusOr<std::string>)> done);
   void Shun(std::span<const std::string> relays, std::string_view why);
 
   const ItemLog log_;

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <map>
 #include <ranges>
 
 #include "absl/log/log.h"
 #include "absl/strings/str_join.h"
 #include "base/sha256.h"
+#include "base/status.h"
 #include "rollout/items/segment_chain.h"
 
 namespace genpin {
@@ -17,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr char kRoot[] = "items";
 constexpr char kChanges[] = "attributes";
+constexpr char kLabel[] = ".label";
 // One may be loading, and one is for a rollback.
 constexpr size_t kUnusedKept = 2;
 
@@ -34,6 +37,33 @@ void Remove(const Path& path) {
   fs::remove_all(path, ignored);
 }
 
+std::string NameOf(const pb::ShelfLabel& label) {
+  if (label.shard_count() == 0) return kChanges;
+  return Sha256Of(absl::StrCat(label.position(), " ", absl::StrJoin(label.shards(), ","), " of ",
+                               label.shard_count(), " ", label.training_run()));
+}
+
+Path LabelFile(Path shelf) { return shelf += kLabel; }
+
+// Those of additions, the latest first.
+std::multimap<fs::file_time_type, Path, std::greater<>> ShelvesIn(const Path& data_dir) {
+  std::multimap<fs::file_time_type, Path, std::greater<>> shelves;
+  if (data_dir.empty()) return shelves;
+  for (const Path& shelf : PathsIn(data_dir / kRoot)) {
+    std::error_code ignored;
+    if (IsDigest(shelf.filename().string())) shelves.emplace(fs::last_write_time(shelf, ignored), shelf);
+  }
+  return shelves;
+}
+
+// A peer may have sent it.
+bool IsFileName(std::string_view file) { return IsDigest(file) || SegmentName::Parse(file); }
+
+absl::Status WriteUnsynced(const Path& path, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_WRONLY | O_CREAT));
+  return file.Write(0, bytes.data(), bytes.size());
+}
+
 }  // namespace
 
 std::optional<pb::ItemSegment> UnsealSegment(std::string_view sealed) {
@@ -45,53 +75,80 @@ std::optional<pb::ItemSegment> UnsealSegment(std::string_view sealed) {
   return segment;
 }
 
-SegmentShelf::SegmentShelf(const Path& data_dir, std::string_view name)
-    : directory_(data_dir.empty() ? Path() : data_dir / kRoot / name) {}
+pb::ShelfLabel LabelOfAdditions(const pb::IndexDescription& index, std::span<const uint32_t> shards) {
+  pb::ShelfLabel label;
+  label.set_training_run(index.training_run());
+  label.set_position(index.position());
+  label.set_shard_count(index.shards_size());
+  label.mutable_shards()->Assign(shards.begin(), shards.end());
+  return label;
+}
 
-SegmentShelf SegmentShelf::OfChanges(const Path& data_dir) { return {data_dir, kChanges}; }
+SegmentShelf::SegmentShelf(const Path& data_dir, pb::ShelfLabel label)
+    : label_(std::move(label)), directory_(data_dir.empty() ? Path() : data_dir / kRoot / NameOf(label_)) {}
 
-SegmentShelf SegmentShelf::OfAdditions(const Path& data_dir, const pb::IndexDescription& index,
-                                       std::span<const uint32_t> shards) {
-  return {data_dir, Sha256Of(absl::StrCat(index.position(), " ", absl::StrJoin(shards, ","), " of ",
-                                          index.shards_size(), " ", index.training_run()))};
+SegmentShelf SegmentShelf::Find(const Path& data_dir, const pb::ShelfLabel& wanted, uint32_t shard) {
+  SegmentShelf exact(data_dir, wanted);
+  for (const auto& [time, shelf] : ShelvesIn(data_dir)) {
+    if (shelf == exact.directory()) {
+      // 0.6.0 wrote none.
+      WriteUnsynced(LabelFile(shelf), wanted.SerializeAsString()).IgnoreError();
+      break;
+    }
+    pb::ShelfLabel stored;
+    if (!stored.ParseFromString(ReadFile(LabelFile(shelf)).value_or(""))) continue;
+    pb::ShelfLabel label = wanted;
+    *label.mutable_shards() = stored.shards();
+    if (NameOf(label) == shelf.filename() && std::ranges::count(label.shards(), shard) > 0)
+      return {data_dir, label};
+  }
+  return exact;
 }
 
 void SegmentShelf::Clean(const Path& data_dir, const std::set<Path>& in_use) {
-  if (data_dir.empty()) return;
-  std::multimap<fs::file_time_type, Path, std::greater<>> unused;
-  for (const Path& shelf : PathsIn(data_dir / kRoot)) {
-    std::error_code ignored;
-    if (shelf.filename() != kChanges && !in_use.contains(shelf))
-      unused.emplace(fs::last_write_time(shelf, ignored), shelf);
+  for (size_t unused = 0; const auto& [time, shelf] : ShelvesIn(data_dir)) {
+    if (in_use.contains(shelf) || ++unused <= kUnusedKept) continue;
+    Remove(LabelFile(shelf));
+    Remove(shelf);
   }
-  for (const Path& shelf : unused | std::views::values | std::views::drop(kUnusedKept)) Remove(shelf);
+}
+
+std::set<std::string> SegmentShelf::Files() const {
+  std::set<std::string> files;
+  for (const Path& file : PathsIn(directory_)) files.insert(file.filename());
+  return files;
 }
 
 std::vector<SegmentName> SegmentShelf::Names() const {
   std::vector<SegmentName> names;
-  for (const Path& file : PathsIn(directory_)) {
-    if (const auto name = SegmentName::Parse(file.filename().string())) names.push_back(*name);
+  for (const std::string& file : Files()) {
+    if (const auto name = SegmentName::Parse(file)) names.push_back(*name);
   }
   return names;
 }
 
-std::optional<pb::ItemSegment> SegmentShelf::Read(const SegmentName& name) const {
-  if (directory_.empty()) return std::nullopt;
-  const absl::StatusOr<std::string> sealed = ReadFile(directory_ / name.ToString());
+absl::StatusOr<std::string> SegmentShelf::ReadSealed(const std::string& file) const {
+  if (directory_.empty() || !IsFileName(file)) return absl::NotFoundError("the shelf has no such file");
+  return ReadFile(directory_ / file);
+}
+
+std::optional<pb::ItemSegment> SegmentShelf::Read(const std::string& file) const {
+  const absl::StatusOr<std::string> sealed = ReadSealed(file);
   if (!sealed.ok()) return std::nullopt;
   std::optional<pb::ItemSegment> segment = UnsealSegment(*sealed);
-  if (!segment) Remove(directory_ / name.ToString());
+  if (!segment) Remove(directory_ / file);
   return segment;
 }
 
-void SegmentShelf::Write(const SegmentName& name, const pb::ItemSegment& segment) const {
-  if (directory_.empty()) return;
+void SegmentShelf::Write(const std::string& file, const pb::ItemSegment& segment) const {
+  if (directory_.empty() || !IsFileName(file)) return;
   // A data directory that is gone is for the node to notice.
   std::error_code ignored;
-  for (const Path& level : {directory_.parent_path(), directory_}) fs::create_directory(level, ignored);
-  const std::string sealed = StoreLayout::Seal(segment);
-  const absl::StatusOr<File> file = File::Open(directory_ / name.ToString(), O_WRONLY | O_CREAT);
-  const absl::Status written = file.ok() ? file->Write(0, sealed.data(), sealed.size()) : file.status();
+  fs::create_directory(directory_.parent_path(), ignored);
+  absl::Status written;
+  if (fs::create_directory(directory_, ignored))
+    written = WriteUnsynced(LabelFile(directory_), label_.SerializeAsString());
+  written.Update(WriteUnsynced(directory_ / file, StoreLayout::Seal(segment)));
   LOG_IF_EVERY_N_SEC(WARNING, !written.ok(), 60)
       << "a restart will need the store for the item log: " << written.message();
 }
