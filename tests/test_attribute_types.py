@@ -54,7 +54,7 @@ def test_a_staged_generations_types_spoil_no_write(start_cluster, exports, tmp_p
 
 def test_a_change_reaches_every_generations_spelling(start_cluster, exports, tmp_path):
     cluster = start_cluster(1, 1)
-    cluster.publish(having(exports[0], tmp_path / "old-schema", AgeRating=0))
+    first = cluster.publish(having(exports[0], tmp_path / "old-schema", AgeRating=0))
     cluster.publish(having(exports[0], tmp_path / "new-schema", age_rating=0))
     one, other = map(int, np.load(exports[0].ids)[:2])
     (tmp_path / "ratings.csv").write_text(f"item_id,AgeRating\n{one},18\n")
@@ -62,6 +62,15 @@ def test_a_change_reaches_every_generations_spelling(start_cluster, exports, tmp
     with Writer.local(cluster.directory) as writer:
         writer.set_attributes([other], {"AgeRating": [18]})
     assert passing(cluster, "age_rating", 18) == {one, other}
+
+    def is_back(status):
+        if "attributes" in status.get("held_for", []):  # since a request has used the new spelling
+            cluster.run("accept", status["staged"], "--for", "attributes", check=False)
+        return status["acknowledged"] == 3
+
+    cluster.run("rollback", "--to", first, "--no-wait")
+    cluster.wait_for_status("the rollback", is_back)
+    assert passing(cluster, "AgeRating", 18) == {one, other}
 
 
 def test_a_change_holds_under_a_spelling_that_is_published_later(start_cluster, exports, tmp_path):

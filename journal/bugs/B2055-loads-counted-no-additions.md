@@ -6,7 +6,7 @@
 
 **Cause.** The leader forgot an addition after 10 s, and trusted the replicas, which report only what they have loaded. A load and placement priced the index alone.
 
-**Fix.** The leader prices a run that is not loaded from the store, and forgets an addition only once every replica reports a position past it.
+**Fix.** The leader prices a run that is not loaded from the store, and forgets an addition only once every replica reports a position past it. Until it has seen a ready replica it admits only 16 MiB, as a model reading this fix found no bound there.
 A load reserves memory as it reads the log, and waits as it does for an index that does not fit. A shard's reported size includes its additions, so placement sees them.
 A serving generation's additions may use the room for requests, so that a replica which 0.6.0 has filled still starts.
 

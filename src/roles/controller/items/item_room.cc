@@ -23,6 +23,8 @@ constexpr double kMostShareOfLimit = 0.85;
 // The same items can cost another run a little more than they cost the serving one, and it must be able to
 // take them all. So up to this many times the floor's size, it need only fit beside that.
 constexpr double kSizeToCatchUp = 1.1;
+// While no replica's memory is known, uploads go on, but not in bulk.
+constexpr uint64_t kMostBytesUnchecked = 16 << 20;
 // A small change of attributes may be as urgent as a takedown. So it may go a little beyond the room, and one
 // of a few values may take whatever a replica does not use.
 constexpr uint64_t kSmallChangeBytes = 1 << 20;
@@ -66,7 +68,7 @@ void ItemRoom::Look(const ClusterState& state, uint64_t position) {
 
 // A change comes again if its entry could not be stored.
 void ItemRoom::Forget(uint64_t token, uint64_t position) {
-  uint64_t reported = position;
+  uint64_t reported = replicas_.empty() ? 0 : position;
   for (const Replica& replica : std::views::values(replicas_)) {
     for (const Held& held : std::views::values(replica.held)) reported = std::min(reported, held.position);
   }
@@ -136,6 +138,11 @@ ItemRoom::Need ItemRoom::NeedOf(const ClusterState& state, const Replica& replic
 std::optional<std::string> ItemRoom::Shortage(const ClusterState& state, const pb::ItemChange& change,
                                               uint64_t bytes, uint64_t batch_bytes) const {
   const bool is_small = change.dim() == 0 && batch_bytes <= kSmallChangeBytes;
+  if (replicas_.empty()) {
+    for (const std::string& run : std::views::keys(taken_)) bytes += TakenAfter(run, 0);
+    if (bytes <= kMostBytesUnchecked || (is_small && batch_bytes <= kTinyChangeBytes)) return std::nullopt;
+    return "the leader has yet to see a ready replica, so wait for one and try again";
+  }
   for (const auto& [name, replica] : replicas_) {
     const Need need = NeedOf(state, replica, change.training_run(), bytes);
     const uint64_t room =
@@ -146,8 +153,10 @@ std::optional<std::string> ItemRoom::Shortage(const ClusterState& state, const p
         need.unreported + kRoomForSmallChanges <= replica.unused)
       continue;
     return absl::StrFormat(
-        "%s would need %d MiB for its generations and a rollout, and its limit of %d MiB leaves %d", name,
-        (need.most >> 20) + 1, replica.limit >> 20, room >> 20);
+        "%s would need %d MiB for its generations and a rollout, and its limit of %d MiB leaves %d. Publish "
+        "an export %s, with `index build --position`, or give the replicas more memory, or add replicas",
+        name, (need.most >> 20) + 1, replica.limit >> 20, room >> 20,
+        change.dim() == 0 ? "that has the changed values" : "with fewer items");
   }
   return std::nullopt;
 }
@@ -182,11 +191,9 @@ absl::Status ItemRoom::Take(const ClusterState& state, const pb::ItemLogHead& he
   pb::ItemRefusal refusal;
   for (const auto& [price, number] : by_price | std::views::drop(fitting)) refusal.add_batches(number);
   std::ranges::sort(*refusal.mutable_batches());
-  refusal.set_reason(
-      absl::StrFormat("there is no memory for more %s: %s. Publish an export %s, with `index build "
-                      "--position`, or give the replicas more memory, or add replicas",
-                      run.empty() ? "changed attributes" : "items", shortage(fitting).value_or(""),
-                      run.empty() ? "that has the changed values" : "with fewer items"));
+  refusal.set_reason(absl::StrFormat("there is no memory for more %s: %s",
+                                     run.empty() ? "changed attributes" : "items",
+                                     shortage(fitting).value_or("")));
   return absl::ResourceExhaustedError(ReasonFor(change, refusal));
 }
 

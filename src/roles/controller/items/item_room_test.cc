@@ -104,6 +104,15 @@ TEST_F(ItemRoomTest, RemembersReplicasWhileAllAreAway) {
   EXPECT_TRUE(Takes("serving", 2000));
 }
 
+TEST_F(ItemRoomTest, TakesLittleUntilItHasSeenAReplica) {
+  replica.mutable_generations(0)->set_state(pb::GenerationStatus::LOADING);
+  replica.mutable_generations(0)->set_load_bytes(0);
+  EXPECT_TRUE(Takes("serving", 15'000));
+  EXPECT_FALSE(Takes("serving", 15'000));
+  replica.mutable_generations(0)->set_state(pb::GenerationStatus::READY);
+  EXPECT_TRUE(Takes("serving", 15'000));
+}
+
 TEST_F(ItemRoomTest, AChangeWhoseEntryFailedCountsOnce) {
   const pb::ItemChange change = ChangeOf("serving", {4000});
   for (int attempt = 0; attempt < 3; ++attempt) EXPECT_TRUE(room.Take(state, head, change).ok());
