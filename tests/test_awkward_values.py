@@ -15,7 +15,7 @@ from arms import model
 from pyarrow import feather
 from towers import DIM
 
-from genpin import AsyncClient, Client, Condition, Refused, Request, Writer
+from genpin import AsyncClient, Client, Condition, Refused, Request, Writer, seal
 from genpin._attribute_values import encode_attributes
 from harness.cluster import local_cluster
 from harness.program import wait_until
@@ -172,6 +172,17 @@ def test_a_column_whose_index_has_the_ids_must_have_their_order(name):
     assert encode_attributes(ages, np.array([8, 7]))["age"][0].ints == [18]
     with pytest.raises(ValueError, match="index of ids"):
         encode_attributes(ages, np.array([7, 8]))
+
+
+def test_vectors_whose_index_has_the_ids_must_have_their_order():
+    vectors = Series([[1.0], [2.0]], Series([8, 7], name="item_id"))
+    assert next(seal.embed_rows([np.ones(1)], [[8, 7]], lambda *_: vectors)).vectors.tolist() == vectors
+    with pytest.raises(ValueError, match="index of ids"):
+        next(seal.embed_rows([np.ones(1)], [[7, 8]], lambda *_: vectors))
+    writer = Writer("127.0.0.1:1")
+    writer.close()
+    with pytest.raises(ValueError, match="index of ids"):
+        writer.add_unsealed("run", [7, 8], vectors)
 
 
 def test_an_attribute_in_a_frames_index_is_sent():

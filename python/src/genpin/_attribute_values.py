@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from genpin._labels import NAME_OF_IDS, check_labels
 from genpin._values import attribute_value, in_order, int64s
 from genpin.v1 import items_pb2 as pb
 
@@ -14,8 +15,6 @@ from genpin.v1 import items_pb2 as pb
 Attributes = Mapping[str, Any]
 
 
-# As for a file's column.
-_NAME_OF_IDS = re.compile(r"(item|video)[-_ ]?ids?", re.IGNORECASE)
 # Below these, the floats of NumPy, Arrow, Polars and PyTorch hold every integer.
 _NARROW_FLOATS = {"float16|halffloat": 2**11, r"float32|float\b": 2**24}
 
@@ -80,25 +79,8 @@ def _by_name(table: Any) -> Any:
         return {column.name: column for column in table.get_columns()}
     # Beside the ids, the index of pandas may hold attributes.
     levels = getattr(getattr(table, "index", None), "names", ())
-    others = [name for name in levels if name is not None and not _NAME_OF_IDS.fullmatch(str(name))]
+    others = [name for name in levels if name is not None and not NAME_OF_IDS.fullmatch(str(name))]
     return table.reset_index(others) if others and len(levels) > 1 else table
-
-
-def _check_labels(name: str, column: Any, ids: list[int]) -> None:
-    """The index of pandas may say which item each row is, by its name or by holding the ids."""
-    index = getattr(column, "index", None)
-    if index is None or not hasattr(index, "nlevels"):
-        return
-    for level in map(index.get_level_values, range(index.nlevels)):
-        labels = int64s(level) if level.dtype.kind in "iu" else level.tolist()
-        only_counts = level.name is None and labels == list(range(len(labels)))
-        names_items = _NAME_OF_IDS.fullmatch(str(level.name)) and (
-            level.name == "item_id" or level.dtype.kind in "iuf"
-        )
-        if labels != ids and (names_items or (set(labels) == set(ids) and not only_counts)):
-            raise ValueError(
-                f"the attribute {name} has an index of ids, which must be the ids given, in their order"
-            )
 
 
 def encode_attributes(attributes: Attributes | None, ids: np.ndarray) -> dict[str, list[pb.AttributeValue]]:
@@ -106,7 +88,7 @@ def encode_attributes(attributes: Attributes | None, ids: np.ndarray) -> dict[st
         return {}
     encoded = {}
     for name, column in _by_name(attributes).items():
-        _check_labels(name, column, ids.tolist())
+        check_labels(f"the attribute {name}", column, ids)
         try:
             cells, exact_below = _cells(column), _exact_below(column)
             if name != "item_id":

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from genpin._checkpoints import checkpoint_id, same_model, seal_fields
+from genpin._labels import check_labels
 from genpin._models import as_array
 
 FORMAT = 1
@@ -128,6 +129,7 @@ def under_id(rows: Rows, checkpoint: str) -> Rows:
 
 
 def tagged(checkpoint: str, steps: tuple[str, ...], ids: np.ndarray, output: ArrayLike) -> Rows:
+    check_labels("the frame of vectors", output, ids)
     vectors = as_array(output).copy()  # A model may fill the same array again.
     if vectors.dtype.kind != "f" or vectors.ndim != 2 or len(vectors) != len(ids):
         raise ValueError(

@@ -22,6 +22,7 @@ from genpin._attribute_values import Attributes, encode_attributes
 from genpin._checkpoints import former_id
 from genpin._exchange import MESSAGE_BYTES
 from genpin._gateways import GATEWAY_FAULTS, REFRESH_SECONDS, open_channel, split_addresses
+from genpin._labels import check_labels
 from genpin._messages import Refused, decode_error
 from genpin._models import as_array
 from genpin._names import Names
@@ -183,7 +184,9 @@ class Writer:
         self, training_run: str, item_ids: ArrayLike, vectors: ArrayLike, attributes: Attributes | None = None
     ) -> LogState:
         """The same, though nothing proves that the vectors are that run's."""
-        return self._add(training_run, as_ids(item_ids), as_array(vectors), None, attributes)
+        ids = as_ids(item_ids)
+        check_labels("the frame of vectors", vectors, ids)
+        return self._add(training_run, ids, as_array(vectors), None, attributes)
 
     def set_attributes(self, item_ids: ArrayLike, attributes: Attributes) -> LogState:
         """Returns once no response goes by an old value, after about 7 s. None clears a value."""
