@@ -6,8 +6,8 @@
 
 **Cause.** Replicas attach a vector to each hit of each query vector, excluded ones too, and drop a reply that is too large. The limit on `count` left `user_vector` out.
 
-**Fix.** Such a request searches without vectors, looks up those of its answer, and searches again. The limit counts both fields.
+**Fix.** Such a request searches without vectors, and then looks up those of its answer. At first it then started again, which was less code, but a second search took 7 of 8 past their deadline. The limit counts both fields.
 
 **Test.** `test_item_vectors_come_with_any_exclusions` and `test_no_answer_is_too_large_for_a_client`.
 
-**Cost.** Two more rounds for a request whose hits could have over 1.92 million values.
+**Cost.** One more round for a request whose hits could have over 1.92 million values.

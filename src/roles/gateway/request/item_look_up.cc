@@ -87,20 +87,14 @@ const FoundItem* FoundItems::Find(int64_t id) const {
   return item == items.end() ? nullptr : &item->second;
 }
 
-std::optional<std::vector<float>> LookedUpVectors(Ticket& ticket, std::span<const int64_t> ids) {
+std::optional<std::vector<float>> FoundItems::VectorsOf(std::span<const int64_t> ids) const {
   std::vector<float> vectors;
-  bool has_all = true;
   for (const int64_t id : ids) {
-    if (const FoundItem* const item = ticket.found ? ticket.found->Find(id) : nullptr) {
-      vectors.insert(vectors.end(), item->vector.begin(), item->vector.end());
-    } else {
-      has_all = false;
-      if (std::ranges::count(ticket.wanted_vectors, id) == 0) ticket.wanted_vectors.push_back(id);
-    }
+    const FoundItem* const item = Find(id);
+    if (item == nullptr) return std::nullopt;
+    vectors.insert(vectors.end(), item->vector.begin(), item->vector.end());
   }
-  if (has_all) return vectors;
-  ticket.found = nullptr;
-  return std::nullopt;
+  return vectors;
 }
 
 void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,

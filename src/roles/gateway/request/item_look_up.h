@@ -16,15 +16,14 @@ namespace genpin {
 struct FoundItems {
   // Null if no covered shard has it.
   const FoundItem* Find(int64_t id) const;
+  // End to end, unless one was not found.
+  std::optional<std::vector<float>> VectorsOf(std::span<const int64_t> ids) const;
 
   uint64_t generation = 0;
   uint64_t position = 0;  // every covered shard had the item log up to here
   std::vector<uint32_t> missing_shards;
   absl::flat_hash_map<int64_t, FoundItem> items;
 };
-
-// The vectors of an answer's items, end to end. Or else the ticket must start again, and then asks for them.
-std::optional<std::vector<float>> LookedUpVectors(Ticket& ticket, std::span<const int64_t> ids);
 
 // Starts tickets again, on a worker. `floor` is the lowest generation that is still worth asking for.
 using Resume = std::function<void(Tickets tickets, uint64_t floor)>;

@@ -383,15 +383,36 @@ class Flight : public std::enable_shared_from_this<Flight> {
       const absl::Status why = WhyNotWait(ticket, position_, now);
       return why.ok() ? early_.push_back(std::move(ticket)) : outcomes.Refuse(ticket, why);
     }
-    Answer whole = answer;
-    std::optional<std::vector<float>> vectors;
-    if (ticket.request->return_item_vectors() && !queries_[request].item_vectors) {
-      vectors = LookedUpVectors(ticket, answer.item_ids);
-      if (!vectors) return early_.push_back(std::move(ticket));
-      whole.item_vectors = *vectors;
-    }
     if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[request], answer, position_);
-    outcomes.Respond(ticket, pin_, queries_[request], whole, position_);
+    if (ticket.request->return_item_vectors() && !queries_[request].item_vectors && !answer.item_ids.empty())
+      return RespondWithVectors(request, answer);
+    outcomes.Respond(ticket, pin_, queries_[request], answer, position_);
+  }
+
+  // Takes the ticket. The flight goes on meanwhile, so this later reads only what stays as it is.
+  void RespondWithVectors(size_t request, const Answer& answer) {
+    const auto copy = [](auto values) { return std::vector(values.begin(), values.end()); };
+    Tickets asking;
+    asking.push_back(std::move(tickets_[request]));
+    asking[0].wanted_vectors = copy(answer.item_ids);
+    asking[0].found = nullptr;
+    const auto respond = [self = shared_from_this(), request, position = position_,
+                          scores = copy(answer.scores), missing = copy(answer.missing_shards),
+                          vector_index = copy(answer.vector_index),
+                          hits = copy(answer.hits)](Tickets told, uint64_t floor) {
+      if (told.empty()) return;  // It was refused.
+      Ticket& ticket = told[0];
+      const std::vector<int64_t> ids = std::exchange(ticket.wanted_vectors, {});
+      const std::optional<std::vector<float>> vectors =
+          ticket.found ? ticket.found->VectorsOf(ids) : std::nullopt;
+      if (!vectors || ticket.found->position < ticket.request->min_position() ||
+          BootClock::now() >= ticket.deadline)
+        return Start(self->path_, std::move(told), floor);
+      Outcomes(self->path_.intake, self->path_.metrics)
+          .Respond(ticket, self->pin_, self->queries_[request],
+                   {ids, scores, missing, vector_index, *vectors, hits}, position);
+    };
+    LookUpItems(path_, pin_, asking, nullptr, respond);
   }
 
   // Only a selection goes by attributes, so the requests that have shared its frame start again.
@@ -420,7 +441,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::vector<Query> queries_;
   std::optional<SearchBatch> search_;
   uint64_t position_ = UINT64_MAX;  // of the item log; the lowest of any round
-  std::vector<Ticket> early_;       // for their `min_position` or their items' vectors; they start again
+  std::vector<Ticket> early_;       // for their `min_position`; they start again
   int rounds_ = 0;
   Duration queueing_{};  // before the first
   Duration gathering_{};
