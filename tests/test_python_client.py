@@ -281,11 +281,12 @@ def test_a_takedown_outdates_no_answer_whose_permit_lasts(gateway, connect, paus
 
 
 def test_a_gateway_that_tells_no_currency_is_judged_by_its_generation(gateway, connect, pause):
-    old = gateway()
-    old.current_ms = None
-    outcomes = connect(old).get_many(long_list(pause))
-    assert [each.item_ids for each in outcomes] == [[n] for n in range(600)]
-    assert len(old.seen) <= 601
+    old, new = gateway(), gateway()
+    old.current_ms, new.takedown_version = None, 5
+    for _ in range(2):  # They take turns.
+        outcomes = connect(old, new).get_many(long_list(pause))
+        assert [each.item_ids for each in outcomes] == [[n] for n in range(600)]
+    assert len(old.seen) + len(new.seen) <= 2 * 601
 
 
 @pytest.mark.parametrize("seed", range(12))
