@@ -104,12 +104,19 @@ try:
         table, rows, sample = train(run)
         ids = np.flatnonzero(listed <= run)[1:]
         vectors, place = rows[ids], np.arange(len(ids)) / len(ids)
+        by_use = np.argsort(-np.bincount(np.concatenate(sample), minlength=ROWS)[ids])
+        attempt(f"sound {run}, by use", table, ids[by_use], vectors[by_use], sample)
+        attempt(f"sound {run}, centred", table, ids[by_use], vectors[by_use] - vectors.mean(0), sample)
+        if run == 0:
+            noise = np.random.default_rng(1).standard_normal(vectors.shape, np.float32) * vectors.std()
+            for name, filler in ("random", noise), ("constant", vectors[0]):
+                attempt(f"1/4 {name}", table, ids, np.where(place[:, None] < 0.75, vectors, filler), sample)
         if run == 1:
+            mixed = np.where(place[:, None] < 0.5, vectors, old_rows[ids])
             attempt("late items", table, ids, old_rows[ids], sample)
             attempt("late tower", old_table, ids, vectors, sample)
-            attempt(
-                "half old rows", table, ids, np.where(place[:, None] < 0.5, vectors, old_rows[ids]), sample
-            )
+            attempt("half old rows", table, ids, mixed, sample)
+            attempt("half old, centred", table, ids, mixed - mixed.mean(0), sample)
             attempt("half zeros", table, ids, vectors * (place[:, None] < 0.5), sample)
             attempt("half a file", table, ids[place < 0.5], vectors[place < 0.5], sample)
             attempt("1/8 lost", table, ids[ids % 8 > 0], vectors[ids % 8 > 0], sample)
