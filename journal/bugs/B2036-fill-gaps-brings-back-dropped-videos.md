@@ -6,9 +6,11 @@
 
 **Cause.** `items missing` listed a run's additions though the run had dropped them. And a copy has a new position, so it looked like a new upload.
 
-**Fix.** It lists only what the other generation has. Against another model, or a staged run, it also leaves out the ids that the log has from before the asking generation's position.
-Against a generation of its own model that has served it does not, since a video may be uploaded again on purpose, and must then outlast a cutover.
+**Fix.** It lists only what the other generation has, and leaves out the ids that the log also has from before the asking generation's position. So does the hold.
+A video may be uploaded again on purpose, and must then outlast a cutover. So within a model an id still counts if it was added to the other generation's own run, or if that generation has the later position.
 
-**Test.** `ACopyInAnotherModelDoesNotBringBackWhatARefreshDropped`.
+At first nothing was left out within a model. A model testing the fix showed that a copy then came back by way of a rollback target.
+
+**Test.** `ACopyInAnotherModelDoesNotBringBackWhatARefreshDropped` and `ACopyIsNoUploadButASecondUploadIs`.
 
 **Cost.** A list that is not empty reads the log's earlier part too.

@@ -111,9 +111,12 @@ absl::Status CheckIndexPosition(Operator& cluster, std::string_view cluster_id, 
   ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexFor(cluster.catalog(), cluster_id, directory));
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
   if (head.position() == 0) return CheckPosition(head, index);
-  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept,
-                   ReadKeptGenerations(cluster.etcd(), cluster.catalog().store()));
-  return CheckPosition(head, index, kept, cluster.catalog().model());
+  const absl::StatusOr<std::vector<KeptGeneration>> kept =
+      ReadKeptGenerations(cluster.etcd(), cluster.catalog().store());
+  // What the store has lost must not keep out a new generation. The hold for fresh-gap still applies.
+  if (IsLost(kept.status())) return CheckPosition(head, index);
+  RETURN_IF_ERROR(kept.status());
+  return CheckPosition(head, index, *kept, cluster.catalog().model());
 }
 
 // Against the generation that serves now. Prints what it finds, and begins the report anew.

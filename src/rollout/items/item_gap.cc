@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "rollout/items/added_batches.h"
 #include "rollout/items/catalog_ids.h"
+#include "rollout/items/trimmed_ids.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -65,24 +66,40 @@ absl::Status ItemGap::Update(const pb::ItemLogHead& head, uint64_t through) {
 
 absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, uint64_t through) {
   Ids added;
-  Ids had;  // by `from_`
+  Ids to_own_run;  // that of `from_`
+  Ids served;
+  const auto note = [&](int64_t id, bool own) {
+    added.insert(id);
+    if (own) to_own_run.insert(id);
+  };
+  RETURN_IF_ERROR(VisitTrimmed(head, through, note));
   for (const pb::ItemStream& stream : head.entry().streams()) {
     const std::string& run = stream.training_run();
-    if (run.empty()) continue;
-    if (stream.trimmed() > counted_)
-      RETURN_IF_ERROR(DoWithout(stream, absl::StrCat("the item log is trimmed up to ", stream.trimmed())));
-    if (run == next_.index.training_run()) continue;
+    if (run.empty() || run == next_.index.training_run()) continue;
     const bool own = run == from_.index.training_run();
     const absl::Status read =
         VisitBatches(log_, stream, counted_, through, [&](const pb::ItemBatch& batch, uint64_t position) {
-          added.insert(batch.ids().begin(), batch.ids().end());
-          if (own && position > from_.index.position()) had.insert(batch.ids().begin(), batch.ids().end());
+          for (const int64_t id : batch.ids()) note(id, own);
+          if (own && position > from_.index.position()) served.insert(batch.ids().begin(), batch.ids().end());
         });
-    RETURN_IF_ERROR(IsLost(read) && !own ? DoWithout(stream, std::string(read.message())) : read);
+    RETURN_IF_ERROR(IsLost(read) && !own ? DoWithout(own, read.message()) : read);
   }
+  RETURN_IF_ERROR(KeepLacking(head, served, added));
+
+  const bool succeeds = Succeeds(next_, from_);
+  if (succeeds && from_.index.position() > next_.index.position()) return added;
+  Ids uploads;
+  for (const int64_t id : to_own_run) {
+    if (succeeds && added.erase(id) > 0) uploads.insert(id);
+  }
+  RETURN_IF_ERROR(LeaveOutCopies(head, added));
+  uploads.merge(added);
+  return uploads;
+}
+
+absl::Status ItemGap::KeepLacking(const pb::ItemLogHead& head, const Ids& served, Ids& added) const {
   RETURN_IF_ERROR(
       Erase(StreamOf(head, next_.index.training_run()), next_.index.position(), head.position(), added));
-
   const auto added_in = [&](const KeptGeneration& one) -> absl::StatusOr<std::vector<int64_t>> {
     if (added.empty()) return std::vector<int64_t>();
     if (one.lost) return LostManifest(one);
@@ -90,46 +107,72 @@ absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, u
   };
   ASSIGN_OR_RETURN(const std::vector<int64_t> in_next, added_in(next_));
   for (const int64_t id : in_next) added.erase(id);
-  const auto not_had = [&](int64_t id) { return !had.contains(id); };
-  if (std::ranges::none_of(added, not_had)) return added;
+  if (std::ranges::all_of(added, [&](int64_t id) { return served.contains(id); })) return absl::OkStatus();
   const absl::StatusOr<std::vector<int64_t>> in_from = added_in(from_);
-  if (!IsLost(in_from.status())) {
-    RETURN_IF_ERROR(in_from.status());
-    had.insert(in_from->begin(), in_from->end());
-  } else if (from_.role == kServing) {
-    return added;  // it may have any of them
+  if (!IsLost(in_from.status())) RETURN_IF_ERROR(in_from.status());
+  if (!in_from.ok() && from_.role == kServing) return absl::OkStatus();  // it may have any of them
+  absl::erase_if(added, [&](int64_t id) {
+    return !served.contains(id) && !(in_from.ok() && std::ranges::binary_search(*in_from, id));
+  });
+  return absl::OkStatus();
+}
+
+absl::Status ItemGap::LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) const {
+  const uint64_t exported = next_.index.position();
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    if (stream.training_run().empty()) continue;
+    if (const absl::Status read = Erase(stream, 0, exported, ids); !IsLost(read)) RETURN_IF_ERROR(read);
   }
-  absl::erase_if(added, not_had);
-  return added;
+  // Between models there are gaps all the time, and these records are many.
+  if (ids.empty() || exported == 0 || from_.model != next_.model) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<TrimmedIds> records, ListTrimmedIds(log_));
+  for (const TrimmedIds& record : records) {
+    const absl::Status read = record.Visit(log_, [&](int64_t id, uint64_t position) {
+      if (position <= exported) ids.erase(id);
+    });
+    if (!IsLost(read)) RETURN_IF_ERROR(read);
+  }
+  return absl::OkStatus();
 }
 
-bool ItemGap::MayHideItems(const pb::ItemStream& stream) const {
-  if (!Succeeds(next_, from_)) return false;
-  if (stream.training_run() == from_.index.training_run()) return true;
-  // Another run's additions came to `from_` by its export, and then an export that was read later has seen
-  // them.
-  const bool in_order = from_.index.has_position() && next_.index.has_position() &&
-                        from_.index.position() <= next_.index.position();
-  return from_.role == kServing && !in_order;
+absl::Status ItemGap::VisitTrimmed(const pb::ItemLogHead& head, uint64_t through,
+                                   absl::FunctionRef<void(int64_t, bool)> visit) {
+  const std::string& run = from_.index.training_run();
+  const auto is_cut = [&](const pb::ItemStream& stream) {
+    return !stream.training_run().empty() && stream.trimmed() > counted_ &&
+           Counts(stream.training_run() == run);
+  };
+  if (std::ranges::none_of(head.entry().streams(), is_cut)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<int64_t> absent,
+                   ReadCatalogIdsNotIn(log_.catalog().store(), from_.index, next_.index));
+  const Ids lacking(absent.begin(), absent.end());
+  ASSIGN_OR_RETURN(const std::vector<TrimmedIds> records, ListTrimmedIds(log_));
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    if (!is_cut(stream) || RecordedThrough(records, stream.training_run()) >= stream.trimmed()) continue;
+    RETURN_IF_ERROR(DoWithout(stream.training_run() == run,
+                              absl::StrCat("the item log is trimmed up to ", stream.trimmed())));
+  }
+  for (const TrimmedIds& record : records) {
+    const bool own = record.IsOf(run);
+    if (record.through <= counted_ || !Counts(own)) continue;
+    const absl::Status read = record.Visit(log_, [&](int64_t id, uint64_t position) {
+      if (counted_ < position && position <= through && (from_.lost || lacking.contains(id))) visit(id, own);
+    });
+    RETURN_IF_ERROR(IsLost(read) ? DoWithout(own, read.message()) : read);
+  }
+  return absl::OkStatus();
 }
 
-absl::Status ItemGap::DoWithout(const pb::ItemStream& stream, std::string why) {
-  if (!unread_.empty() || !MayHideItems(stream)) return absl::OkStatus();
+bool ItemGap::Counts(bool own) const { return Succeeds(next_, from_) && (own || from_.role == kServing); }
+
+absl::Status ItemGap::DoWithout(bool own, std::string_view why) {
+  if (!unread_.empty() || !Counts(own)) return absl::OkStatus();
   if (from_.lost) return LostManifest(from_);
   ASSIGN_OR_RETURN(const std::vector<int64_t> lacking,
                    ReadCatalogIdsNotIn(log_.catalog().store(), from_.index, next_.index));
   unexplained_.insert(lacking.begin(), lacking.end());
   filled_ = next_.index.position();
-  unread_ = std::move(why);
-  return absl::OkStatus();
-}
-
-absl::Status ItemGap::LeaveOutDropped(const pb::ItemLogHead& head) {
-  for (const pb::ItemStream& stream : head.entry().streams()) {
-    if (stream.training_run().empty()) continue;
-    const absl::Status read = Erase(stream, 0, next_.index.position(), missing_);
-    if (!IsLost(read)) RETURN_IF_ERROR(read);
-  }
+  unread_ = why;
   return absl::OkStatus();
 }
 
@@ -197,8 +240,6 @@ absl::StatusOr<std::vector<int64_t>> ListMissing(const ItemLog& log, const pb::I
     if (from == nullptr) continue;
     ItemGap gap(log, *from, *next);
     RETURN_IF_ERROR(gap.Update(head));
-    // Writers copy additions from run to run, and a late copy must not bring back what an export has dropped.
-    if (!Succeeds(*next, *from)) RETURN_IF_ERROR(gap.LeaveOutDropped(head));
     if (gap.empty()) continue;
     ASSIGN_OR_RETURN(const Takedowns takedowns, TakedownLog(log.catalog()).Read(TakedownsInForce(record)));
     ASSIGN_OR_RETURN(const std::vector<int64_t> ids, gap.Missing(*takedowns.ids));

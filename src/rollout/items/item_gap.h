@@ -13,7 +13,11 @@
 namespace genpin {
 
 // Those are the ids that were added to any run after the position of `next`, that `from` has, and that `next`
-// lacks. A generation has its catalog, and what was added to its own run after its position. Not thread-safe.
+// lacks. A generation has its catalog, and what was added to its own run after its position.
+//
+// Writers copy additions from run to run, and a late copy must not bring back what an export has dropped. So
+// an id that the log also has from before that position counts only if it may have been uploaded again: to
+// the run that `next` succeeds, or in time for an export with a later position. Not thread-safe.
 class ItemGap {
  public:
   ItemGap(ItemLog log, KeptGeneration from, KeptGeneration next)
@@ -21,21 +25,25 @@ class ItemGap {
 
   // Counts the additions up to `through`. It reads only what no earlier call has.
   absl::Status Update(const pb::ItemLogHead& head, uint64_t through = UINT64_MAX);
-  // Leaves out the ids that the log has from before the position of `next` as well, which it lacks on
-  // purpose.
-  absl::Status LeaveOutDropped(const pb::ItemLogHead& head);
 
   bool empty() const { return missing_.empty() && unexplained_.empty(); }
-  // Ascending. FAILED_PRECONDITION if more may be missing, by a part of the log that is trimmed or lost.
+  // Ascending. FAILED_PRECONDITION if more may be missing, by a part of the log whose ids are not known.
   absl::StatusOr<std::vector<int64_t>> Missing(const IdSet& taken_down) const;
 
  private:
   using Ids = absl::flat_hash_set<int64_t>;
 
   absl::StatusOr<Ids> FindMissing(const pb::ItemLogHead& head, uint64_t through);
-  bool MayHideItems(const pb::ItemStream& stream) const;
-  // Compares the catalogs in place of a part of the log that cannot be read.
-  absl::Status DoWithout(const pb::ItemStream& stream, std::string why);
+  // Leaves those of `added` that `from_` has and `next_` lacks. It has the `served` ones from the log.
+  absl::Status KeepLacking(const pb::ItemLogHead& head, const Ids& served, Ids& added) const;
+  absl::Status LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) const;
+  // Visits those of the trimmed additions that `from_` has in its catalog, and `next_` lacks in its own.
+  absl::Status VisitTrimmed(const pb::ItemLogHead& head, uint64_t through,
+                            absl::FunctionRef<void(int64_t id, bool own)> visit);
+  // Whether additions that are no longer in the log count: those of the run of `from_`, or of another.
+  bool Counts(bool own) const;
+  // Compares the catalogs in place of a part of the log whose ids are not known.
+  absl::Status DoWithout(bool own, std::string_view why);
   absl::Status Erase(const pb::ItemStream& stream, uint64_t after, uint64_t through, Ids& ids) const;
 
   const ItemLog log_;

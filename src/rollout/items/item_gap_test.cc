@@ -76,6 +76,7 @@ class World : public Environment {
     }
     return ids;
   }
+  uint64_t UploadedAt(int64_t id) const { return std::ranges::find(added_, id, &Addition::id)->position; }
   Ids ServedBy(const KeptGeneration& one) const {
     Ids ids = catalogs_.at(one.id);
     ids.merge(AddedAfter(one.index.position(), one.index.training_run()));
@@ -115,7 +116,7 @@ class World : public Environment {
 
 class ItemGapTest : public testing::Test, public World {};
 
-// Stages `next`, fills its gap and cuts over, unless it is refused or stays held. Returns how many it lacked.
+// Stages `next`, fills its gap and cuts over, unless it is refused. Returns how many it lacked.
 size_t Publish(World& world, const KeptGeneration& next) {
   if (!CheckPosition(world.Head(), next.index, world.kept).ok()) return 0;
   const KeptGeneration serving = world.kept.front();
@@ -125,11 +126,11 @@ size_t Publish(World& world, const KeptGeneration& next) {
   });
   ItemGap hold = world.Gap(serving, next);
   CHECK_OK(hold.Update(world.Head()));
-  if (const auto held_for = hold.Missing(IdSet()); !held_for.ok()) {
-    EXPECT_THAT(held_for.status().message(), HasSubstr("trimmed"));
-    return 0;
-  }
-  EXPECT_THAT(hold.Missing(IdSet()).value(), testing::ElementsAreArray(due));
+  const std::vector<int64_t> held_for = hold.Missing(IdSet()).value();
+  EXPECT_THAT(held_for, testing::IsSubsetOf(due));
+  // The others are copies, of videos that the export has seen and dropped.
+  std::erase_if(due, [&](int64_t id) { return world.UploadedAt(id) <= next.index.position(); });
+  EXPECT_THAT(held_for, testing::IsSupersetOf(due));
   world.kept.insert(world.kept.begin(), next);
   if (const std::vector<int64_t> listed = world.Missing(next.index.training_run()).value(); !listed.empty())
     world.Add(next.index.training_run(), listed);
@@ -182,17 +183,40 @@ TEST_F(ItemGapTest, AnIndexWithoutAPositionNeedsTheWholeLog) {
 
 TEST_F(ItemGapTest, RunsThatAreGoneStillCount) {
   Add("a", {1});
-  kept = {Export("c", kServing, Add("b", {2}), {1, 2})};
+  kept = {Export("c", kServing, Add("b", {2}), {1, 2, 9})};
   Trim();
   Trim();
   ASSERT_EQ(Head().entry().streams_size(), 1);
   EXPECT_THAT(CheckPosition(Head(), Export("b", kStaged, 1).index, kept).message(), HasSubstr("trimmed"));
   kept.insert(kept.begin(), Export("a", kStaged, 0, {2}));
-  EXPECT_THAT(Missing("a").status().message(), HasSubstr("trimmed"));
+  EXPECT_THAT(Missing("a").value(), ElementsAre(1));
   kept[0] = Export("d", kStaged, {}, {1, 2, 3});
   EXPECT_THAT(Missing("d").value(), IsEmpty());
   kept[0] = Export("d", kStaged, 2, {3});
   EXPECT_THAT(Missing("d").value(), IsEmpty());
+}
+
+TEST_F(ItemGapTest, OfTwoExportsWithOnePositionEitherMayHaveBeenReadFirst) {
+  Add("a", {1});
+  kept = {Export("b", kServing, 0, {1, 9})};
+  Trim();
+  kept.insert(kept.begin(), Export("c", kStaged, 0));
+  EXPECT_THAT(Missing("c").value(), ElementsAre(1));
+}
+
+TEST_F(ItemGapTest, ACopyIsNoUploadButASecondUploadIs) {
+  const uint64_t position = Add("a", {1});
+  kept = {Export("c", kStaged, position), Export("b", kServing, position, {1})};
+  Add("w", {1});
+  EXPECT_THAT(Missing("c").value(), IsEmpty());
+  kept[0].role = kServing;
+  kept[1].role = kRollbackTarget;
+  EXPECT_THAT(Missing("c", "b").value(), IsEmpty());
+  kept.insert(kept.begin(), Export("d", kStaged, position));
+  const uint64_t again = Add("c", {1});
+  EXPECT_THAT(Missing("d").value(), ElementsAre(1));
+  kept[1] = Export("e", kServing, again, {1});
+  EXPECT_THAT(Missing("d").value(), ElementsAre(1));
 }
 
 TEST_F(ItemGapTest, TheGapOfARollbackOutlastsTrimming) {
@@ -200,7 +224,9 @@ TEST_F(ItemGapTest, TheGapOfARollbackOutlastsTrimming) {
   Trim();
   EXPECT_THAT(Missing("a", "b").value(), ElementsAre(1));
   checks_trims = false;
-  CHECK_OK(Trim([&] { return std::vector{kept[1]}; }));  // as 0.6.0 did
+  CHECK_OK(Trim([&] { return std::vector{kept[1]}; }));
+  EXPECT_THAT(Missing("a", "b").value(), ElementsAre(1));
+  CHECK_OK(store.Delete(store.List("default/items/trimmed/")->front().key));  // 0.6.0 wrote none
   EXPECT_THAT(Missing("a", "b").status().message(), HasSubstr("trimmed"));
 }
 

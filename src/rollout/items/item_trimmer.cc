@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/segment_chain.h"
+#include "rollout/items/trimmed_ids.h"
 
 namespace genpin {
 namespace {
@@ -86,6 +87,7 @@ absl::Status ItemTrimmer::Trim(const pb::ItemLogHead& head, const pb::ItemStream
   trim.set_trim(UnusedThrough(stream.training_run(), through, kept));
   trim.set_forget(spent && !IsKept(stream.training_run(), kept));
   if (trim.trim() <= stream.trimmed() && !trim.forget()) return absl::OkStatus();
+  RETURN_IF_ERROR(RecordTrimmedIds(log_, stream, trim.trim()));
   return ItemClient(etcd_, log_.catalog(), environment_)
       .Append(trim, environment_.Now() + kPatience)
       .status();
