@@ -77,7 +77,9 @@ def test_a_bare_position_is_believed_only_where_it_loses_nothing(jobs):
     def error(ids, position, ages):
         return jobs.publish(*jobs.export("a", ids, position, ages[ids]), "--dry-run").get("error", "")
 
-    assert "drop the added item 0" in error(VIDEOS[1:], bare, changed)
-    assert "undo the change of item 5's age" in error(VIDEOS, bare, AGES)
-    assert not error(VIDEOS, bare, changed)
-    assert not error(VIDEOS[1:], jobs.position(), AGES)
+    for absorbed in False, True:
+        if absorbed:
+            jobs.go_live(*jobs.export("a", VIDEOS, bare, changed))
+        assert "drop the added item 0" in error(VIDEOS[1:], bare, changed)
+        assert "undo the change of item 5's age" in error(VIDEOS, bare, AGES)
+    assert not error(VIDEOS[2:], jobs.position(), AGES)

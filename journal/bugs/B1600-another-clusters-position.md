@@ -8,6 +8,7 @@ So it would drop additions, and undo changes of attributes, that the export had 
 **Fix.** [Positions name their cluster](../two-regions.md).
 
 A bare number, which `items add` prints, was still believed anywhere. Since 0.7.0, `publish` refuses one by which the index would drop an addition that serves, or undo a change of attributes.
+At first it looked only after the serving position, and a model testing the fix lost an upload that a refresh had absorbed. It now reads all that the log has not trimmed.
 Refusing all would stop pipelines that lose nothing, and `min_position` needs the bare form.
 
 **Test.** `test_two_regions.py` and `test_a_bare_position_is_believed_only_where_it_loses_nothing`.

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "rollout/items/added_batches.h"
 #include "rollout/items/batch_columns.h"
+#include "rollout/items/catalog_ids.h"
 
 namespace genpin {
 namespace {
@@ -16,14 +17,26 @@ namespace {
 // Each is empty, or completes "it would ...".
 absl::StatusOr<std::string> FindDropped(const StoreLayout& catalog, const Baseline& baseline,
                                         const LocalIndex& index) {
-  absl::flat_hash_set<int64_t> dropped;
-  RETURN_IF_ERROR(VisitServedAdditions(
-      catalog, baseline, index.description().position(),
-      [&](const pb::ItemBatch& batch) { dropped.insert(batch.ids().begin(), batch.ids().end()); }));
-  for (const Items& shard : index.shards()) {
-    for (const int64_t id : shard.ids) dropped.erase(id);
+  const pb::IndexDescription& serving = baseline.manifest.index();
+  absl::flat_hash_set<int64_t> lacking;
+  absl::flat_hash_set<int64_t> served;
+  for (const pb::ItemStream& stream : baseline.head.entry().streams()) {
+    if (stream.training_run().empty()) continue;
+    const auto note = [&](const pb::ItemBatch& batch, uint64_t position) {
+      lacking.insert(batch.ids().begin(), batch.ids().end());
+      if (stream.training_run() == serving.training_run() && position > serving.position())
+        served.insert(batch.ids().begin(), batch.ids().end());
+    };
+    RETURN_IF_ERROR(VisitBatches(ItemLog(catalog), stream, 0, index.description().position(), note));
   }
-  absl::erase_if(dropped, [&](int64_t id) { return baseline.taken_down->contains(id); });
+  for (const Items& shard : index.shards()) {
+    for (const int64_t id : shard.ids) lacking.erase(id);
+  }
+  absl::erase_if(lacking, [&](int64_t id) { return baseline.taken_down->contains(id); });
+  if (lacking.empty()) return "";
+  const auto is_lacking = [&](int64_t id) { return lacking.contains(id); };
+  ASSIGN_OR_RETURN(std::vector<int64_t> dropped, ReadCatalogIds(catalog.store(), serving, is_lacking));
+  std::ranges::copy_if(served, std::back_inserter(dropped), is_lacking);
   return dropped.empty() ? "" : absl::StrCat("drop the added item ", std::ranges::min(dropped));
 }
 
@@ -31,8 +44,7 @@ absl::StatusOr<std::string> FindUndone(const StoreLayout& catalog, const Baselin
                                        const LocalIndex& index) {
   const uint64_t position = index.description().position();
   const auto visit_changes = [&](uint64_t through, auto visit) {
-    return VisitBatches(ItemLog(catalog), StreamOf(baseline.head, ""), baseline.manifest.index().position(),
-                        through, visit);
+    return VisitBatches(ItemLog(catalog), StreamOf(baseline.head, ""), 0, through, visit);
   };
   absl::flat_hash_map<int64_t, std::pair<const Attributes*, size_t>> places;
   RETURN_IF_ERROR(visit_changes(position, [&](const pb::ItemBatch& batch, uint64_t) {
