@@ -18,4 +18,13 @@ grpcio 1.60 did not abort in four runs, nor `get_many` in six.
 **What failed.** We guessed that gRPC's own retries were at fault. Without them it aborts too.
 We then meant to see whether `get` is safe as a streaming call, which is the same on the wire. But on two cores none of 78 runs aborted, the 26 of unary calls included, against HAProxy or a mock of it. So nothing was changed.
 
+It shows readily with nginx's 503 page, and ten callers on three cores for 22 s. A streaming call is no way out for the blocking client:
+
+| Call | Callers that aborted, of 10 |
+|---|---|
+| Blocking: unary, with a stream of answers, and that on one thread | 6, 4 and 5 |
+| asyncio: unary, and with a stream of answers | 6 and 0 |
+
+The last is one run, and we do not know why it differs, so it is only a lead. `test_a_proxys_error_page_aborts_no_caller` is expected to fail.
+
 **Until it is fixed there,** give a proxy's errors no body. A gateway sends no such page to a gRPC call.
