@@ -7,6 +7,7 @@
 **Cause.** Room was kept for a next generation of the index's size, though that must hold the additions too.
 
 **Fix.** Additions and changes count as part of their generation wherever room is kept for two. A staged run's use the second half, so that its gap can be filled.
+A model testing this fix filled that room with calls of 100 values, which passed as urgent. Their sum is now bounded too.
 
 A cluster that 0.6.0 has filled further goes on serving, and takes no more additions. Two generations of that size cannot fit, so it needs more memory or more replicas, after which the waiting rollout goes on.
 

@@ -7,6 +7,7 @@
 **Cause.** Calls that wait together become one change, which the leader judged as a whole.
 
 **Fix.** Its refusal names the largest batches, without which the others fit. The service refuses those calls, and appends the others again.
+A receipt cuts its reason at a kilobyte, which at first spoilt a refusal of many calls. Such a refusal now names all, and the service tries those under half the size of the largest again.
 
 **Test.** `ARefusalSparesTheSmallCallsAndUrgentChanges`.
 

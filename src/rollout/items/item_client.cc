@@ -40,14 +40,22 @@ absl::Status CheckVectors(const pb::IndexDescription& index, std::span<const int
 }
 
 std::string ReasonFor(const pb::ItemChange& change, const pb::ItemRefusal& refusal) {
-  return change.seen().empty() ? refusal.reason() : ToJson(refusal);
+  if (change.seen().empty()) return refusal.reason();
+  // A receipt has room for a kilobyte of reason.
+  constexpr size_t kMostBytes = 1000;
+  if (std::string json = ToJson(refusal); json.size() <= kMostBytes) return json;
+  pb::ItemRefusal of_all = refusal;
+  of_all.clear_batches();
+  return ToJson(of_all);
 }
 
 pb::ItemRefusal RefusalIn(std::string_view reason, size_t batches) {
   pb::ItemRefusal refusal;
-  if (FromJson(reason, refusal).ok() && !refusal.batches().empty()) return refusal;
-  refusal.Clear();
-  refusal.set_reason(reason);
+  if (!FromJson(reason, refusal).ok()) {
+    refusal.Clear();
+    refusal.set_reason(reason);
+  }
+  if (!refusal.batches().empty()) return refusal;
   for (size_t number = 0; number < batches; ++number) refusal.add_batches(number);
   return refusal;
 }

@@ -60,6 +60,20 @@ TEST(RecentWrites, LetsNoneOfThoseInWhateverItHasMissedOrForgotten) {
   for (uint64_t seed = 0; seed < 20; ++seed) Simulate(seed, seed, /*exact=*/false);
 }
 
+TEST(RecentWrites, ARefusalOfManyBatchesFitsAReceipt) {
+  pb::ItemStream stream;
+  stream.add_recent(SegmentName::After({}, 1, Sha256Of("")).ToString());
+  pb::ItemChange change;
+  for (int id = 0; id < 1000; ++id) {
+    change.add_seen(0);
+    change.add_batches()->add_ids(id);
+  }
+  const absl::Status status = RecentWrites().Check(stream, {}, change);
+  const pb::ItemRefusal refusal = RefusalIn(status.message().substr(0, 1024), 1000);
+  EXPECT_TRUE(refusal.overtaken());
+  EXPECT_EQ(refusal.batches_size(), 1000);
+}
+
 TEST(RecentWrites, OthersYieldToAnOvertakenChangeButNotForEver) {
   const auto change_of = [](const std::vector<int64_t>& ids, uint64_t seen) {
     pb::ItemChange change;

@@ -25,11 +25,12 @@ constexpr double kMostShareOfLimit = 0.85;
 constexpr double kSizeToCatchUp = 1.1;
 // While no replica's memory is known, uploads go on, but not in bulk.
 constexpr uint64_t kMostBytesUnchecked = 16 << 20;
-// A small change of attributes may be as urgent as a takedown. So it may go a little beyond the room, and one
-// of a few values may take whatever a replica does not use.
+// A small change of attributes may be as urgent as a takedown. So it may go a little beyond the room, and
+// some of a few values each pass even if the room is far exceeded, while the replicas have unused memory.
 constexpr uint64_t kSmallChangeBytes = 1 << 20;
 constexpr uint64_t kRoomForSmallChanges = 4 << 20;
 constexpr uint64_t kTinyChangeBytes = 16 << 10;
+constexpr uint64_t kMostBytesOverdrawn = 1 << 20;
 
 uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
 uint64_t ShareOf(double share, uint64_t bytes) {
@@ -62,7 +63,10 @@ void ItemRoom::Look(const ClusterState& state, uint64_t position) {
   if (!replicas.empty()) replicas_ = std::move(replicas);
   std::vector<uint64_t> wanted;
   for (const pb::GenerationRef& generation : records.Wanted()) wanted.push_back(generation.id());
-  if (std::exchange(wanted_, wanted) != wanted) unloaded_.clear();
+  if (std::exchange(wanted_, wanted) != wanted) {
+    unloaded_.clear();
+    overdrawn_ = 0;
+  }
   std::erase_if(unloaded_, [&](const auto& one) { return IsLoaded(one.first); });
 }
 
@@ -138,9 +142,12 @@ ItemRoom::Need ItemRoom::NeedOf(const ClusterState& state, const Replica& replic
 std::optional<std::string> ItemRoom::Shortage(const ClusterState& state, const pb::ItemChange& change,
                                               uint64_t bytes, uint64_t batch_bytes) const {
   const bool is_small = change.dim() == 0 && batch_bytes <= kSmallChangeBytes;
+  // Smaller ones go on for longer.
+  const bool is_tiny = is_small && batch_bytes <= kTinyChangeBytes &&
+                       overdrawn_ + bytes + (32 * batch_bytes) <= kMostBytesOverdrawn;
   if (replicas_.empty()) {
     for (const std::string& run : std::views::keys(taken_)) bytes += TakenAfter(run, 0);
-    if (bytes <= kMostBytesUnchecked || (is_small && batch_bytes <= kTinyChangeBytes)) return std::nullopt;
+    if (bytes <= kMostBytesUnchecked || is_tiny) return std::nullopt;
     return "the leader has yet to see a ready replica, so wait for one and try again";
   }
   for (const auto& [name, replica] : replicas_) {
@@ -149,9 +156,7 @@ std::optional<std::string> ItemRoom::Shortage(const ClusterState& state, const p
         std::min(ShareOf(kMostShareOfLimit, replica.limit),
                  RoomForShards(replica.limit, replica.reserved + BuildingBytes(change.dim())));
     if (need.most <= room + (is_small ? kRoomForSmallChanges : 0)) continue;
-    if (is_small && batch_bytes <= kTinyChangeBytes &&
-        need.unreported + kRoomForSmallChanges <= replica.unused)
-      continue;
+    if (is_tiny && need.unreported + kRoomForSmallChanges <= replica.unused) continue;
     return absl::StrFormat(
         "%s would need %d MiB for its generations and a rollout, and its limit of %d MiB leaves %d. Publish "
         "an export %s, with `index build --position`, or give the replicas more memory, or add replicas",
@@ -182,6 +187,7 @@ absl::Status ItemRoom::Take(const ClusterState& state, const pb::ItemLogHead& he
     return Shortage(state, change, sums[last + 1], by_price[last].first);
   };
   if (by_price.empty() || !shortage(by_price.size() - 1)) {
+    if (run.empty() && Shortage(state, change, sums.back(), kSmallChangeBytes)) overdrawn_ += sums.back();
     taken_[run].emplace_back(head.position() + 1, change.token(), sums.back());
     if (unloaded_.contains(run)) unloaded_[run].bytes += sums.back();
     return absl::OkStatus();

@@ -73,6 +73,7 @@ class ItemRoom {
   std::map<std::string, std::vector<Taken>> taken_;  // by run, while some replica has yet to report them
   std::vector<uint64_t> wanted_;                     // the generations with which `unloaded_` was measured
   std::map<std::string, UnloadedRun> unloaded_;
+  uint64_t overdrawn_ = 0;  // by urgent changes, since those generations were first wanted
 };
 
 }  // namespace genpin

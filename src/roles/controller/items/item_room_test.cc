@@ -139,6 +139,13 @@ TEST_F(ItemRoomTest, ARefusalSparesTheSmallCallsAndUrgentChanges) {
   EXPECT_FALSE(Takes("", 10, 1));
 }
 
+TEST_F(ItemRoomTest, AStreamOfUrgentChangesLeavesTheRolloutItsRoom) {
+  ASSERT_TRUE(Takes("serving", 4000));
+  uint64_t bytes = 0;
+  for (; bytes < kLimit && Takes("", 100, 1); bytes += 100 * ChangedBytes(1)) ASSERT_LT(bytes, 3 << 20);
+  EXPECT_TRUE(Takes("", 1, 1));
+}
+
 TEST_F(ItemRoomTest, ASecondModelTakesItsRoom) {
   state.record->mutable_lineup()->add_models("exp");
   pb::Record& record = state.others[*ModelName::Parse("exp")].record.emplace();

@@ -165,8 +165,12 @@ std::optional<uint64_t> ItemService::Append(const JoinedCalls& joined, CallQueue
     return std::nullopt;
   }
   const pb::ItemRefusal refusal = RefusalIn(position.status().message(), joined.calls.size());
+  const auto sizes = joined.change.batches() | std::views::transform(&pb::ItemBatch::ByteSizeLong);
+  const size_t largest = std::ranges::max(sizes);
   for (uint32_t number = 0; const auto& call : joined.calls) {
-    if (!std::ranges::binary_search(refusal.batches(), number)) {
+    // A refusal of very many calls names them all, though the small ones may fit.
+    const bool may_fit = !refusal.overtaken() && sizes[number] < largest / 2;
+    if (may_fit || !std::ranges::binary_search(refusal.batches(), number)) {
       call->PassTo(again);
     } else if (!refusal.overtaken()) {
       call->End(absl::ResourceExhaustedError(refusal.reason()));
