@@ -60,6 +60,19 @@ def test_attributes_that_were_rolled_back_stay_out(jobs):
     assert jobs.publish(*jobs.export("a", ages=AGES + 1), "--dry-run")["outcome"] == "checked"
 
 
+@pytest.mark.xfail(
+    strict=True, reason="B2034: only attributes that served all requests and were rolled back count"
+)
+def test_a_retry_brings_back_no_attributes_that_were_replaced_or_have_retreated(jobs):
+    first, canary = jobs.export("a", ages=0 * AGES), jobs.export("a", ages=AGES + 1)
+    jobs.go_live(*first)
+    jobs.go_live(*jobs.export("a", ages=AGES))
+    assert jobs.publish(*first, "--dry-run").get("holds") == ["older"]
+    assert jobs.publish(*canary, "--canary", 50)["outcome"] == "canary"
+    jobs.cluster.run("rollback", "--to", 2)
+    assert jobs.held_for(*canary) == ["rolled-back"]
+
+
 def test_a_refresh_that_was_read_before_the_serving_one_is_held(jobs):
     jobs.go_live(*jobs.export("a", VIDEOS[1:]))
     late = jobs.export("a", VIDEOS[2:], jobs.position())

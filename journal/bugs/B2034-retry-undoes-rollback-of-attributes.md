@@ -1,4 +1,4 @@
-# B2034: a retried publish undid the rollback of wrong attributes
+# B2034: a retried publish undid the rollback of wrong attributes (open)
 
 **Found by** a model using the product as a team would.
 
@@ -10,5 +10,8 @@
 That needs the manifest, which the store keeps for as long as the generation is a rollback target. The lasting log of generations was left as it is, since 0.6.0 looks its entries up by name.
 
 **Test.** `test_attributes_that_were_rolled_back_stay_out`.
+
+**What is left.** A model testing the fix found two more ways: a canary that has retreated, and a retry after newer attributes have replaced the wrong ones.
+`FindUndoneVariant` passes over both. `test_a_retry_brings_back_no_attributes_that_were_replaced_or_have_retreated` is an expected failure.
 
 **Cost.** A rolled-back change of shards or flags also needs `accept` to return.

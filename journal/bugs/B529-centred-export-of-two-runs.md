@@ -30,4 +30,4 @@ is an expected failure. Whitening, and rounding to decimals in only one of the r
 **In 0.6.0.** A seal refuses old rows however they were moved, so the guess is deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.
 
 **In 0.7.0.** The guess is back for unsealed exports, but passes rows that shrank by one factor on all axes, as weight decay leaves them. So an export of two runs that was scaled down still passes: `test_a_faulty_export_is_stopped[B529]`.
-A trained gain over a watched stretch of fixed vectors looks the same as such an export. It needs `--frozen-item-tower`, as those vectors do without the gain.
+A trained gain over a watched stretch of fixed vectors looks the same as such an export. It needs `--frozen-item-tower`, as those vectors do without the gain. `test_a_trained_gain_needs_no_flag` is an expected failure.

@@ -3,7 +3,7 @@
 import pytest
 from open_bug import shows
 from small_jobs import VIDEOS, Jobs
-from test_comparison import ALL, DENSE, FIRST, MIXED, RECENT, changed, noise, write
+from test_comparison import ALL, DENSE, FIRST, MIXED, RECENT, SORTED, changed, noise, write
 from test_one_run import publish
 
 from harness.cluster import local_cluster
@@ -45,3 +45,8 @@ def test_another_models_addition_holds_no_replacement_of_a_lost_manifest(start_c
     jobs.add("w", VIDEOS[:1])
     manifest.unlink()
     assert jobs.publish(*export)["outcome"] == "acknowledged"
+
+
+@shows("B529: a trained gain over a stretch of fixed vectors looks like an export of two runs")
+def test_a_trained_gain_needs_no_flag(cluster, tmp_path):
+    assert publish(cluster, write(tmp_path, DENSE, 1.05 * SORTED), "--dry-run").returncode == 0
