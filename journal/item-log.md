@@ -86,6 +86,7 @@ The requests' p99 was 12 ms without additions, and 28 and 47 ms with them.
 
 - `tools/chaos_items.py` checks a record through cutovers, rollbacks, kills, pauses, wiped disks, cut links and outages of the store. Seeds 1 to 3 had 1,196 uploads, 43 changes and 15,639 answers held against brute force, with no fault found.
 - `item_log_simulation_test.cc` runs the real clients, two writers at once, the packer and the trimmer, with late calls and restores of etcd. 1,000 seeds passed. It finds a store that overwrites, and a queue without its gate. Its readers are a model, and not the replicas' code.
+- `item_loss_simulation_test.cc` adds lost and damaged objects, bad replies, paused callers, publishes, repairs and restores, over days.
 - An independent check found [B1420](bugs/B1420-a-change-of-several-columns-was-torn.md) and [B1421](bugs/B1421-a-value-was-lost-under-another-type.md).
 
 ## Wrong guesses

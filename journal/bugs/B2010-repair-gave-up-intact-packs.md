@@ -20,3 +20,5 @@ If 0.6.0 has packed across an intact segment, the leader sets that pack aside, a
 **Tests.** `item_repair_test.cc`, `item_loss_simulation_test.cc`, and a store of 0.6.0 in `tests/test_item_log_losses.py`.
 
 **Cost.** Each hole takes about 30 bytes of the log's head. A leader of 0.6.0 drops that record, and the next one of this release makes it again.
+
+**What the simulation finds.** With each fault planted again, so many of its 100 seeds failed: 3 for this one, 5 for B2001, 55 for B2007, 4 for B2015 and 68 for B2016.

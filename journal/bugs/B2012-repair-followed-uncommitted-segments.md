@@ -8,6 +8,8 @@
 
 **Fix.** The repair takes the lost names from the entries, from damaged objects, and from the next segment's content. Entries go after six hours, so the trimmer now deletes uncommitted segments then too.
 If the entries are gone and two chains could still fit, the repair names both and gives up nothing.
+The simulation then found that the trimmer deleted the entries of a log that was still broken. It now keeps them until the repair.
+Only if the store has lost the entries too can a lone uncommitted segment pass for its lost twin. The printed range then begins too late.
 
 **Tests.** `TheEntriesTellWhichChainWasCommitted`, `WithoutEntriesItDoesNotChooseBetweenTwoChains` and `item_loss_simulation_test.cc`.
 

@@ -12,6 +12,7 @@
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
+#include "rollout/items/test_items.h"
 #include "search/format/homes.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
@@ -56,15 +57,9 @@ class World : public Environment {
   KeptGeneration Export(const std::string& run, KeptGeneration::Role role, std::optional<uint64_t> position,
                         const Ids& ids = {}, std::string_view model = "default") {
     KeptGeneration one{.id = catalogs_.size() + 1, .role = role, .model = ModelName::Parse(model).value()};
+    one.index = StoreCatalog(store, ids);
     one.index.set_training_run(run);
     if (position) one.index.set_position(*position);
-    const std::string homes = HomesSections(std::vector(ids.begin(), ids.end()), 1)[0];
-    SectionTable table{.dim = 1, .entries = {{std::string(index_section::kHomes), homes.size()}}};
-    std::string file = table.LayOut();
-    file.resize(table.entries[0].offset);
-    file += homes;
-    one.index.add_shards()->set_sha256(Sha256Of(file));
-    store.Create(StoreLayout::FileKey(Sha256Of(file)), file).IgnoreError();
     catalogs_[one.id] = ids;
     return one;
   }
