@@ -210,6 +210,15 @@ def test_a_connection_that_serves_nothing_is_replaced(gateway, connect):
     wait_until(lambda: not isinstance(client.get_many([Request([1])])[0], Refused), "a new connection")
 
 
+def test_a_request_that_is_lost_while_dialling_costs_no_connection(gateway, connect, monkeypatch):
+    for name, seconds in {"LONGEST_IN_VAIN": 0, "REFRESH_SECONDS": 0, "LONGEST_HANDSHAKE": 600}.items():
+        monkeypatch.setattr(_gateways, name, seconds)
+    server = gateway(lambda _: StatusCode.UNAVAILABLE)
+    client = connect(server)
+    wait_until(lambda: client.get_many([Request([1])]) and len(server.seen) > 3, "several tries")
+    assert len(server.peers) == 1
+
+
 def test_a_proxys_reset_is_retried_at_the_only_address(gateway, connect):
     server = gateway(lambda request: len(server.seen) == 1 and StatusCode.INTERNAL)
     assert connect(server).get(Request([1])).item_ids == [1]

@@ -7,5 +7,6 @@
 **Cause.** A balancer moves only new connections. The clients kept theirs for as long as it was open, and our own trial had killed the region, which closes it.
 
 **Fix.** Both replace a connection that has served nothing for 3 s.
+At first a request that expired in the handshake counted too. So a client with rare requests and a short deadline threw away each connection that it had just opened, as a model testing the fix found. A connection's first second no longer counts (`ARequestThatIsLostWhileDiallingCostsNoConnection`).
 
 **Test.** `test_a_connection_that_serves_nothing_is_replaced` and `AConnectionThatServesNothingIsReplaced`.

@@ -109,6 +109,21 @@ TEST_P(ClientTest, AConnectionThatServesNothingIsReplaced) {
   second.Release();
 }
 
+TEST_P(ClientTest, ARequestThatIsLostWhileDiallingCostsNoConnection) {
+  const auto ignore = [](uint64_t, const auto&) {};
+  first.Hold();
+  const auto link =
+      MakeGrpcLink({HostPort::Parse(first.grpc).value(), "127.0.0.1"}, nullptr, GetParam(), {ignore, ignore});
+  const Attempt attempt{.request = std::make_shared<std::string>(), .deadline = BootClock::now() + 1h};
+  link->Send({attempt});
+  std::this_thread::sleep_for(3200ms);  // longer than a connection may serve nothing
+  link->Send({attempt});
+  EXPECT_TRUE(Eventually([&] { return first.received == 2; }));
+  link->Close();
+  first.Release();
+  EXPECT_EQ(first.connections, 1);
+}
+
 TEST_P(ClientTest, ALinkByNameLooksItUpAgain) {
   const auto ignore = [](uint64_t, const auto&) {};
   const auto link =

@@ -19,6 +19,8 @@ constexpr size_t kMostUnwrittenCalls = 256;
 constexpr Duration kLongestInVain = std::chrono::seconds(3);
 // So is one that was dialled by name, at this age, since its gateway may have left the name.
 constexpr Duration kLifeOfALookUp = std::chrono::seconds(5);
+// A request that is sent sooner may expire in the handshake, which says nothing of the connection.
+constexpr Duration kLongestHandshake = std::chrono::seconds(1);
 // Every request on a replaced connection has ended by then.
 constexpr Duration kLastCalls = std::chrono::seconds(2);
 
@@ -170,7 +172,7 @@ class GrpcLink final : public Link {
         old->Close(absl::UnavailableError("the connection was replaced"));
       });
     }
-    if (stale || !in_vain_since_) in_vain_since_ = now;
+    if (!in_vain_since_ && now > dialled_ + kLongestHandshake) in_vain_since_ = now;
   }
 
   // A connection that is replaced lives on until its calls have ended.
@@ -179,6 +181,7 @@ class GrpcLink final : public Link {
     connection_ = rpc::ClientConnection::Open(loop_.io(), gateway_.name, tls_, Dialing::kNamedHost, dials_++,
                                               gateway_.address);
     dialled_ = BootClock::now();
+    in_vain_since_.reset();
     stream_call_.reset();
   }
 

@@ -26,6 +26,7 @@ REST_SECONDS = 2.0  # between tests of a gateway that failed
 REFRESH_SECONDS = 1.0
 # A balancer sends only new connections elsewhere, so one that has served nothing for so long is replaced.
 LONGEST_IN_VAIN = 3.0
+LONGEST_HANDSHAKE = 1.5  # A failure within it says nothing of the connection.
 REASONS_KEPT_SECONDS = 30.0
 PROBE_TAG = 2**64 - 1
 
@@ -112,7 +113,7 @@ class Gateway:
         )
         self.reserve, self.has_reserve = reserve, address is not None
         self.rest_until = 0.0  # 0 while it is answering
-        self.failing_since = math.inf
+        self._opened, self.failing_since = time.monotonic(), math.inf
         self._last_unmet: dict[str, float] = {}  # by reason
         self.silent = False  # when it last failed
         self.share = Share()
@@ -129,8 +130,10 @@ class Gateway:
         return resting and hopeless, tried.count(self), resting, self.reserve, unmet if is_recent else 0
 
     def rest(self) -> None:
-        self.failing_since = min(self.failing_since, time.monotonic())
-        self.rest_until = time.monotonic() + REST_SECONDS
+        now = time.monotonic()
+        if now > self._opened + LONGEST_HANDSHAKE:
+            self.failing_since = min(self.failing_since, now)
+        self.rest_until = now + REST_SECONDS
 
     def proved_sound(self) -> None:
         self.rest_until, self.failing_since = 0, math.inf
