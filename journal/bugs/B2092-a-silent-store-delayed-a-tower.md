@@ -10,4 +10,6 @@
 
 **Test.** `test_a_silent_store_in_a_rollout_does_not_delay_a_new_tower`.
 
-**Cost.** A thread that looks five times a second while a node loads.
+**Cost.** A thread that looks five times a second while a gateway loads, or a replica reads the store.
+
+**What failed.** At first every step had that thread. Under ASan on a crowded machine, 1,024 shards then took over a minute to load.

@@ -490,12 +490,16 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
     return absl::c_any_of(
         towers, [&](const auto& one) { return node_.serving.Serves(one->key.id) && !one->Health().ok(); });
   };
+  // The watch takes a thread, which a replica does not spend on each step of each shard.
+  const bool watched = node_.gateway() || copy.next() == LocalCopy::Next::kReadStore;
+  const auto work_until = [&](absl::FunctionRef<bool()> cancelled) {
+    watched ? EndingStoreCallsOnce(cancelled, work) : work();
+  };
   if (urgent()) {
     // Only once, since a rollback may be what ends a series of such losses.
     const bool yields = interrupted_ != copy.key().id;
     const auto cancelled = [&] { return withdrawn() || (yields && lost()); };
-    AtOwnPriority({.threads = threads(CoreCount()), .cancelled = cancelled},
-                  [&] { EndingStoreCallsOnce(cancelled, work); });
+    AtOwnPriority({.threads = threads(CoreCount()), .cancelled = cancelled}, [&] { work_until(cancelled); });
     if (lost()) interrupted_ = copy.key().id;
     return;
   }
@@ -506,7 +510,7 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
   };
   InTheBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled, .rest = rest}, [&] {
     stall_watch_.WatchThisThread();
-    EndingStoreCallsOnce(cancelled, work);
+    work_until(cancelled);
   });
 }
 
