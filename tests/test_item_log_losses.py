@@ -30,8 +30,8 @@ def catalog(attributed, late, tmp_path_factory):
 
 @pytest.fixture
 def add(attributed, late, tmp_path_factory):
-    return lambda cluster, row: add_items(
-        cluster, items_of(attributed[0], late[[row]], tmp_path_factory.mktemp("upload") / "items")
+    return lambda cluster, row, *flags: add_items(
+        cluster, items_of(attributed[0], late[[row]], tmp_path_factory.mktemp("upload") / "items"), *flags
     )
 
 
@@ -156,3 +156,15 @@ def test_a_replica_that_serves_nothing_does_not_vouch_for_a_change(start_cluster
         await_problem(cluster, f"{replica.name}, generation 1")
         refused = cluster.run("items set", "--attributes", tmp_path / "change.csv", check=False)
     assert "no replica of shard 0" in refused.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="B2016: a copy that lacks no entry passes for the store")
+def test_a_controller_on_a_level_copy_confirms_no_addition(start_cluster, catalog, add, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(catalog)
+    copy = shutil.copytree(cluster.directory / "store", tmp_path / "copy", ignore=PASSING)
+    wrong, *right = cluster.nodes("controller")
+    cluster.kill(*right)
+    cluster.relaunch(wrong, {"--store": copy})
+    with pytest.raises(program.CommandError):
+        add(cluster, 0, "--store", copy)
