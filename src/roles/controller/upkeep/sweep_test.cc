@@ -476,5 +476,56 @@ TEST_F(Sweep, AClaimThatSleptThroughACleanUpDoesNotReuseAnId) {
   EXPECT_EQ(Claim(1).id, 41);
 }
 
+TEST_F(Sweep, NoNumberOfBrieferRunsPushesOutOneThatServedLonger) {
+  for (uint64_t model = 0; const int minutes : {400, 90, 15}) {
+    Serve(model++);
+    time += absl::Minutes(minutes);
+  }
+  for (uint64_t later = 0; later < 40; ++later) {
+    run = absl::StrCat("run-", later);
+    Serve(3 + (later % 7));
+    ASSERT_THAT(WholeAfterSweep(), testing::IsSupersetOf({0, 1, 2})) << later;
+  }
+  EXPECT_EQ(WholeAfterSweep().size(), 3 + kModelsKept);
+}
+
+TEST_F(Sweep, TheHoursBesideACanaryCountForTheFloor) {
+  Serve(0);
+  const GenerationKey canary = Claim(1);
+  ASSERT_TRUE(catalog.GiveVerdict(canary.id, Verdict::kCleared).ok());
+  time += absl::FromChrono(kProvenAge);
+  ASSERT_TRUE(catalog.WriteMarker({canary}).ok());
+  for (const uint64_t model : {2, 3, 4, 5}) Serve(model);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 2, 3, 4, 5));
+}
+
+TEST_F(Sweep, ARetreatDoesNotDisplaceTheModelThatWasRolledBackTo) {
+  for (const uint64_t model : {0, 1}) Serve(model);
+  RollBack(0, /*to=*/1);
+  Serve(2);
+  RollBack(2, /*to=*/4);
+  for (const uint64_t model : {3, 4, 5, 6}) Serve(model);
+  EXPECT_THAT(WholeAfterSweep(), testing::Contains(0));
+}
+
+TEST_F(Sweep, ARollbackTakesNoneOfTheFourPlaces) {
+  for (const uint64_t model : {0, 1, 2, 3, 4}) Serve(model);
+  RollBack(0, /*to=*/1);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(Sweep, AKeptGenerationThatLostItsManifestIsNamedAndKeepsItsFiles) {
+  Serve(0);
+  const GenerationKey kept = catalog.ReadFence()->floor;
+  ASSERT_TRUE(MarkKept(catalog, kept, true).ok());
+  Serve(1);
+  const size_t files = store.List(StoreLayout::kFiles)->size();
+  ASSERT_TRUE(store.Delete(StoreLayout::ManifestKey(kept.manifest)).ok());
+  EXPECT_THAT(SweepStore(catalog, *this, memory).message(), testing::HasSubstr("keep --undo 1"));
+  EXPECT_EQ(store.List(StoreLayout::kFiles)->size(), files);
+  ASSERT_TRUE(MarkKept(catalog, kept, false).ok());
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace genpin

@@ -23,6 +23,7 @@ using Service = PastGeneration::Service;
 using Past = std::map<uint64_t, PastGeneration>;
 
 constexpr std::array<std::string_view, 3> kServices = {"never", "brief", "long"};
+constexpr std::string_view kMinutes = "-minutes-";
 // A claim's file that is this much younger than the claim has been copied since.
 constexpr absl::Duration kCopiedAfter = absl::Hours(1);
 
@@ -44,6 +45,7 @@ std::optional<PastGeneration> ParseLogKey(const StoreLayout& catalog, std::strin
                      .model = parts[5]};
   const bool valid = service != kServices.end() && absl::SimpleAtoi(parts[0], &one.id) &&
                      absl::SimpleAtoi(parts[2], &one.rollback_of);
+  if (one.service == Service::kLong) one.served = kProvenAge;
   return valid ? std::optional(one) : std::nullopt;
 }
 
@@ -56,6 +58,12 @@ absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
     // Two controllers may have logged it, and one of them after the other had begun to delete.
     const auto knows = [](const PastGeneration& it) { return std::tie(it.service, it.rollback_of, it.pair); };
     if (!past.contains(one->id) || knows(*one) > knows(past[one->id])) past[one->id] = *one;
+  }
+  for (const StoredObject& object : objects) {
+    const std::pair<std::string_view, std::string_view> parts = absl::StrSplit(absl::StripPrefix(object.key, catalog.past()), kMinutes);
+    const auto one = past.find(StoreLayout::NumberOf(parts.first));
+    if (int minutes = 0; one != past.end() && absl::SimpleAtoi(parts.second, &minutes))
+      one->second.served = std::max(one->second.served, std::chrono::minutes(minutes));
   }
   return past;
 }
@@ -80,13 +88,14 @@ absl::StatusOr<PastGeneration> Describe(const StoreLayout& catalog, uint64_t id,
   return one;
 }
 
-// When generations began to serve, on the store's clock: the time of the verdict, or of the first marker.
+// When generations became the floor, on the store's clock: the time of the first marker. That of the verdict
+// would not do, since a canary gets it when it opens.
 class Commits {
  public:
   static absl::StatusOr<Commits> Read(const StoreLayout& catalog) {
     Commits commits(catalog);
     for (const std::string& prefix :
-         std::array<std::string, 3>{StoreLayout::kVerdicts, catalog.floors(), StoreLayout::kClaims}) {
+         std::array<std::string, 2>{catalog.floors(), StoreLayout::kClaims}) {
       ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(prefix));
       auto& times = prefix == StoreLayout::kClaims ? commits.claimed_ : commits.committed_;
       for (const StoredObject& object : objects) {
@@ -120,7 +129,7 @@ class Commits {
 absl::Status FindLongService(const StoreLayout& catalog, std::vector<PastGeneration>& past) {
   std::optional<Commits> commits;
   for (uint64_t successor = 0; PastGeneration& one : past) {
-    if (one.service == Service::kNone) continue;
+    if (!one.marked) continue;  // A canary that retreated has ended nobody's service.
     const uint64_t next = std::exchange(successor, one.id);
     if (next == 0 || !one.unlogged) continue;
     if (!commits) {
@@ -128,7 +137,8 @@ absl::Status FindLongService(const StoreLayout& catalog, std::vector<PastGenerat
     }
     ASSIGN_OR_RETURN(const std::optional<absl::Time> began, commits->TimeOf(one.id));
     ASSIGN_OR_RETURN(const std::optional<absl::Time> ended, commits->TimeOf(next));
-    if (began && ended && *ended - *began >= absl::FromChrono(kProvenAge)) one.service = Service::kLong;
+    if (began && ended) one.served = absl::ToChronoMinutes(*ended - *began);
+    if (one.served >= kProvenAge) one.service = Service::kLong;
   }
   return absl::OkStatus();
 }
@@ -197,10 +207,15 @@ absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
 }
 
 absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneration>& past) {
+  const auto log = [&](std::string_view key, std::string_view content) {
+    const absl::Status status = catalog.store().Create(key, content);
+    return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+  };
   for (const PastGeneration& one : past | std::views::drop(1)) {
     if (!one.unlogged) continue;
-    const absl::Status status = catalog.store().Create(LogKey(catalog, one), *one.unlogged);
-    if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+    if (one.service == Service::kBrief && one.served >= kServicesKept.front())
+      RETURN_IF_ERROR(log(absl::StrCat(StoreLayout::NumberedKey(catalog.past(), one.id), kMinutes, one.served.count()), ""));
+    RETURN_IF_ERROR(log(LogKey(catalog, one), *one.unlogged));
   }
   return absl::OkStatus();
 }

@@ -2,9 +2,10 @@
 //
 // The clean-up logs each generation once a later one is marked, and never deletes the log. An entry's name
 // says all but the training run's name, which is its content. So one listing reads the whole log, and no copy
-// of the store changes what it says.
+// of the store changes what it says. A second entry, ID-minutes-N, says for how long it served.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -18,12 +19,15 @@ namespace genpin {
 
 // A model that served this long, or that was rolled back to, is taken for a good one.
 inline constexpr std::chrono::hours kProvenAge{6};
+// The last generation that served for each of these times is kept, so no number of briefer ones pushes it out.
+inline constexpr std::array<std::chrono::minutes, 3> kServicesKept = {std::chrono::minutes(10), std::chrono::hours(1), kProvenAge};
 
 struct PastGeneration {
   enum class Service : uint8_t { kNone, kBrief, kLong };
 
   uint64_t id = 0;
   Service service = Service::kNone;
+  std::chrono::minutes served{};  // at least
   uint64_t rollback_of = 0;
   // Short digests, empty where unknown: of its run's name, of that with its catalog, and of its weights
   // alone.

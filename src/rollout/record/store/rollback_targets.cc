@@ -24,16 +24,24 @@ absl::Status Mark(Store& store, std::string_view key) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
-// The ids of the two that are kept however many came after them.
+// The ids of those that are kept however many came after them.
 std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked) {
-  uint64_t good = 0;
-  uint64_t of_another_run = 0;
-  for (const PastGeneration& one : marked | std::views::drop(1)) {
-    if (one.undone_by != 0) continue;
-    if (good == 0 && (one.rollback_of != 0 || one.service == PastGeneration::Service::kLong)) good = one.id;
-    if (of_another_run == 0 && one.run != marked.front().run) of_another_run = one.id;
-  }
-  return {good, of_another_run};
+  std::set<uint64_t> spares;
+  const auto keep_last = [&](const auto& test) {
+    for (size_t i = 1; i < marked.size(); ++i) {
+      if (marked[i].undone_by != 0 || !test(i)) continue;
+      spares.insert(marked[i].id);
+      return;
+    }
+  };
+  // A canary's retreat is a rollback to what served anyway, and says nothing in its favour.
+  const auto was_chosen = [&](size_t i) {
+    return marked[i].rollback_of != 0 && (i + 1 == marked.size() || marked[i].rollback_of != marked[i + 1].id);
+  };
+  keep_last([&](size_t i) { return was_chosen(i) || marked[i].served >= kProvenAge; });
+  keep_last([&](size_t i) { return marked[i].run != marked.front().run; });
+  for (const std::chrono::minutes least : kServicesKept) keep_last([&](size_t i) { return marked[i].served >= least; });
+  return spares;
 }
 
 }  // namespace
@@ -55,19 +63,24 @@ absl::StatusOr<std::vector<RollbackTarget>> RollbackTargets(const StoreLayout& c
   const std::set<uint64_t> spares = Spares(all);
   std::vector<RollbackTarget> targets;
   std::set<std::set<std::string>> models;
+  std::set<std::set<std::string>> published;  // those that came by no rollback
   std::set<std::string> runs;
   for (size_t i = 0; i < all.size(); ++i) {
     const GenerationKey& key = *all[i].marked;
     const bool room = models.size() < kModelsKept;
     const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(key.manifest);
-    if (absl::IsNotFound(manifest.status())) continue;
-    if (absl::IsDataLoss(manifest.status()) && !room && !is_kept(key.id)) continue;
+    // Nothing else says which files are its own, so none may be deleted.
+    if (IsLost(manifest.status()) && is_kept(key.id)) {
+      return absl::DataLossError(NamingModel(absl::StrCat("the manifest of kept generation ", key.id, " is missing or damaged; restore ", StoreLayout::ManifestKey(key.manifest), " from a backup, or run `genpin keep --undo ", key.id, "`"), catalog.model()));
+    }
+    if (absl::IsNotFound(manifest.status()) || (absl::IsDataLoss(manifest.status()) && !room)) continue;
     RETURN_IF_ERROR(manifest.status());
     std::set<std::string> files;
     for (const pb::FileRef& file : AllFiles(*manifest)) files.insert(file.sha256());
     const bool recent = models.contains(files) ? i < StoreLayout::kNumbersKept : room;
     const bool last_of_run = runs.size() < kModelsKept && runs.insert(all[i].run).second;
-    if (!recent && !last_of_run && !spares.contains(key.id) && !is_kept(key.id)) continue;
+    const bool lately_published = all[i].rollback_of == 0 && published.size() < kModelsKept && published.insert(files).second;
+    if (!recent && !lately_published && !last_of_run && !spares.contains(key.id) && !is_kept(key.id)) continue;
     models.insert(std::move(files));
     targets.push_back({key, manifest->training_run(), is_kept(key.id)});
   }

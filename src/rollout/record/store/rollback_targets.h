@@ -24,9 +24,10 @@ struct RollbackTarget : GenerationKey {
 //
 // - those with the last kModelsKept sets of files. Of each set there is the generation that served last, and
 //   any other among the last StoreLayout::kNumbersKept;
+// - the last kModelsKept sets that were published, so that a rollback pushes out none;
 // - the last generation of each of the last kModelsKept training runs, however often a catalog is refreshed;
-// - so that bad models cannot push out every good one, up to two that no rollback has undone: the last good
-//   one, however long ago, and the last of another training run;
+// - so that bad models cannot push out every good one, a few that no rollback has undone: the last good one,
+//   the last that served for each of kServicesKept, and the last of another training run;
 // - those that an operator keeps.
 //
 // One that is forgotten and not kept is passed over, unless it serves.
