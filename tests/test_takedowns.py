@@ -12,7 +12,7 @@ import pytest
 from harness import program
 
 EVERYTHING = {"item_ids": [], "count": 1000}
-NOT_FOUND = "the leading controller has not found it"
+NOT_FOUND = "nothing was changed: the leading controller has not found it"
 
 
 @pytest.fixture

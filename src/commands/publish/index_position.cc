@@ -47,9 +47,13 @@ absl::StatusOr<pb::IndexDescription> ReadIndexFor(const StoreLayout& catalog, st
   if (index.positions().empty()) return index;
   ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(catalog));
   std::string note = "The index has no --position of this cluster, so the whole item log applies.";
+  // Each is true of the index, so the highest says the most. Of equals, this cluster's own needs no note.
+  std::pair<uint64_t, bool> best;
   for (const auto& [origin, given] : index.positions()) {
     if (!origin.starts_with(cluster_id)) continue;
     const uint64_t shared = SharedPosition(recoveries, origin.substr(cluster_id.size()), given);
+    if (std::pair(shared, shared == given) < best) continue;
+    best = {shared, shared == given};
     index.set_position(shared);
     note = shared == given ? ""
                            : absl::StrCat(

@@ -513,6 +513,7 @@ class RunningController final : public Controller {
           next_look = BootClock::now() + kMendingInterval;
           status.Update(MendLineup(*etcd_, catalog_, *state.record));
           status.Update(MendFormat(*etcd_, catalog_, *state.record));
+          status.Update(AnnounceStamp(*etcd_, catalog_, state));
           // TakedownKeeper has that of `default`.
           for (const ModelName& model : state.Models() | std::views::drop(1))
             status.Update(KeepMarker(StoreLayout(*store_, model), *state.Of(model).record));

@@ -229,6 +229,17 @@ TEST_F(ScanServiceTest, HidesNothingForAnotherListOfTheSameVersion) {
   EXPECT_EQ(found({.digest = "a copy's"}), all);
 }
 
+TEST_F(ScanServiceTest, OnlyAListThatEtcdHasNamedStandsInForALaterOne) {
+  Takedowns list{5, std::make_shared<IdSet>(items_.ids().first(10))};
+  for (const bool vouched : {false, true}) {
+    ++list.version;
+    list.vouched = vouched;
+    held_[0]->Hide(list);
+    EXPECT_NE(held_[0]->MaskFor(list.version), nullptr);
+    EXPECT_EQ(held_[0]->MaskFor(list.version + 1, /*subsets=*/5) != nullptr, vouched);
+  }
+}
+
 TEST_F(ScanServiceTest, HidesAnewWhenAVersionTurnsOutToBeAnotherList) {
   const std::multiset<int64_t> all = ScanAlone(RequestFor(0));
   const std::vector<int64_t> ids(all.begin(), all.end());

@@ -45,9 +45,9 @@ std::unique_ptr<Resident> ServedShard::Share() const {
 
 ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version, uint32_t subsets, uint32_t check) const {
   const absl::MutexLock lock(mutex_);
-  for (const auto& [version, own_check, mask] : masks_) {
+  for (const auto& [version, own_check, mask, vouched] : masks_) {
     if (version == takedown_version && check != 0 && own_check != 0 && check != own_check) break;
-    if (version <= takedown_version && takedown_version - version <= subsets) return mask;
+    if (version <= takedown_version && takedown_version - version <= (vouched ? subsets : 0)) return mask;
   }
   return nullptr;
 }
@@ -55,8 +55,8 @@ ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version, uint32_t subse
 ServedShard::Mask ServedShard::MaskFor(const Restoration& list) const {
   {
     const absl::MutexLock lock(mutex_);
-    for (const auto& [version, check, mask] : derived_) {
-      if (version == list.version && check == list.check) return mask;
+    for (const auto& kept : derived_) {
+      if (kept.version == list.version && kept.check == list.check) return kept.mask;
     }
   }
   Mask mask = MaskFor(list.version, list.subsets, list.check);
@@ -78,7 +78,7 @@ bool ServedShard::ClaimHiding(const Takedowns& takedowns, Instant now) const {
   const uint64_t since =
       takedowns.restored ? takedowns.restored->since : takedowns.version - takedowns.subsets;
   const absl::MutexLock lock(mutex_);
-  const bool serves = !masks_.empty() && since <= masks_.front().version &&
+  const bool serves = !masks_.empty() && masks_.front().vouched && since <= masks_.front().version &&
                       masks_.front().version < takedowns.version &&
                       takedowns.ids->size() <= walked_ids_ + kFewIds;
   return (!serves || now >= walked_ + kRest) && !claimed_.exchange(true);
@@ -94,7 +94,7 @@ void ServedShard::Hide(const Takedowns& takedowns) const {
   std::erase_if(masks_, [&](const auto& kept) { return kept.version >= takedowns.version; });
   // A small takedown leaves most shards as they were.
   if (!masks_.empty() && *masks_.front().mask == *mask) mask = masks_.front().mask;
-  masks_.emplace_front(takedowns.version, takedowns.Check(), std::move(mask));
+  masks_.emplace_front(takedowns.version, takedowns.Check(), std::move(mask), takedowns.vouched);
   if (masks_.size() > kMasksKept) masks_.pop_back();
   walked_ = BootClock::now();
   walked_ids_ = takedowns.ids->size();

@@ -66,6 +66,7 @@ class ServedShard : public Resident {
     uint64_t version = 0;
     uint32_t check = 0;
     Mask mask;
+    bool vouched = false;  // as in Takedowns
   };
 
   // A number may come to stand for another list, if this node's store was a copy.

@@ -277,9 +277,10 @@ absl::Status LogWriter::Write(uint64_t version, const LogPosition& committed, co
   };
   if (!found_any) {
     RETURN_IF_ERROR(unreadable);
+    if (!has_waited())
+      return absl::NotFoundError("this store lacks the changes that are queued; check --store");
     // Only an entry can refuse them. Another writer may have stored one that has them, or be about to.
-    if (has_waited()) return drop_all(pb::LogReceipt::UNKNOWN, kMissing);
-    return absl::NotFoundError("this store lacks the changes that are queued; check --store");
+    if (!composer.KnowsStoreIsShared()) return drop_all(pb::LogReceipt::UNKNOWN, kMissing);
   }
   absl::StatusOr<std::string> entry = composer.Finish(version);
   if (absl::IsDataLoss(entry.status())) return drop_all(pb::LogReceipt::UNKNOWN, entry.status().message());

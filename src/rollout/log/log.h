@@ -80,6 +80,8 @@ class LogComposer {
   virtual absl::Status Add(std::string change) = 0;
   // Whether further changes should wait for the next entry.
   virtual bool IsFull() const = 0;
+  // Whether the writer's store is known to be the readers', so that an entry may hold nothing but refusals.
+  virtual bool KnowsStoreIsShared() const { return false; }
   // Called once, last. Returns the serialized message of entry `version`; see pb::LogLink. DATA_LOSS says
   // that these changes can never be appended, and takes them off the queue. Any other error leaves them
   // there.
@@ -111,7 +113,7 @@ class LogWriter {
   //
   // A change that the store lacks was stored in another, and is refused. But if the store lacks all that
   // wait, it may be the writer that has the wrong one. That is NOT_FOUND for kPatienceWithMissing first, in
-  // which the caller should let another write. Then their fate is UNKNOWN.
+  // which the caller should let another write. Then their fate is UNKNOWN, unless the composer knows better.
   //
   // A change that the store denies, or has failed to give for that long, is refused if it would hold up one
   // that can be read.

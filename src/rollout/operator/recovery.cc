@@ -76,7 +76,7 @@ absl::Status RestoreMarkers(const StoreLayout& catalog, const pb::Record& record
     const GenerationKey served = KeyOf(entry.claim().generation());
     if (!HasServed(entry) || served.id >= record.floor().id()) continue;
     if (std::ranges::count(markers, served, &Fence::floor) == 0)
-      RETURN_IF_ERROR(catalog.WriteMarker({served}));
+      RETURN_IF_ERROR(catalog.WriteMarker({served}, record.config().cluster_id()));
   }
   return absl::OkStatus();
 }
@@ -106,7 +106,7 @@ absl::Status Adopt(const StoreLayout& catalog, const ClusterState& state) {
     // The floor comes last, as the controllers then begin to clean this store up.
     RETURN_IF_ERROR(RestoreMarkers(own, record));
     RETURN_IF_ERROR(RestoreClaims(own, {record.history().begin(), record.history().end()}));
-    RETURN_IF_ERROR(own.WriteMarker(FenceOf(record)));
+    RETURN_IF_ERROR(own.WriteMarker(FenceOf(record), record.config().cluster_id()));
   }
   return absl::OkStatus();
 }
@@ -170,7 +170,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     RETURN_IF_ERROR(Adopt(catalog(), state));
   }
   // A takedown without a marker was never acknowledged, and may be one that gateways cannot read.
-  ASSIGN_OR_RETURN(const Fence fence, catalog().ReadFence());
+  ASSIGN_OR_RETURN(const Fence fence, catalog().ReadFence(config.cluster_id()));
   RETURN_IF_ERROR(AwaitCatchUp(fence));
   if (const absl::StatusOr<ClusterState> state = ReadAllRecords(); state.ok())
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *state));
@@ -180,6 +180,13 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   ASSIGN_OR_RETURN(const TakedownKey list, log.Identify({std::max(fence.takedowns, whole_list.version)}));
   ASSIGN_OR_RETURN(const bool upgraded, WasUpgraded(catalog(), fence, list));
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(catalog()));
+  ASSIGN_OR_RETURN(const std::string stamp, catalog().ReadStamp());
+  // A store that has not been led in this place is a copy, and the cluster that it is from may run on.
+  const absl::StatusOr<pb::Roster> roster = RosterReader(catalog()).Read();
+  if (!IsLost(roster.status())) RETURN_IF_ERROR(roster.status());
+  const std::string public_id = roster.ok() && roster->store_stamp() == stamp
+                                    ? roster->public_id()
+                                    : NewClusterId(environment_->Random());
   Recovery recovery;
   absl::Status noted;
   const auto rebuild = [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
@@ -191,6 +198,8 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
       if (!upgraded) record->set_format(kControlFormat);
       CatchUp(*record, {fence.floor, list.version, fence.canary});
       SetTakedownsInForce(*record, list);
+      record->set_store_stamp(stamp);
+      record->set_public_id(public_id);
     }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));

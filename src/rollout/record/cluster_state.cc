@@ -107,6 +107,7 @@ ClusterState ClusterState::For(const ModelName& one) const {
   }
   if (!one.is_default() && record.ok() && narrow.record.ok()) {
     SetTakedownsInForce(*narrow.record, TakedownsInForce(*record));
+    narrow.record->set_public_id(record->public_id());
     *narrow.record->mutable_drained() = record->drained();
   }
   return narrow;

@@ -174,6 +174,8 @@ pb::Record NewRecord(const pb::ClusterConfig& config) {
   return record;
 }
 
+std::string NewClusterId(uint64_t random) { return absl::StrCat(absl::Hex(random, absl::kZeroPad16)); }
+
 const std::string& PublicId(const pb::Record& record) {
   return record.public_id().empty() ? record.config().cluster_id() : record.public_id();
 }

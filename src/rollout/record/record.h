@@ -83,6 +83,7 @@ Duration AcknowledgementWait(const pb::ClusterConfig& config);
 // Refuses a damaged value and an unknown format.
 absl::StatusOr<pb::Record> ParseRecord(std::string_view value);
 pb::Record NewRecord(const pb::ClusterConfig& config);
+std::string NewClusterId(uint64_t random);
 // The `cluster_id` that callers see. A cluster that was started on a copy of another's store has that one's
 // config, but numbers its generations and positions by itself, and so needs an id of its own here.
 const std::string& PublicId(const pb::Record& record);

@@ -130,7 +130,7 @@ void ItemService::Answer(const Calls& calls, std::vector<v1::ItemLogState> own) 
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
   v1::ItemLogState state = StateOf((*kept)->generations);
-  state.set_cluster_id((*kept)->record.config().cluster_id());
+  state.set_cluster_id(PublicId((*kept)->record));
   own.resize(calls.size());
   for (size_t index = 0; index < calls.size(); ++index) {
     own[index].MergeFrom(state);

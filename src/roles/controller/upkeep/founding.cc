@@ -17,7 +17,7 @@ constexpr uint32_t kPermitMs = 5000;
 pb::ClusterConfig NewConfig(Environment& environment, uint32_t shards, uint32_t replicas) {
   pb::ClusterConfig config;
   config.set_format(kControlFormat);
-  config.set_cluster_id(absl::StrFormat("%016x", environment.Random()));
+  config.set_cluster_id(NewClusterId(environment.Random()));
   config.set_shards(shards);
   config.set_replicas(replicas == 0 ? kDefaultReplicas : replicas);
   config.set_permit_ms(kPermitMs);
@@ -40,7 +40,9 @@ absl::StatusOr<std::string> CreateRecord(Etcd& etcd, const StoreLayout& catalog,
   ASSIGN_OR_RETURN(const bool has_past, catalog.HasPast());
   if (has_past) return NoRecordError();
   RETURN_IF_ERROR(catalog.WriteMarker({}));
-  const std::string ours = NewRecord(config).SerializeAsString();
+  pb::Record record = NewRecord(config);
+  ASSIGN_OR_RETURN(*record.mutable_store_stamp(), catalog.ReadStamp());
+  const std::string ours = record.SerializeAsString();
   ASSIGN_OR_RETURN(
       const Etcd::Result result,
       etcd.Run({.expect = {{keys::kRecord}}, .writes = {{keys::kRecord, ours}}, .reads = {keys::kRecord}},

@@ -2,6 +2,7 @@
 
 #include "absl/status/status.h"
 #include "io/etcd/etcd.h"
+#include "rollout/record/cluster_state.h"
 #include "rollout/record/store/store_layout.h"
 
 namespace genpin {
@@ -19,6 +20,9 @@ absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record
 
 // Once either the record or the store says that releases before 0.6 are locked out, has the other say so too.
 absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
+
+// Tells the nodes, through the record, which store the leader uses.
+absl::Status AnnounceStamp(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state);
 
 // The value of keys::RollbackTargets.
 absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog);

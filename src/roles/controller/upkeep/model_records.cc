@@ -12,11 +12,22 @@ namespace {
 constexpr std::chrono::seconds kEtcdTimeout{3};
 
 absl::Status CreateRecord(Etcd& etcd, const StoreLayout& catalog, const pb::ClusterConfig& config) {
-  ASSIGN_OR_RETURN(const Fence fence, catalog.ReadFence());
+  ASSIGN_OR_RETURN(const Fence fence, catalog.ReadFence(config.cluster_id()));
   pb::Record record = NewRecord(config);
   CatchUp(record, fence);
   const std::string key = keys::Record(catalog.model());
   return etcd.Run({.expect = {{key}}, .writes = {{key, record.SerializeAsString()}}}, kEtcdTimeout).status();
+}
+
+absl::Status DeleteForeignMarkers(const StoreLayout& catalog, const pb::Record& record) {
+  std::vector<std::string> foreign;
+  RETURN_IF_ERROR(catalog.ReadFence(record.config().cluster_id(), FenceOf(record), &foreign).status());
+  for (const std::string& key : foreign) {
+    RETURN_IF_ERROR(CheckCurrentStore(catalog, record));
+    LOG(WARNING) << key << " was written by another cluster's controller; deleting it";
+    RETURN_IF_ERROR(catalog.store().Delete(key));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -40,15 +51,17 @@ absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const Clus
 
 absl::Status KeepMarker(const StoreLayout& catalog, const pb::Record& record) {
   const Fence fence = FenceOf(record);
-  if (!IsAcknowledged(record, fence)) return absl::OkStatus();  // the leader is about to write one
+  const std::string& cluster_id = record.config().cluster_id();
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
   Fence marked;
   for (const Fence& marker : markers) marked.Raise(marker);
+  if (!fence.Covers(marked)) RETURN_IF_ERROR(DeleteForeignMarkers(catalog, record));
+  if (!IsAcknowledged(record, fence)) return absl::OkStatus();  // the leader is about to write one
   if (!markers.empty() && marked.Covers(fence)) return absl::OkStatus();
   RETURN_IF_ERROR(CheckCurrentStore(catalog, record));
   LOG(WARNING) << "the store has lost the newest marker in " << catalog.floors()
                << "; storing it again. Let nothing else delete or change what is in the store";
-  return catalog.WriteMarker(fence);
+  return catalog.WriteMarker(fence, cluster_id);
 }
 
 }  // namespace genpin

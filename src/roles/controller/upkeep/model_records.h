@@ -11,7 +11,8 @@ namespace genpin {
 absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state);
 
 // Stores the marker of a model's acknowledged fence again, if the store has lost it. Otherwise the model
-// would go back to an older generation when etcd is lost.
+// would go back to an older generation when etcd is lost. Deletes higher markers that another cluster has
+// left.
 absl::Status KeepMarker(const StoreLayout& catalog, const pb::Record& record);
 
 }  // namespace genpin

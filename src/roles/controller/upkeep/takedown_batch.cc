@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "roles/controller/upkeep/takedown_terms.h"
 #include "rollout/operator/takedown_queue.h"
+#include "rollout/record/store/own_store.h"
 
 namespace genpin {
 namespace {
@@ -74,6 +75,10 @@ absl::Status TakedownBatch::Add(std::string change) {
 }
 
 bool TakedownBatch::IsFull() const { return named_ >= kIdsForABatch; }
+
+bool TakedownBatch::KnowsStoreIsShared() const {
+  return IsSharedWithNodes(catalog_, state_.nodes).value_or(false);
+}
 
 absl::StatusOr<std::string> TakedownBatch::Finish(uint64_t version) {
   const pb::Record& record = *state_.record;

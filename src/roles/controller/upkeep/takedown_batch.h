@@ -20,6 +20,7 @@ class TakedownBatch final : public LogComposer {
 
   absl::Status Add(std::string change) override;
   bool IsFull() const override;
+  bool KnowsStoreIsShared() const override;
   // FAILED_PRECONDITION, in words that complete "waiting for ...", if the version may not be written yet.
   absl::StatusOr<std::string> Finish(uint64_t version) override;
 

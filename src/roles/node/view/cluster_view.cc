@@ -74,13 +74,20 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
   RETURN_IF_ERROR(Join(record.config(), "etcd"));
   if (model.is_default()) {
     record_heard_ = began;
+    upgraded_ |= record.format() >= kRecordFormat;
+    recorded_id_ = PublicId(record);
+    if (std::exchange(leaders_stamp_, record.store_stamp()) != record.store_stamp())
+      wakeups_.takedown_follower.Notify();
     LearnTakedowns(record);
     LearnLineup(record.lineup());
   }
   if (!lines_.contains(model)) return absl::OkStatus();
   Line& line = lines_.at(model);
   Learn(line, FenceOf(record));
-  if (wrote) Finish(line, {.began = began, .etcd = FenceOf(record)});
+  if (wrote) {
+    line.etcd_renewed = began;
+    Finish(line, {.began = began, .etcd = FenceOf(record)});
+  }
 
   const RolloutIds before = line.ids;
   line.ids.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
@@ -109,7 +116,7 @@ absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence
   Line& line = lines_.at(model);
   Learn(line, fence);
   // With all that we know, since this store may be a copy that is behind.
-  Finish(line, {.began = began, .store = line.fence});
+  Finish(line, {.began = OnCopy() ? std::min(began, line.etcd_renewed) : began, .store = line.fence});
   Publish();
   return absl::OkStatus();
 }
@@ -149,7 +156,24 @@ void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
   if (directory_.Apply(changes, Now())) serving_.SetReplicas(directory_.Entries());
 }
 
+void ClusterView::HearStamp(std::string stamp) {
+  const absl::MutexLock lock(mutex_);
+  if (!own_stamps_.empty() && own_stamps_.back() == stamp) return;
+  std::erase_if(own_stamps_, [leaders = leaders_stamp_](const std::string& old) { return old != leaders; });
+  own_stamps_.push_back(std::move(stamp));
+  wakeups_.takedown_follower.Notify();
+}
+
+bool ClusterView::OnCopy() const {
+  return !leaders_stamp_.empty() && !own_stamps_.empty() &&
+         !absl::c_linear_search(own_stamps_, leaders_stamp_);
+}
+
 void ClusterView::HearRoster(const pb::Roster& roster) {
+  {
+    const absl::MutexLock lock(mutex_);
+    if (std::exchange(rostered_id_, roster.public_id()) != roster.public_id()) Publish();
+  }
   const absl::MutexLock lock(directory_mutex_);
   if (directory_.Add(roster, Now())) serving_.SetReplicas(directory_.Entries());
 }
@@ -205,6 +229,9 @@ ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
                     .cramped_for = plan_.cramped_for(),
                     .forgotten = line.forgotten,
                     .trial_gateways = line.trial_gateways};
+  snapshot.upgraded = upgraded_;
+  if (!own_stamps_.empty()) snapshot.store_stamp = own_stamps_.back();
+  snapshot.on_copy = OnCopy();
   snapshot.assignment = assignment_;
   snapshot.takedowns_bound = takedowns_bound_;
   snapshot.takedowns_offered = takedowns_offered_;
@@ -364,6 +391,9 @@ void ClusterView::Publish() {
   terms.takedowns = takedowns_;
   if (config_) {
     terms.cluster_id = config_->cluster_id();
+    terms.public_id = !recorded_id_.empty()   ? recorded_id_
+                      : !rostered_id_.empty() ? rostered_id_
+                                              : terms.cluster_id;
     terms.request_life = RequestLife(*config_);
   }
   terms.lacks_takedowns = takedowns_stray_ || takedowns_.version < takedowns_acknowledged_ ||

@@ -25,8 +25,11 @@ namespace genpin {
 class ClusterView {
  public:
   struct Snapshot {
-    std::string cluster_id;  // empty until the node has joined
-    bool heard = false;      // the model's floor, from anywhere
+    std::string cluster_id;   // empty until the node has joined
+    bool heard = false;       // the model's floor, from anywhere
+    bool upgraded = false;    // releases before 0.6 are locked out
+    std::string store_stamp;  // of this node's store; empty until it is read
+    bool on_copy = false;     // the leader's store has another
     RolloutIds ids;
     Fence fence;
     GenerationKey staged;
@@ -63,6 +66,8 @@ class ClusterView {
   ClusterView(bool gateway, pb::Identity identity, Serving& serving, Wakeups& wakeups);
 
   Instant Now() const { return serving_.Now(); }
+  // Whether it has never joined a cluster.
+  bool IsNew() const { return identity_.cluster_id().empty() && Read().cluster_id.empty(); }
 
   // A reading that was asked for at or after `began`. Both refuse another cluster's, and learn nothing
   // from it. Only an etcd transaction that `wrote` can renew the permit.
@@ -77,6 +82,9 @@ class ClusterView {
   // etcd has just answered, and holds a record and a leader.
   void HearPlanner();
   void HearMembers(const std::vector<Etcd::Entry>& changes);
+  // Of this node's own store. On a copy of the leader's, which may never show the next fence, a permit lasts
+  // only while etcd answers.
+  void HearStamp(std::string stamp);
   void HearRoster(const pb::Roster& roster);
   // Also grants the permits of the renewals that were waiting for this version or an earlier one.
   void ApplyTakedowns(Takedowns list);
@@ -104,7 +112,8 @@ class ClusterView {
     void Remember(uint64_t id);
 
     bool heard = false;
-    std::optional<Permit> permit;           // gateways that have joined
+    std::optional<Permit> permit;  // gateways that have joined
+    Instant etcd_renewed = Instant::min();
     std::vector<Renewal> waiting_renewals;  // recent ones that have earned no permit
     Fence fence;
     RolloutIds ids;
@@ -126,6 +135,7 @@ class ClusterView {
   void Finish(Line& line, const Renewal& renewal) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Learn(Line& line, const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void LearnTakedowns(const pb::Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool OnCopy() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -146,6 +156,12 @@ class ClusterView {
   Instant planner_heard_ ABSL_GUARDED_BY(mutex_) = Now();
   Instant record_heard_ ABSL_GUARDED_BY(mutex_) = Now();
   std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);
+  bool upgraded_ ABSL_GUARDED_BY(mutex_) = false;
+  std::string leaders_stamp_ ABSL_GUARDED_BY(mutex_);
+  // The latest is last. A change of the store's mode gives it another, and etcd may be away just then.
+  std::vector<std::string> own_stamps_ ABSL_GUARDED_BY(mutex_);
+  std::string recorded_id_ ABSL_GUARDED_BY(mutex_);  // the PublicId, by etcd
+  std::string rostered_id_ ABSL_GUARDED_BY(mutex_);  // and by the store
   Takedowns takedowns_ ABSL_GUARDED_BY(mutex_);
   TakedownKey takedowns_bound_ ABSL_GUARDED_BY(mutex_);  // by the record; a marker has no digest
   bool takedowns_stray_ ABSL_GUARDED_BY(mutex_) = false;

@@ -217,5 +217,16 @@ TEST_F(ClusterViewTest, LearnsNothingFromAnotherCluster) {
   EXPECT_EQ(Pinned(), 0);
 }
 
+TEST_F(ClusterViewTest, ACopyOfTheLeadersStoreGivesNoPermitWithoutEtcd) {
+  pb::Record record = NewRecord(config_);
+  record.set_store_stamp("the leader's");
+  view_.HearStamp("a copy's");
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now() - 2h, /*wrote=*/true).ok() && FromStore(5).ok());
+  EXPECT_EQ(Pinned(), 0);
+  for (const char* stamp : {"the leader's", "after a change of mode"}) view_.HearStamp(stamp);
+  ASSERT_TRUE(FromStore(5).ok());
+  EXPECT_EQ(Pinned(), 5);
+}
+
 }  // namespace
 }  // namespace genpin

@@ -77,7 +77,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
   if (!model.is_default() && !terms_.others.contains(model))
     return absl::NotFoundError(absl::StrCat("the model ", model.text(), " has been deleted"));
   const ModelTerms& own = model.is_default() ? terms_ : terms_.others.at(model);
-  const auto& [version, ids, subsets, digest, restored, item_position, its_lease] = terms_.takedowns;
+  const auto& [version, ids, subsets, digest, restored, item_position, its_lease, vouched] = terms_.takedowns;
   // The takedowns are behind the fence of `default`.
   const Instant expiry = std::min(own.permit_expiry, terms_.permit_expiry);
   Pin pin{FindLocked(own.floor.id, 0),
@@ -88,7 +88,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
           terms_.takedowns.Check(),
           restored,
           item_position};
-  pin.cluster_id = terms_.cluster_id;
+  pin.cluster_id = terms_.public_id;
   pin.lineup_version = terms_.lineup->version();
   pin.lease_until = its_lease.until;
   bool awaits_canary = false;

@@ -31,6 +31,7 @@ class Serving {
   // Replaced whole, so that a request never sees one round's permit with an earlier round's floor.
   struct Terms : ModelTerms {
     std::string cluster_id;
+    std::string public_id;
     std::map<ModelName, ModelTerms> others;
     std::shared_ptr<const pb::Lineup> lineup = std::make_shared<const pb::Lineup>();
     Duration request_life = kRequestLife;  // also before joining, or refusals would come too late

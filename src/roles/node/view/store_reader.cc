@@ -48,7 +48,35 @@ void StoreReader::Run(const std::stop_token& stop) {
   }
 }
 
+// A new node on a copy may be meant for a second cluster, and must not take the original's shards.
+absl::Status StoreReader::CheckMayJoin() {
+  if (!node_.view.IsNew()) return absl::OkStatus();
+  const Instant began = BootClock::now();
+  const absl::StatusOr<pb::Roster> roster = RosterReader(catalog_).Read();
+  if (!roster.ok() || !CameWithACopy(*roster).value_or(false)) return absl::OkStatus();
+  const absl::Status refusal = absl::FailedPreconditionError(
+      "the store is a copy that no cluster uses yet. Check --store, or give the copy an etcd of its own and "
+      "run `genpin recover`");
+  node_.join_check.HearStore(refusal, began);
+  return refusal;
+}
+
+absl::Status StoreReader::ReadStamp() {
+  ASSIGN_OR_RETURN(std::string stamp, catalog_.ReadStamp());
+  node_.view.HearStamp(std::move(stamp));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> StoreReader::CameWithACopy(const pb::Roster& roster) {
+  const auto differs = [&] {
+    return !roster.store_stamp().empty() && roster.store_stamp() != node_.view.Read().store_stamp;
+  };
+  if (differs()) RETURN_IF_ERROR(ReadStamp());
+  return differs();
+}
+
 absl::Status StoreReader::ReadFence() {
+  RETURN_IF_ERROR(CheckMayJoin());
   const Instant began = BootClock::now();
   // A slow reading of the roster runs on beside later rounds, and delays none of their permits. Only if no
   // thread is to be had does it wait for the next round.
@@ -66,7 +94,7 @@ absl::Status StoreReader::ReadFence() {
       !joined.empty() && absl::IsNotFound(config.status()))
     return StoreWithoutCluster(joined);
   RETURN_IF_ERROR(Annotate(config.status(), "cannot read the cluster's settings from the store"));
-  const absl::StatusOr<Fence> fence = catalog_.ReadFence();
+  const absl::StatusOr<Fence> fence = catalog_.ReadFence(config->cluster_id(), node_.view.Read().fence);
   RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));
   const absl::StatusOr<pb::Lineup> lineup = lineup_reading.get();
   // One that is damaged must not stop `default`.
@@ -74,6 +102,7 @@ absl::Status StoreReader::ReadFence() {
     RETURN_IF_ERROR(Annotate(lineup.status(), "cannot read the models and routes from the store"));
     RETURN_IF_ERROR(node_.view.HearLineup(*config, *lineup));
   }
+  if (node_.view.Read().store_stamp.empty()) RETURN_IF_ERROR(Annotate(ReadStamp(), "cannot list the store"));
   // A gateway that has been away must not answer before it knows who has come meanwhile.
   if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
   const Instant others_due = BootClock::now() + kPatienceWithOthers;
@@ -108,7 +137,9 @@ absl::Status StoreReader::AwaitOtherFences(Instant until) {
 
 absl::Status StoreReader::ReadRoster() {
   ASSIGN_OR_RETURN(const pb::Roster roster, rosters_.Read());
-  node_.view.HearRoster(roster);
+  // It then names the original's replicas.
+  ASSIGN_OR_RETURN(const bool copied, CameWithACopy(roster));
+  if (!copied) node_.view.HearRoster(roster);
   return absl::OkStatus();
 }
 

@@ -46,14 +46,19 @@ void TakedownFollower::Follow(const std::stop_token& stop) {
   for (Takedowns known; !stop.stop_requested();) {
     const ClusterView::Snapshot heard = node_.view.Read();
     const TakedownKey& wanted = heard.takedowns_wanted;
+    if (!known.vouched && known.key() == heard.takedowns_bound) {
+      known.vouched = true;
+      node_.view.ApplyTakedowns(known);
+    }
     if (!known.Lacks(wanted)) {
-      node_.wakeups.takedown_follower.Wait(stop,
-                                           JudgeBranch(known, heard.takedowns_bound) ? 1h : kRecheckInterval);
+      node_.wakeups.takedown_follower.Wait(stop, JudgeBranch(known, heard) ? 1h : kRecheckInterval);
       continue;
     }
     const absl::StatusOr<Takedowns> list = Reach(wanted, known);
     if (list.ok()) {
-      node_.view.ApplyTakedowns(known = *list);
+      known = *list;
+      known.vouched = known.key() == heard.takedowns_bound;
+      node_.view.ApplyTakedowns(known);
       node_.wakeups.takedown_scout.Notify();
       LOG(INFO) << "applied takedown list " << known.version << ", of " << known.ids->size() << " items";
     }
@@ -66,10 +71,13 @@ void TakedownFollower::Follow(const std::stop_token& stop) {
 
 // A list that is ahead of the record's may come from a copy of the store that has gone its own way. Returns
 // whether that is settled.
-bool TakedownFollower::JudgeBranch(const Takedowns& known, const TakedownKey& bound) {
+bool TakedownFollower::JudgeBranch(const Takedowns& known, const ClusterView::Snapshot& heard) {
+  const TakedownKey& bound = heard.takedowns_bound;
+  // A copy's own versions may allow what the cluster has taken down, whatever they are built on.
+  const bool own_way = heard.on_copy && bound.version > 0 && known.version > bound.version;
   const absl::StatusOr<TakedownKey> ours = known.version > bound.version ? Log().KeyAt(bound.version) : bound;
-  if (!ours.ok()) return absl::IsDataLoss(ours.status());  // It has been cleaned up.
-  const bool stray = ours->Contradicts(bound);
+  if (!own_way && !ours.ok()) return absl::IsDataLoss(ours.status());  // It has been cleaned up.
+  const bool stray = own_way || ours->Contradicts(bound);
   node_.view.JudgeTakedowns(stray);
   node_.status.SetProblem(OwnStatus::Concern::kTakedowns,
                           stray
@@ -130,6 +138,11 @@ absl::Status TakedownFollower::ReadAhead() {
 
 absl::Status TakedownFollower::CheckStore() const {
   RETURN_IF_ERROR(catalog_.ReadConfig().status());
+  ASSIGN_OR_RETURN(std::string stamp, catalog_.ReadStamp());
+  node_.view.HearStamp(std::move(stamp));
+  if (node_.view.Read().on_copy)
+    return absl::FailedPreconditionError(
+        "its store is not the leading controller's, so one is a copy; check --store");
   RETURN_IF_ERROR(catalog_.ReadFence().status());
   return Log().CheckComplete(node_.view.Read().fence.takedowns);
 }

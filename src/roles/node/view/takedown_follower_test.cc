@@ -54,5 +54,20 @@ TEST_F(TakedownFollowerTest, AnEmptyStoreIsAFaultOnlyOnceThereIsACluster) {
   EXPECT_THAT(node.status.Read().problem(), testing::HasSubstr("holds no cluster"));
 }
 
+TEST_F(TakedownFollowerTest, OnlyEtcdVouchesForAList) {
+  const auto store = OpenStore(scratch_.string()).value();
+  prometheus::Registry registry;
+  NodeContext node({.role = NodeOptions::Role::kReplica}, {}, {}, *store, registry);
+  const TakedownFollower follower(node, node.catalog);
+  const auto applied = [&] { return node.serving.Get(&Serving::Terms::takedowns); };
+  pb::Record record;
+  SetTakedownsInForce(record, AppendTakedowns(node.catalog, {.added = {4}}));
+  ASSERT_EQ(node.view.HearStore(record.config(), FenceOf(record), BootClock::now()), absl::OkStatus());
+  ASSERT_TRUE(Eventually([&] { return applied().version == 1; }));
+  EXPECT_FALSE(applied().vouched);
+  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false), absl::OkStatus());
+  EXPECT_TRUE(Eventually([&] { return applied().vouched; }));
+}
+
 }  // namespace
 }  // namespace genpin

@@ -334,7 +334,7 @@ pb::ClusterStatus StatusOfOneModel(const ClusterState& state) {
   const pb::GenerationRef& newest = record.has_staged() ? record.staged() : record.floor();
   const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), newest);
   AddWait(state, record, status);
-  status.set_cluster_id(record.config().cluster_id());
+  status.set_cluster_id(PublicId(record));
   status.set_shards(ShardCount(record));
   status.set_replicas(record.config().replicas());
   *status.mutable_drained() = record.drained();

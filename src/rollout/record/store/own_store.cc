@@ -1,6 +1,7 @@
 #include "rollout/record/store/own_store.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/status.h"
 
@@ -53,10 +54,25 @@ absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& rec
   return CheckKnowsFloor(catalog, record);
 }
 
+absl::StatusOr<bool> IsSharedWithNodes(const StoreLayout& catalog, const LiveNodes& nodes) {
+  ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
+  return std::ranges::count(std::views::values(nodes), stamp, &pb::NodeStatus::store_stamp) > 0;
+}
+
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state) {
   RETURN_IF_ERROR(CheckOwnStore(catalog, *state.record));
   for (const ModelName& model : state.Models())
     RETURN_IF_ERROR(CheckKnowsFloor(StoreLayout(catalog.store(), model), *state.Of(model).record));
+  // Only gateways look again, as they must after a change of the store's mode.
+  const auto reports = [](const pb::NodeStatus& node) {
+    return IsGateway(node) && !node.store_stamp().empty();
+  };
+  if (std::ranges::any_of(std::views::values(state.nodes), reports)) {
+    ASSIGN_OR_RETURN(const bool shared, IsSharedWithNodes(catalog, state.nodes));
+    if (!shared)
+      return absl::FailedPreconditionError(
+          "this store is a copy of the one that the nodes use; check --store");
+  }
   const uint64_t version = state.record->lineup().version();
   if (version == 0) return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::vector<uint64_t> stored, catalog.ListNumbers(StoreLayout::kLineups));

@@ -1,7 +1,8 @@
 // Whether a store is the one that the cluster lives on, and not another cluster's or an old copy.
 //
-// A copy that is level cannot be told by looking. So a controller also commits only a generation whose very
-// claim is in its own store, and a verdict counts only beside that claim: see StoreLayout::GiveVerdictOn.
+// A copy that is level can be told only by what the nodes report. So a controller also commits only a
+// generation whose very claim is in its own store, and a verdict counts only beside that claim: see
+// StoreLayout::GiveVerdictOn.
 #pragma once
 
 #include "absl/status/status.h"
@@ -18,7 +19,10 @@ absl::Status CheckOwnStore(const StoreLayout& catalog, const pb::Record& record)
 // The same, and FAILED_PRECONDITION if it is behind the record, or has gone its own way. A store that has
 // lost the floor's claim or its markers, but not both, passes, and so can be repaired.
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& record);
-// The same for every model, and for the lineup. `state` must have the record of `default`.
+// Whether a live node has reported this very store, and not a copy of it.
+absl::StatusOr<bool> IsSharedWithNodes(const StoreLayout& catalog, const LiveNodes& nodes);
+// The same check for every model, and for the lineup. It also fails if gateways report another store, and no
+// node this one. `state` must have the record of `default`.
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state);
 // Whether one of those found the store at fault, and did not merely fail to read it.
 bool IsWrongStore(const absl::Status& status);

@@ -60,7 +60,8 @@ absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
     if (!past.contains(one->id) || knows(*one) > knows(past[one->id])) past[one->id] = *one;
   }
   for (const StoredObject& object : objects) {
-    const std::pair<std::string_view, std::string_view> parts = absl::StrSplit(absl::StripPrefix(object.key, catalog.past()), kMinutes);
+    const std::pair<std::string_view, std::string_view> parts =
+        absl::StrSplit(absl::StripPrefix(object.key, catalog.past()), kMinutes);
     const auto one = past.find(StoreLayout::NumberOf(parts.first));
     if (int minutes = 0; one != past.end() && absl::SimpleAtoi(parts.second, &minutes))
       one->second.served = std::max(one->second.served, std::chrono::minutes(minutes));
@@ -94,8 +95,7 @@ class Commits {
  public:
   static absl::StatusOr<Commits> Read(const StoreLayout& catalog) {
     Commits commits(catalog);
-    for (const std::string& prefix :
-         std::array<std::string, 2>{catalog.floors(), StoreLayout::kClaims}) {
+    for (const std::string& prefix : std::array<std::string, 2>{catalog.floors(), StoreLayout::kClaims}) {
       ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(prefix));
       auto& times = prefix == StoreLayout::kClaims ? commits.claimed_ : commits.committed_;
       for (const StoredObject& object : objects) {
@@ -214,7 +214,8 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
   for (const PastGeneration& one : past | std::views::drop(1)) {
     if (!one.unlogged) continue;
     if (one.service == Service::kBrief && one.served >= kServicesKept.front())
-      RETURN_IF_ERROR(log(absl::StrCat(StoreLayout::NumberedKey(catalog.past(), one.id), kMinutes, one.served.count()), ""));
+      RETURN_IF_ERROR(log(
+          absl::StrCat(StoreLayout::NumberedKey(catalog.past(), one.id), kMinutes, one.served.count()), ""));
     RETURN_IF_ERROR(log(LogKey(catalog, one), *one.unlogged));
   }
   return absl::OkStatus();

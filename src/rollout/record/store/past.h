@@ -19,8 +19,10 @@ namespace genpin {
 
 // A model that served this long, or that was rolled back to, is taken for a good one.
 inline constexpr std::chrono::hours kProvenAge{6};
-// The last generation that served for each of these times is kept, so no number of briefer ones pushes it out.
-inline constexpr std::array<std::chrono::minutes, 3> kServicesKept = {std::chrono::minutes(10), std::chrono::hours(1), kProvenAge};
+// The last generation that served for each of these times is kept, so no number of briefer ones pushes it
+// out.
+inline constexpr std::array<std::chrono::minutes, 3> kServicesKept = {std::chrono::minutes(10),
+                                                                      std::chrono::hours(1), kProvenAge};
 
 struct PastGeneration {
   enum class Service : uint8_t { kNone, kBrief, kLong };

@@ -36,11 +36,13 @@ std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked) {
   };
   // A canary's retreat is a rollback to what served anyway, and says nothing in its favour.
   const auto was_chosen = [&](size_t i) {
-    return marked[i].rollback_of != 0 && (i + 1 == marked.size() || marked[i].rollback_of != marked[i + 1].id);
+    return marked[i].rollback_of != 0 &&
+           (i + 1 == marked.size() || marked[i].rollback_of != marked[i + 1].id);
   };
   keep_last([&](size_t i) { return was_chosen(i) || marked[i].served >= kProvenAge; });
   keep_last([&](size_t i) { return marked[i].run != marked.front().run; });
-  for (const std::chrono::minutes least : kServicesKept) keep_last([&](size_t i) { return marked[i].served >= least; });
+  for (const std::chrono::minutes least : kServicesKept)
+    keep_last([&](size_t i) { return marked[i].served >= least; });
   return spares;
 }
 
@@ -71,7 +73,11 @@ absl::StatusOr<std::vector<RollbackTarget>> RollbackTargets(const StoreLayout& c
     const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(key.manifest);
     // Nothing else says which files are its own, so none may be deleted.
     if (IsLost(manifest.status()) && is_kept(key.id)) {
-      return absl::DataLossError(NamingModel(absl::StrCat("the manifest of kept generation ", key.id, " is missing or damaged; restore ", StoreLayout::ManifestKey(key.manifest), " from a backup, or run `genpin keep --undo ", key.id, "`"), catalog.model()));
+      return absl::DataLossError(
+          NamingModel(absl::StrCat("the manifest of kept generation ", key.id,
+                                   " is missing or damaged; restore ", StoreLayout::ManifestKey(key.manifest),
+                                   " from a backup, or run `genpin keep --undo ", key.id, "`"),
+                      catalog.model()));
     }
     if (absl::IsNotFound(manifest.status()) || (absl::IsDataLoss(manifest.status()) && !room)) continue;
     RETURN_IF_ERROR(manifest.status());
@@ -79,8 +85,10 @@ absl::StatusOr<std::vector<RollbackTarget>> RollbackTargets(const StoreLayout& c
     for (const pb::FileRef& file : AllFiles(*manifest)) files.insert(file.sha256());
     const bool recent = models.contains(files) ? i < StoreLayout::kNumbersKept : room;
     const bool last_of_run = runs.size() < kModelsKept && runs.insert(all[i].run).second;
-    const bool lately_published = all[i].rollback_of == 0 && published.size() < kModelsKept && published.insert(files).second;
-    if (!recent && !lately_published && !last_of_run && !spares.contains(key.id) && !is_kept(key.id)) continue;
+    const bool lately_published =
+        all[i].rollback_of == 0 && published.size() < kModelsKept && published.insert(files).second;
+    if (!recent && !lately_published && !last_of_run && !spares.contains(key.id) && !is_kept(key.id))
+      continue;
     models.insert(std::move(files));
     targets.push_back({key, manifest->training_run(), is_kept(key.id)});
   }

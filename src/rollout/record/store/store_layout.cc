@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
@@ -346,11 +347,15 @@ absl::StatusOr<std::optional<Verdict>> StoreLayout::ReadVerdict(uint64_t id) con
   return absl::DataLossError(absl::StrCat(key, " in the store is damaged; publish again"));
 }
 
-absl::Status StoreLayout::WriteMarker(const Fence& fence) const {
+absl::Status StoreLayout::WriteMarker(const Fence& fence, std::string_view cluster_id) const {
+  pb::ClusterConfig owner;
+  owner.set_cluster_id(cluster_id);
   const auto write = [&](std::string_view prefix, const GenerationKey& generation, std::string_view middle) {
     std::string key = absl::StrCat(NumberedKey(prefix, generation.id), "-", middle, "-", generation.manifest);
     if (generation.shards != 0) absl::StrAppend(&key, "-", generation.shards);
-    return IgnoreExisting(store_->Create(key, ""));
+    const absl::Status status = store_->Create(key, cluster_id.empty() ? "" : Seal(owner));
+    // A full disk still has room for a name.
+    return IgnoreExisting(absl::IsResourceExhausted(status) ? store_->Create(key, "") : status);
   };
   if (fence.canary.id != 0)
     RETURN_IF_ERROR(write(absl::StrCat(floors(), kCanary), fence.canary, NameOfShare(fence.share)));
@@ -369,12 +374,31 @@ absl::StatusOr<std::vector<Fence>> StoreLayout::ListMarkers() const {
   return markers;
 }
 
-absl::StatusOr<Fence> StoreLayout::ReadFence() const {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
-  if (markers.empty() || markers.back().canary.id != 0)
-    return absl::UnavailableError("the store has no floor marker; check --store");
+absl::StatusOr<Fence> StoreLayout::ReadFence(std::string_view cluster_id, const Fence& known,
+                                             std::vector<std::string>* foreign) const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(floors()));
   Fence highest;
-  for (const Fence& marker : markers) highest.Raise(marker);
+  bool has_floor = false;
+  // The highest come first, so that few are read.
+  for (const StoredObject& object : objects | std::views::reverse) {
+    absl::StatusOr<Fence> marker = ParseMarker(object.key);
+    if (absl::IsNotFound(marker.status())) continue;
+    RETURN_IF_ERROR(marker.status());
+    if (!cluster_id.empty() && object.bytes > 0 && !known.Covers(*marker) && !highest.Covers(*marker)) {
+      pb::ClusterConfig owner;
+      const absl::Status read = Unseal(object.key, owner);
+      // Its name still counts if its content is damaged.
+      if (!absl::IsDataLoss(read)) RETURN_IF_ERROR(read);
+      if (read.ok() && owner.cluster_id() != cluster_id) {
+        if (foreign != nullptr) foreign->push_back(object.key);
+        continue;
+      }
+    }
+    has_floor |= marker->canary.id == 0;
+    marker->Raise(highest);
+    highest = *std::move(marker);
+  }
+  if (!has_floor) return absl::UnavailableError("the store has no floor marker; check --store");
   return highest;
 }
 

@@ -141,13 +141,18 @@ class StoreLayout {
   absl::StatusOr<Verdict> GiveVerdictOn(const pb::Claim& claim, Verdict wanted) const;
   absl::StatusOr<std::optional<Verdict>> ReadVerdict(uint64_t id) const;
 
-  // OK if the marker exists already. A canary gets one of its own.
-  absl::Status WriteMarker(const Fence& fence) const;
+  // OK if the marker exists already. A canary gets one of its own. Its content names the cluster, since
+  // the write may arrive when the store has become another's.
+  absl::Status WriteMarker(const Fence& fence, std::string_view cluster_id = "") const;
   // By rising floor, so those of canaries come first.
   absl::StatusOr<std::vector<Fence>> ListMarkers() const;
   // A permit round through the store: the highest fence marked. An empty listing is an error. A new
   // cluster has a marker for floor 0.
-  absl::StatusOr<Fence> ReadFence() const;
+  //
+  // Given a `cluster_id`, it reads the markers above `known`, and passes over those that name another
+  // cluster. `foreign` gets their keys.
+  absl::StatusOr<Fence> ReadFence(std::string_view cluster_id = "", const Fence& known = {},
+                                  std::vector<std::string>* foreign = nullptr) const;
 
   // TakedownLog::Read from nothing, as ascending ids.
   absl::StatusOr<std::vector<int64_t>> ReadTakedowns(uint64_t version) const;

@@ -82,6 +82,9 @@ struct Takedowns {
   std::shared_ptr<const Restored> restored;  // null if it would reach no further back than `subsets`
   uint64_t item_position = 0;                // see rollout/items/attribute_fence.h
   TakedownLease lease;
+  // False on a node until etcd has named it. It may come from a copy of the store, and then is no subset of a
+  // later version.
+  bool vouched = true;
 
   TakedownKey key() const { return {version, digest}; }
   pb::TakedownTerms Terms() const;

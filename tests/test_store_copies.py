@@ -1,0 +1,53 @@
+"""A copy of the store becomes a cluster of its own, and until then is no part of the original."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import local_cluster
+from harness.program import genpin, wait_until
+
+
+@pytest.fixture
+def original(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    return cluster
+
+
+def copy_store(cluster, to):
+    return shutil.copytree(cluster.directory / "store", to, ignore=shutil.ignore_patterns(".*", "room-check"))
+
+
+def id_of(cluster):
+    cluster.wait_until_ready()
+    answered = cluster.query({})[1]["clusterId"]
+    assert answered == cluster.status()["cluster_id"]
+    return answered
+
+
+def test_a_cluster_on_a_copy_has_its_own_id_and_keeps_it_when_etcd_is_lost(original, tmp_path):
+    copy_store(original, tmp_path / "west/store")
+    with local_cluster(tmp_path / "west", 1, 1) as west:
+        own = id_of(west)
+        assert own != id_of(original)
+        assert west.query({"min_generation": 9, "cluster_id": id_of(original)})[0] == 200
+        genpin("cluster", "down", "--dir", west.directory)
+        for node in west.description()["nodes"]:
+            if node["role"] == "etcd":
+                shutil.rmtree(node["data_dir"])
+        west.up(1)
+        assert id_of(west) == own
+
+
+def test_neither_a_new_replica_nor_a_controller_on_a_copy_takes_part(original, tmp_path):
+    on_copy = {"--store": copy_store(original, tmp_path / "copy")}
+    original.relaunch(original.nodes("controller")[0], on_copy)
+    original.wait_for_status("the copy", lambda status: "a copy of the one" in str(status["problems"]))
+
+    replica = original.nodes("replica")[0]
+    log = next(Path(node["log"]) for node in original.description()["nodes"] if node["name"] == replica.name)
+    original.relaunch(replica, on_copy | {"--name": "stray", "--data-dir": tmp_path / "stray"})
+    wait_until(lambda: "a copy that no cluster uses" in log.read_text(), "its refusal")
+    assert "stray" not in [node["name"] for node in original.status()["nodes"]]
