@@ -6,8 +6,8 @@
 
 **Cause**. A writer that found none of the queued changes refused them in etcd alone. Only an entry, which takes the version's number, proves that no other entry has the change.
 
-**Fix**. Their fate is unknown there, and the command says so. The item log shares the code.
+**Fix**. If a node reports the leader's very store, the leader refuses them in a version of the list that changes nothing. Otherwise, and in the item log, their fate is unknown, and the command says so.
 
 **Test**. `LogTest.AWriterOnACopyDoesNotRefuseWhatAnotherHasStored`. An older test had expected the refusal.
 
-**Cost**. A command with the wrong `--store` now says that it cannot tell, and still names that flag.
+**Cost**. A command with the wrong `--store` uses up a version's number, or says that it cannot tell. It still names that flag.

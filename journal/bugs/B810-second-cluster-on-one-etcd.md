@@ -15,11 +15,11 @@ Two neighbours went with it. Of two clusters founded at the same moment, the los
 |---|---|
 | New nodes always wait for the store | A replacement with an empty disk could not be repaired from its peers during an outage of the store. |
 | Refuse only if the store says that it is empty | A bucket or directory that is not made yet, or wrong credentials, look like an outage. |
-| Compare the store's stamp, which also tells a copy | It would keep out every new node while a cluster moves to another store. |
 | Keep out known nodes whose store is empty | A file system that is not mounted looks just so, and the node must still restart. |
 
-**Left**. Nodes with a *copy* of the store and the same etcd are members of the same cluster, since the copy has its id.
+**Copies**. A copy of the store has the cluster's id. But its roster has the original's stamp until a leader has used it, and until then no new node joins through it.
+A controller is unfit if gateways report another stamp than its store's, and no node reports that. Nodes that were members before can still move to another store, and the controllers after them.
 
-**Test**. `tests/test_second_cluster.py`, `JoinCheck.*` and `Founding.*`.
+**Test**. `tests/test_second_cluster.py`, `tests/test_store_copies.py`, `JoinCheck.*` and `Founding.*`.
 
 **Cost**. A node whose store hangs joins 2 s later.

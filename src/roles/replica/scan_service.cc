@@ -104,6 +104,9 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
                          .kind = unreadable ? FrameKind::kDropped : FrameKind::kHolds,
                          .id = request.header.id,
                          .name = {cluster_id_, {}}}};
+  // A gateway of 0.5.0 would ignore these two, so it is told that we hold nothing.
+  if (request.header.version < kFrameVersion && (takedowns.lease.until != 0 || takedowns.item_position != 0))
+    return Send(*channel, std::move(reply));
   if (request.header.kind == FrameKind::kInquiry) {
     NoteRestoration(request);
     reply.sections = core_pool_;

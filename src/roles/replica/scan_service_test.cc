@@ -240,6 +240,12 @@ TEST_F(ScanServiceTest, OnlyAListThatEtcdHasNamedStandsInForALaterOne) {
   }
 }
 
+TEST_F(ScanServiceTest, AGatewayThatWouldIgnoreTheLeaseGetsNothing) {
+  takedowns_.lease.until = 1;
+  EXPECT_EQ(Ask({.header = {.version = kOldestFrameVersion}}), FrameKind::kHolds);
+  EXPECT_EQ(Ask(), FrameKind::kAnswer);
+}
+
 TEST_F(ScanServiceTest, HidesAnewWhenAVersionTurnsOutToBeAnotherList) {
   const std::multiset<int64_t> all = ScanAlone(RequestFor(0));
   const std::vector<int64_t> ids(all.begin(), all.end());
