@@ -1,7 +1,6 @@
 """A copy of the store becomes a cluster of its own, and until then is no part of the original."""
 
 import shutil
-from pathlib import Path
 
 import pytest
 
@@ -47,7 +46,7 @@ def test_neither_a_new_replica_nor_a_controller_on_a_copy_takes_part(original, t
     original.wait_for_status("the copy", lambda status: "a copy of the one" in str(status["problems"]))
 
     replica = original.nodes("replica")[0]
-    log = next(Path(node["log"]) for node in original.description()["nodes"] if node["name"] == replica.name)
+    log = original.directory / f"{replica.name}.relaunched.log"
     original.relaunch(replica, on_copy | {"--name": "stray", "--data-dir": tmp_path / "stray"})
     wait_until(lambda: "a copy that no cluster uses" in log.read_text(), "its refusal")
     assert "stray" not in [node["name"] for node in original.status()["nodes"]]

@@ -1,4 +1,5 @@
 // The Operator's part in changing the models and the routes.
+#include <algorithm>
 #include <optional>
 
 #include "base/status.h"
@@ -9,6 +10,25 @@ namespace genpin {
 namespace {
 
 constexpr std::chrono::seconds kPatienceWithLeader{20};
+
+// All routes lie in the record, and etcd refuses to swap one of over 750 kB. The drained names have a third.
+constexpr size_t kMostBytes = 448 << 10;
+// The rest is for changes that cut the keys no finer, so that users can still be moved off an arm.
+constexpr size_t kMostBytesToDivide = 320 << 10;
+
+int CountStretches(const pb::Lineup& lineup) {
+  int stretches = 0;
+  for (const pb::Route& route : lineup.routes()) stretches += route.stretches_size();
+  return stretches;
+}
+
+absl::Status CheckFitsRecord(const pb::Lineup& last, const pb::Lineup& next) {
+  const size_t most = CountStretches(next) > CountStretches(last) ? kMostBytesToDivide : kMostBytes;
+  if (next.ByteSizeLong() <= std::max(most, last.ByteSizeLong())) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      "nothing was changed: so many changes have cut the routes' keys too finely for etcd to hold. Make room "
+      "with `genpin route delete`; a route that is then set again deals its keys anew");
+}
 
 }  // namespace
 
@@ -21,7 +41,9 @@ absl::Status Operator::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)>
     if (next.version() < before.lineup().version())
       return absl::FailedPreconditionError(
           "this store lacks the cluster's newest models and routes; check --store");
+    const pb::Lineup last = next;
     RETURN_IF_ERROR(change(next));
+    RETURN_IF_ERROR(CheckFitsRecord(last, next));
     for (const ModelName& model : OtherModels(next))
       RETURN_IF_ERROR(StoreLayout(*store_, model).RegisterModel());
     return absl::OkStatus();
