@@ -14,5 +14,6 @@ wrong store it says so in `status`, and gives way. `accept` and `drain` refuse a
 
 **Cost**. Two reads for each marker and each look.
 
-**What failed**. The check and the write are two calls. A controller that is paused between them while its store is replaced can still write one
-marker. Naming the cluster in a marker's key would close that, and would stop every node of an earlier release.
+**What failed**. The check and the write are two calls. So a marker that was held up on its way still reached the new store, and stopped that cluster.
+Naming the cluster in a marker's key would stop every node of an earlier release, so its content names it. Nodes and the leader read a marker that is above what they know, and pass over
+another cluster's, which a controller then deletes. That costs a node one more read at its start. See `Recovering.AnotherClustersLateMarkerIsPassedOverAndDeleted`.

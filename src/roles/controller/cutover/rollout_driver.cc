@@ -82,7 +82,7 @@ bool RolloutDriver::MayActOn(const ViewDate& date, Instant now) const {
 absl::Status RolloutDriver::LookAtStore() {
   if (environment_.Now() < next_look_) return wrong_store_;
   // Markers do not say whose they are, so the store is checked afterwards.
-  const absl::StatusOr<Fence> fence = catalog_.ReadFence();
+  const absl::StatusOr<Fence> fence = catalog_.ReadFence(config_.cluster_id(), FenceOf(record_));
   const absl::Status checked = CheckCurrentStore(catalog_, record_);
   if (checked.ok()) memory_.in_store.Raise(fence.value_or(Fence()));
   // An outage is no reason to hold up an acknowledgement whose marker is written.
@@ -242,7 +242,7 @@ absl::Status RolloutDriver::Do(const step::WriteMarker& step) {
   // A marker in a copy of the store would not reach the gateways that go by the store alone.
   if (step.fence.takedowns > record_.acknowledged_takedowns())
     RETURN_IF_ERROR(TakedownLog(catalog_).WriteHead(TakedownsInForce(record_)));
-  RETURN_IF_ERROR(catalog_.WriteMarker(step.fence));
+  RETURN_IF_ERROR(catalog_.WriteMarker(step.fence, config_.cluster_id()));
   memory_.marks.push_back({step.fence, environment_.Now()});
   return absl::OkStatus();
 }
@@ -279,7 +279,7 @@ absl::Status RolloutDriver::Do(const step::Clear& /*step*/) {
 absl::Status RolloutDriver::Do(const step::Retreat& /*step*/) {
   if (!retreat_ || retreat_->rollback_of() != record_.floor().id()) {
     // A restored etcd may show a canary that has long ended.
-    ASSIGN_OR_RETURN(const Fence marked, catalog_.ReadFence());
+    ASSIGN_OR_RETURN(const Fence marked, catalog_.ReadFence(config_.cluster_id(), FenceOf(record_)));
     RETURN_IF_ERROR(CheckCurrentStore(catalog_, record_));
     memory_.in_store.Raise(marked);
     if (!FenceOf(record_).Covers(marked)) return absl::OkStatus();

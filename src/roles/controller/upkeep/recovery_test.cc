@@ -4,6 +4,7 @@
 #include <map>
 
 #include "roles/controller/test_cluster.h"
+#include "roles/controller/upkeep/model_records.h"
 #include "rollout/record/status/status_view.h"
 
 namespace genpin {
@@ -181,6 +182,20 @@ TEST_F(Recovering, ANewClusterCanGoOnAboveTheIdsOfALostOne) {
   ASSERT_EQ(Publish(1, {.above = 40}), absl::OkStatus());
   ASSERT_EQ(Publish(2), absl::OkStatus());
   EXPECT_THAT(States(), ElementsAre(Pair(41, "retired"), Pair(42, "serving")));
+}
+
+TEST_F(Recovering, AnotherClustersLateMarkerIsPassedOverAndDeleted) {
+  ASSERT_EQ(Publish(1), absl::OkStatus());
+  std::vector<std::string> ours;
+  ASSERT_EQ(catalog.ReadFence("another", {}, &ours)->floor.id, 0);
+  ASSERT_EQ(catalog.WriteMarker({{6, Sha256Of("its manifest")}, 1}, "another"), absl::OkStatus());
+  Pass(30s);
+  EXPECT_EQ(Record().floor().id(), 1);
+  EXPECT_EQ(KeepMarker(catalog, Record()), absl::OkStatus());
+  EXPECT_EQ(*catalog.ReadFence(), FenceOf(Record()));
+
+  Overwrite(ours.at(0), "damaged");
+  EXPECT_EQ(*catalog.ReadFence(Record().config().cluster_id()), FenceOf(Record()));
 }
 
 }  // namespace

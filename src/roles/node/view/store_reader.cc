@@ -23,7 +23,8 @@ constexpr Duration kReplicaRetry = 5s;
 absl::Status ReadFenceOf(const ModelName& model, Store& store, const pb::ClusterConfig& config,
                          ClusterView& view) {
   const Instant began = view.Now();
-  ASSIGN_OR_RETURN(const Fence fence, StoreLayout(store, model).ReadFence());
+  ASSIGN_OR_RETURN(const Fence fence,
+                   StoreLayout(store, model).ReadFence(config.cluster_id(), view.Read(model).fence));
   return view.HearStore(config, fence, began, model);
 }
 

@@ -1,6 +1,6 @@
 // The layout of the store. Each model has these under its name, as model_name.h explains:
 //
-//   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading. It
+//   floors/ID-TAKEDOWNS-MANIFEST        markers; the name has the fence, so a listing reads it. It
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   floors/canary-ID-SHARE-MANIFEST     the same for a canary, with `unopened`, a percentage or `closed`.
 //                                       Releases before 0.6 pass over these
