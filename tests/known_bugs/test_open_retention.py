@@ -1,5 +1,12 @@
+"""Open bugs in what the store and etcd keep."""
+
 from arms import model
 from open_bug import shows
+from test_backup import follow, steps
+
+from harness import faults
+from harness.cluster import local_cluster
+from harness.program import wait_until
 
 
 @shows("B241: four later runs that served as long push out a good model that nobody has kept")
@@ -9,3 +16,38 @@ def test_a_good_model_outlasts_four_bad_runs(start_cluster, tmp_path):
         cluster.publish(model(tmp_path, seed))
     cluster.run("keep", 5)  # It returns after a clean-up.
     assert 1 in cluster.status()["rollback_targets"]
+
+
+@shows("B2274: the clean-up deletes what a backup under way still needs")
+def test_a_backup_has_what_served_during_its_first_pass(tmp_path):
+    (*early, last), restore = steps()
+    with local_cluster(tmp_path / "out/cluster", 1, 1) as cluster:
+        cluster.publish(model(tmp_path, 0))
+        [manifest] = (cluster.directory / "store/default/manifests").iterdir()
+        for step in early:
+            follow(step, tmp_path)
+        cluster.publish(model(tmp_path, 1))
+        cluster.run("forget", 1)
+        follow(last, tmp_path)
+    follow(restore[0], tmp_path)
+    assert (tmp_path / "out/restored/store/default/manifests" / manifest.name).exists()
+
+
+@shows("B2275: a restored etcd brings back a drain that was undone")
+def test_a_drain_stays_undone_when_etcd_is_restored(start_cluster):
+    cluster = start_cluster(1, 1, "--hosts", 2)
+    name = cluster.nodes("replica")[0].name
+
+    def with_etcd_stopped(action):
+        members = cluster.nodes("etcd")
+        cluster.kill(*members)
+        for member in members:
+            action(member)
+        cluster.restart(*members)
+        wait_until(lambda: cluster.run("recover", check=False).returncode == 0, "a recovery")
+
+    cluster.run("drain", name)
+    with_etcd_stopped(faults.save_disk)
+    cluster.run("drain", "--undo", name)
+    with_etcd_stopped(faults.restore_disk)
+    assert not cluster.status()["drained"]

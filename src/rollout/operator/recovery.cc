@@ -111,6 +111,16 @@ absl::Status Adopt(const StoreLayout& catalog, const ClusterState& state) {
   return absl::OkStatus();
 }
 
+// Returns what is lost of the lineup.
+absl::StatusOr<std::string> RecoverLineup(const StoreLayout& catalog, const pb::Record& record) {
+  if (!IsLost(catalog.ReadLineup().status())) return "";
+  RETURN_IF_ERROR(catalog.RestoreLineup(record.lineup()));
+  ASSIGN_OR_RETURN(const bool passed, catalog.PassDamagedLineup());
+  return passed ? "The last change of the models and routes is damaged in the store, and has been undone. "
+                  "See `genpin model list`, and make it again."
+                : "";
+}
+
 // For a model beside `default`, whose record the leader then makes. Returns what the store lacks of it.
 absl::StatusOr<std::string> RecoverModel(const StoreLayout& own, const pb::Lineup& lineup) {
   RETURN_IF_ERROR(own.RegisterModel());
@@ -226,6 +236,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
                      noted.message()));
   }
   note(WhatTheFloorLacks(catalog(), KeyOf(recovery.record.floor())));
+  note(RecoverLineup(catalog(), recovery.record));
   const absl::StatusOr<pb::Lineup> lineup = catalog().ReadLineup();
   if (!lineup.ok()) note(lineup.status());
   for (const ModelName& model : OtherModels(lineup.value_or(pb::Lineup())))

@@ -5,6 +5,7 @@
 
 #include "roles/controller/test_cluster.h"
 #include "roles/controller/upkeep/model_records.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/status/status_view.h"
 
 namespace genpin {
@@ -196,6 +197,14 @@ TEST_F(Recovering, AnotherClustersLateMarkerIsPassedOverAndDeleted) {
 
   Overwrite(ours.at(0), "damaged");
   EXPECT_EQ(*catalog.ReadFence(Record().config().cluster_id()), FenceOf(Record()));
+}
+
+TEST_F(Recovering, ADamagedLineupGivesWayToTheOneBefore) {
+  for (const char* model : {"first", "second"})
+    ASSERT_TRUE(catalog.ChangeLineup([&](pb::Lineup& lineup) { return AddModel(lineup, model); }).ok());
+  Overwrite(StoreLayout::NumberedKey(StoreLayout::kLineups, 2), "damaged");
+  EXPECT_THAT(RecoverEmptyEtcd(), ElementsAre(HasSubstr("make it again")));
+  EXPECT_THAT(catalog.ReadLineup().value_or(pb::Lineup()).models(), ElementsAre("first"));
 }
 
 }  // namespace

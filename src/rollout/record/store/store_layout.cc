@@ -145,6 +145,21 @@ absl::Status StoreLayout::RestoreLineup(const pb::Lineup& lineup) const {
   return store_->Replace(NumberedKey(kLineups, lineup.version()), Seal(lineup));
 }
 
+absl::StatusOr<bool> StoreLayout::PassDamagedLineup() const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, ListNumbers(kLineups));
+  pb::Lineup lineup;
+  for (const uint64_t version : versions | std::views::reverse) {
+    const absl::Status read = Unseal(NumberedKey(kLineups, version), lineup);
+    if (read.ok()) break;
+    if (!IsLost(read)) return read;
+  }
+  if (versions.empty() || lineup.version() == versions.back()) return false;
+  lineup.set_format(kControlFormat);
+  lineup.set_version(versions.back() + 1);
+  RETURN_IF_ERROR(IgnoreExisting(store_->Create(NumberedKey(kLineups, lineup.version()), Seal(lineup))));
+  return true;
+}
+
 std::string StoreLayout::FileKey(std::string_view sha256) { return absl::StrCat(kFiles, sha256); }
 
 std::string StoreLayout::ManifestKey(std::string_view digest) { return absl::StrCat(kManifests, digest); }

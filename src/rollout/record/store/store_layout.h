@@ -93,6 +93,8 @@ class StoreLayout {
 
   // Stores etcd's copy again, if the store lacks that version and any later, or has it damaged.
   absl::Status RestoreLineup(const pb::Lineup& lineup) const;
+  // If the newest is damaged, stores the last that is not as its successor. Returns whether it did.
+  absl::StatusOr<bool> PassDamagedLineup() const;
 
   static std::string FileKey(std::string_view sha256);
   static std::string ManifestKey(std::string_view digest);
