@@ -62,18 +62,11 @@ absl::Status StoreReader::CheckMayJoin() {
   return refusal;
 }
 
-absl::Status StoreReader::ReadStamp() {
-  ASSIGN_OR_RETURN(std::string stamp, catalog_.ReadStamp());
-  node_.view.HearStamp(std::move(stamp));
-  return absl::OkStatus();
-}
-
 absl::StatusOr<bool> StoreReader::CameWithACopy(const pb::Roster& roster) {
-  const auto differs = [&] {
-    return !roster.store_stamp().empty() && roster.store_stamp() != node_.view.Read().store_stamp;
-  };
-  if (differs()) RETURN_IF_ERROR(ReadStamp());
-  return differs();
+  const auto own = [&] { return node_.view.Read().store_stamp; };
+  if (roster.store_stamp().empty() || roster.store_stamp() == own()) return false;
+  RETURN_IF_ERROR(ReadOwnStamp(catalog_, node_.view));
+  return !own().empty() && roster.store_stamp() != own();
 }
 
 absl::Status StoreReader::ReadFence() {
@@ -103,7 +96,8 @@ absl::Status StoreReader::ReadFence() {
     RETURN_IF_ERROR(Annotate(lineup.status(), "cannot read the models and routes from the store"));
     RETURN_IF_ERROR(node_.view.HearLineup(*config, *lineup));
   }
-  if (node_.view.Read().store_stamp.empty()) RETURN_IF_ERROR(Annotate(ReadStamp(), "cannot list the store"));
+  if (node_.view.Read().store_stamp.empty())
+    RETURN_IF_ERROR(Annotate(ReadOwnStamp(catalog_, node_.view), "cannot list the store"));
   // A gateway that has been away must not answer before it knows who has come meanwhile.
   if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
   const Instant others_due = BootClock::now() + kPatienceWithOthers;

@@ -28,7 +28,6 @@ class StoreReader {
  private:
   void Run(const std::stop_token& stop);
   absl::Status CheckMayJoin();
-  absl::Status ReadStamp();
   // Whether it was written in another store than this one.
   absl::StatusOr<bool> CameWithACopy(const pb::Roster& roster);
   absl::Status ReadFence();

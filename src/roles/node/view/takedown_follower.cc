@@ -21,6 +21,12 @@ constexpr Duration kRecheckInterval = 2s;
 
 }  // namespace
 
+absl::Status ReadOwnStamp(const StoreLayout& catalog, ClusterView& view) {
+  const absl::StatusOr<std::string> stamp = catalog.ReadStamp();
+  if (stamp.ok()) view.HearStamp(*stamp);
+  return absl::IsNotFound(stamp.status()) ? absl::OkStatus() : stamp.status();
+}
+
 TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
     : node_(node), catalog_(catalog), follower_([this](const std::stop_token& stop) { Follow(stop); }) {
   if (!node.gateway()) return;
@@ -138,8 +144,7 @@ absl::Status TakedownFollower::ReadAhead() {
 
 absl::Status TakedownFollower::CheckStore() const {
   RETURN_IF_ERROR(catalog_.ReadConfig().status());
-  ASSIGN_OR_RETURN(std::string stamp, catalog_.ReadStamp());
-  node_.view.HearStamp(std::move(stamp));
+  RETURN_IF_ERROR(ReadOwnStamp(catalog_, node_.view));
   if (node_.view.Read().on_copy)
     return absl::FailedPreconditionError(
         "its store is not the leading controller's, so one is a copy; check --store");
