@@ -205,7 +205,7 @@ def test_a_gateway_on_a_copy_that_is_ahead_does_not_serve_a_takedown(small, tmp_
     finally:
         program.genpin("cluster", "down", "--dir", drill)
     stray = small.relaunch(small.nodes("gateway")[1], {"--store": drill / "store"})
-    small.wait_for_status("its list", lambda status: "another takedown list" in str(status["problems"]))
+    small.wait_for_status("its list", lambda status: "correct its --store" in str(status["problems"]))
     assert stray.query(EVERYTHING)[0] == 503  # It would hide what only the drill has taken down.
     small.run("takedown add", "--", item)
     assert stray.query(EVERYTHING)[0] == 503

@@ -17,3 +17,4 @@ wrong store it says so in `status`, and gives way. `accept` and `drain` refuse a
 **What failed**. The check and the write are two calls. So a marker that was held up on its way still reached the new store, and stopped that cluster.
 Naming the cluster in a marker's key would stop every node of an earlier release, so its content names it. Nodes and the leader read a marker that is above what they know, and pass over
 another cluster's, which a controller then deletes. That costs a node one more read at its start. See `Recovering.AnotherClustersLateMarkerIsPassedOverAndDeleted`.
+At first a marker that the clean-up deleted between the listing and the read failed the caller, which `Simulation.CanariesBreakNoPromise` found.

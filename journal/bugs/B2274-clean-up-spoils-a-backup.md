@@ -2,7 +2,7 @@
 
 **Found by** a model testing the operator's tools.
 
-**How it showed**. Four refreshes, or a `forget`, came between the first pass and the third. The restored cluster had no whole generation.
+**How it showed**. Four refreshes, or a `forget`, came between the first pass and the third. The restored cluster had no whole generation. A `model delete` at that time leaves the copy a route to a model without files. Before [B2069](B2069-backup-routes-to-missing-model.md) took the routes first, that needed a later moment.
 
 **Cause**. Files are deleted as soon as their generation is no rollback target, and the copy has no marker of a later one.
 

@@ -402,8 +402,12 @@ absl::StatusOr<Fence> StoreLayout::ReadFence(std::string_view cluster_id, const 
     if (!cluster_id.empty() && object.bytes > 0 && !known.Covers(*marker) && !highest.Covers(*marker)) {
       pb::ClusterConfig owner;
       const absl::Status read = Unseal(object.key, owner);
-      // Its name still counts if its content is damaged.
-      if (!absl::IsDataLoss(read)) RETURN_IF_ERROR(read);
+      if (absl::IsNotFound(read)) {
+        ASSIGN_OR_RETURN(const std::vector<StoredObject> left, store_->List(object.key));
+        if (left.empty()) return ReadFence(cluster_id, known, foreign);  // It has just been deleted.
+      }
+      // Its name still counts if its content is lost.
+      if (!IsLost(read)) RETURN_IF_ERROR(read);
       if (read.ok() && owner.cluster_id() != cluster_id) {
         if (foreign != nullptr) foreign->push_back(object.key);
         continue;
