@@ -23,14 +23,14 @@ def test_a_backup_has_what_served_during_its_first_pass(tmp_path):
     (*early, last), restore = steps()
     with local_cluster(tmp_path / "out/cluster", 1, 1) as cluster:
         cluster.publish(model(tmp_path, 0))
-        [manifest] = (cluster.directory / "store/default/manifests").iterdir()
+        needed = [path.name for path in (cluster.directory / "store/default/files").iterdir()]
         for step in early:
             follow(step, tmp_path)
         cluster.publish(model(tmp_path, 1))
         cluster.run("forget", 1)
         follow(last, tmp_path)
     follow(restore[0], tmp_path)
-    assert (tmp_path / "out/restored/store/default/manifests" / manifest.name).exists()
+    assert all((tmp_path / "out/restored/store/default/files" / name).exists() for name in needed)
 
 
 @shows("B2275: a restored etcd brings back a drain that was undone")
