@@ -1,5 +1,6 @@
 """A canary keeps its keys, and is guarded, whatever else fails."""
 
+import hashlib
 import os
 import signal
 from contextlib import suppress
@@ -116,3 +117,15 @@ def test_a_restarting_tower_moves_none_of_the_canarys_keys(start_cluster, tmp_pa
             os.kill(pid, signal.SIGKILL)
     assert 1 not in {generation(gateway, request) for _ in range(500)}
     wait_for_generations(gateway, {1, 2})
+
+
+def test_a_gateway_that_cannot_load_the_canary_counts_against_it(start_cluster, tmp_path):
+    cluster, gateway = with_canary(start_cluster, tmp_path)
+    weights = next(tmp_path.glob("*-run1/tower.data")).read_bytes()
+    cluster.kill(gateway)
+    faults.wipe_disk(gateway)
+    (cluster.directory / "store/default/files" / hashlib.sha256(weights).hexdigest()).unlink()
+    cluster.restart(gateway)
+    gateway.wait_until_ready()
+    wait_until(lambda: "load the canary" in generation(gateway, keyed(0, min_generation=2)), "its refusal")
+    assert gateway.total("genpin_canary_failed_total") > 0

@@ -11,3 +11,5 @@
 **Test.** `test_a_failure_counts_against_a_canary_whatever_the_min_generation`, and `FallsBack.OnlyIfTheCanarysTowerWasAsked`.
 
 **Cost.** Such a request runs a second tower, and is refused 2 ms later.
+
+**A twin.** A model testing the fix found that a gateway that could not load the canary refused such requests before they had a side, so they never counted. `test_a_gateway_that_cannot_load_the_canary_counts_against_it` covers that.

@@ -1,4 +1,4 @@
-# B2078: a bake took the silence of a gateway without etcd for health
+# B2078: a bake took the silence of a gateway without etcd for health, fixed in part (open)
 
 **Found by** a model testing canaries and models.
 
@@ -6,8 +6,10 @@
 
 **Cause.** Reports reached the leader only through etcd.
 
-**Fix.** The leader probes each gateway that etcd has listed during the canary: every 5 s while it is unlisted and answers, and all of them before a bake promotes. It does not wait for one that answers nowhere, which would never end after a scale-down.
+**Fix.** The leader probes each gateway that etcd has listed during the canary: every 5 s while it is unlisted, and all of them before a bake promotes. It does not wait for one that answers nowhere, which would never end after a scale-down.
 
 **Test.** `Canary.AGatewayThatEtcdHasLostStillCountsAgainstIt`, `ABakeAsksEveryGatewayAtItsEnd`, and `test_a_bake_does_not_take_a_gateways_silence_for_health`, which fails on 0.6.0.
 
 **Cost.** A promotion takes up to 2 s longer if a gateway is silent.
+
+**What remains.** A model testing the fix found that a gateway is never asked if it lost etcd before the canary opened, or before this leader's term. Nothing keeps such a gateway's address. `Canary.AGatewayThatThisLeaderNeverSawIsStillNotAsked` shows it. At first, one missed probe also ended a gateway's probes.

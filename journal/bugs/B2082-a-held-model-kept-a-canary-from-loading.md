@@ -11,3 +11,5 @@
 **Test.** `test_another_models_held_generation_keeps_no_canary_from_loading`.
 
 **Cost.** None.
+
+**What failed.** At first a canary on its way did not hold the others back. A model testing the fix found that a held generation then took its memory. `KeeperTest.NoStagedGenerationLoadsWhileACanaryIsOnItsWay` covers that.

@@ -11,3 +11,5 @@
 **Test.** `ClusterViewTest.EtcdAloneBeginsANewModelsPermitOnlyWithoutAGap`.
 
 **Cost.** None.
+
+**What failed.** At first that time was not extended when etcd renewed the permit, so a model whose record came seconds later, after a change of leader, was still refused. A model testing the fix found it. `NewModelsPermit.MayBeginFromEtcdForAsLongAsThereIsNoGap` covers it.

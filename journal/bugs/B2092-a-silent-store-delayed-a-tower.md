@@ -1,4 +1,4 @@
-# B2092: a silent store in a rollout kept a gateway from replacing its tower
+# B2092: a silent store in a rollout kept a gateway from replacing its tower, fixed in part (open)
 
 **Found by** a model testing the store and etcd.
 
@@ -13,3 +13,5 @@
 **Cost.** A thread that looks five times a second while a gateway loads, or a replica reads the store.
 
 **What failed.** At first every step had that thread. Under ASan on a crowded machine, 1,024 shards then took over a minute to load.
+
+**What remains.** A rollback yields to a lost tower only once, since it may be what ends the losses. If it is waiting for a silent store, a second loss stops the gateway for 35 s. A model testing the fix found it, and `test_a_rollback_that_waits_for_the_store_never_delays_a_new_tower` shows it.

@@ -11,3 +11,5 @@
 **Test.** `test_deleting_a_model_leaves_the_others_rollback_files`.
 
 **Cost.** None.
+
+**A twin.** A model testing the fix found that a node that was down during `model delete` kept that model's files. Every clean-up now drops those of unknown models (`KeeperTest.TheFilesOfAModelThatWasDeletedMeanwhileGo`).

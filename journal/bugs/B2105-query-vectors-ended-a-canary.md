@@ -6,8 +6,10 @@
 
 **Cause.** Every refusal but `NOT_FOUND` counted against a side, also the one that tells a caller to follow the new training run.
 
-**Fix.** `CountsAgainstItsSide` leaves that one out too.
+**Fix.** A request counts only if both sides can use its vectors.
 
-**Test.** `CountsAgainstItsSide.NotTheVectorsOfAnotherRun`.
+**Test.** `TakeForCanary.CountsACallersVectorsOnlyIfBothSidesCanUseThem`.
 
 **Cost.** None.
+
+**What failed.** At first only the refusal was left out. The stable side still counted such requests as answered, which skewed the shares, as a model testing the fix found.

@@ -87,7 +87,12 @@ class TestCluster : public testing::Test, protected Environment {
         [this](const auto&, const auto&) { return Nodes(); }, [](const pb::Record&) { return ""; },
         [this] { return bake; });
     guard.emplace(
-        *etcd, ModelName(), [this](const auto&, const auto&) { return Nodes(); },
+        *etcd, ModelName(),
+        [this](const std::vector<pb::Member>& asked, const auto&) {
+          LiveNodes replies;
+          for (const pb::Member& member : asked) replies.insert(Nodes().extract(member.name()));
+          return replies;
+        },
         [this](const auto&, const auto&) {
           return std::async(std::launch::deferred, [this] { return judge_reply; });
         });

@@ -22,14 +22,11 @@ absl::StatusOr<std::string> CanaryGuard::Watch(const pb::Record& record, const L
   for (const auto& [name, node] : nodes) {
     if (!IsGateway(node) || !BelongsTo(node, record.config())) continue;
     watched_.gateways[name] = node.member();
-    watched_.unreached.erase(name);
   }
   Bake& bake = watched_.bake;
   bake.Observe(record, nodes, as_of);
   if (as_of >= watched_.next_probe) {
-    AskGateways(record, as_of, [&](const std::string& name) {
-      return !nodes.contains(name) && !watched_.unreached.contains(name);
-    });
+    AskGateways(record, as_of, [&](const std::string& name) { return !nodes.contains(name); });
   }
   ConsultJudge(record);
 
@@ -47,15 +44,12 @@ void CanaryGuard::AskGateways(const pb::Record& record, Instant as_of,
   watched_.next_probe = as_of + kProbeInterval;
   std::vector<pb::Member> asked;
   for (const auto& [name, member] : watched_.gateways) {
-    if (!asks(name)) continue;
-    asked.push_back(member);
-    watched_.unreached.insert(name);
+    if (asks(name)) asked.push_back(member);
   }
   if (asked.empty()) return;
   LiveNodes replies = prober_(asked, {});
   for (auto& [name, reply] : replies) {
     NarrowTo(model_, reply);
-    watched_.unreached.erase(name);
   }
   watched_.bake.Observe(record, replies, as_of);
 }

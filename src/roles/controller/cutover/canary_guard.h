@@ -5,7 +5,6 @@
 #include <functional>
 #include <future>
 #include <map>
-#include <set>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -34,7 +33,6 @@ class CanaryGuard {
     GenerationKey canary;
     Bake bake;
     std::map<std::string, pb::Member> gateways;  // all that etcd has listed meanwhile, by name
-    std::set<std::string> unreached;             // by their last probe
     Instant next_probe;
   };
 

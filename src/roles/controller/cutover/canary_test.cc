@@ -2,6 +2,7 @@
 #include "rollout/record/canary.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <random>
@@ -204,6 +205,15 @@ TEST_F(Canary, ABakeAsksEveryGatewayAtItsEnd) {
   unlisted = "gb";
   canary_report.set_failed_alone(1);
   EXPECT_THAT(Retreat(claim), HasSubstr("failed on a live request"));
+}
+
+// An open fault: B2078.
+TEST_F(Canary, AGatewayThatThisLeaderNeverSawIsStillNotAsked) {
+  unlisted = "gb";
+  Open();
+  canary_report.set_failed_alone(1);
+  Pass(12s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(OpenPercent(Record()), 0), "OpenPercent");
 }
 
 TEST_F(Canary, RetreatsAfterEtcdIsWiped) {

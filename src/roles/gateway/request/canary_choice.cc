@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "roles/gateway/generation.h"
+
 #define XXH_INLINE_ALL
 #include "arrow/vendored/xxhash.h"
 
@@ -12,6 +14,16 @@ namespace {
 // Only keys are drawn at random, so only their requests can be compared.
 bool IsDrawn(const Pin& pin, const Ticket& ticket) {
   return !ticket.request->routing_key().empty() && pin.canary_percent > 0 && ticket.canary_refusal.ok();
+}
+
+// One that lacks the vectors of either side's training run would count for one side alone.
+bool SuitsBothSides(const Pin& pin, const v1::CandidatesRequest& request) {
+  const auto suits = [&](const std::shared_ptr<const Resident>& side) {
+    return side == nullptr || std::ranges::count(request.query_vectors(),
+                                                 static_cast<const GatewayGeneration&>(*side).training_run,
+                                                 &v1::Vector::training_run) > 0;
+  };
+  return request.query_vectors().empty() || (suits(pin.generation) && suits(pin.canary));
 }
 
 }  // namespace
@@ -38,7 +50,8 @@ Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally) {
   for (Ticket& ticket : tickets) {
     const bool canary = IsForCanary(pin, ticket);
     ticket.arm = nullptr;
-    if (IsDrawn(pin, ticket)) ticket.arm = canary ? &tally.canary : &tally.stable;
+    if (IsDrawn(pin, ticket) && SuitsBothSides(pin, *ticket.request))
+      ticket.arm = canary ? &tally.canary : &tally.stable;
     if (canary) taken.push_back(std::move(ticket));
   }
   std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
@@ -52,12 +65,6 @@ bool FallsBack(Ticket& ticket, const absl::Status& why) {
   if (ticket.arm != nullptr) std::exchange(ticket.arm, nullptr)->Failed();
   ticket.canary_refusal = why;
   return true;
-}
-
-bool CountsAgainstItsSide(const v1::CandidatesRequest& request, const absl::Status& refusal) {
-  // Each catalog lacks some items, and each training run takes only its own vectors.
-  return !absl::IsNotFound(refusal) &&
-         (request.query_vectors().empty() || !absl::IsFailedPrecondition(refusal));
 }
 
 }  // namespace genpin

@@ -23,7 +23,4 @@ Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally);
 // The canary has made no query of the request, for the reason `why`. Returns whether the floor is to try.
 bool FallsBack(Ticket& ticket, const absl::Status& why);
 
-// Not if the caller must put the refusal down to the vectors or items that it named.
-bool CountsAgainstItsSide(const v1::CandidatesRequest& request, const absl::Status& refusal);
-
 }  // namespace genpin

@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "roles/gateway/api/test_call.h"
+#include "roles/gateway/generation.h"
 
 namespace genpin {
 namespace {
@@ -47,11 +48,28 @@ TEST(FallsBack, OnlyIfTheCanarysTowerWasAsked) {
   EXPECT_FALSE(falls_back(own, absl::InvalidArgumentError("it has another length")));
 }
 
-TEST(CountsAgainstItsSide, NotTheVectorsOfAnotherRun) {
-  v1::CandidatesRequest own;
-  own.add_query_vectors();
-  EXPECT_FALSE(CountsAgainstItsSide(own, absl::FailedPreconditionError("they are of another run")));
-  EXPECT_TRUE(CountsAgainstItsSide(own, absl::UnavailableError("no shard answered")));
+TEST(TakeForCanary, CountsACallersVectorsOnlyIfBothSidesCanUseThem) {
+  prometheus::Registry registry;
+  CanaryTally tally(registry, "default");
+  const auto of_run = [](const std::string& run) {
+    auto generation = std::make_shared<GatewayGeneration>();
+    generation->training_run = run;
+    return generation;
+  };
+  for (const double percent : {1e-9, 100.}) {
+    const Pin pin{
+        .generation = of_run("old"), .canary = of_run("new"), .canary_id = 2, .canary_percent = percent};
+    v1::CandidatesRequest request;
+    request.set_routing_key("user");
+    const auto counts_with = [&](const std::string& run) {
+      request.add_query_vectors()->set_training_run(run);
+      Tickets tickets{Ticket(std::make_shared<SilentCall>(), &request, std::chrono::seconds(1))};
+      const Tickets taken = TakeForCanary(pin, tickets, tally);
+      return (taken.empty() ? tickets : taken).at(0).arm != nullptr;
+    };
+    EXPECT_FALSE(counts_with("old"));
+    EXPECT_TRUE(counts_with("new"));
+  }
 }
 
 TEST(CanaryTally, BeginsAnewWithEachCanary) {

@@ -8,7 +8,6 @@
 #include "io/grpc/applied_fields.h"
 #include "io/grpc/refusal.h"
 #include "roles/gateway/generation.h"
-#include "roles/gateway/request/canary_choice.h"
 #include "roles/gateway/request/explanation.h"
 #include "roles/gateway/request/item_look_up.h"
 #include "roles/gateway/request/request_vectors.h"
@@ -108,7 +107,8 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& cause) {
     refusal_ = why;
   }
   ++refusals_;
-  if (ticket.arm != nullptr && CountsAgainstItsSide(*ticket.request, why)) ticket.arm->Failed();
+  // Each catalog lacks some of the items that callers name.
+  if (ticket.arm != nullptr && !absl::IsNotFound(why)) ticket.arm->Failed();
 }
 
 v1::ResponseBatch& Outcomes::BatchFor(Ticket& ticket) {

@@ -213,7 +213,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
       return WithReason(absl::UnavailableError("min_position is of another cluster's item log"),
                         v1::Refusal::MIN_POSITION);
     }
-    if ((pin->canary ? pin->canary : pin->generation)->key.id < ticket.min_generation()) {
+    // An open canary that is not loaded refuses its own requests, so that they count against it.
+    const bool has_canary = pin->canary != nullptr || pin->canary_percent > 0;
+    if ((has_canary ? pin->canary_id : pin->generation->key.id) < ticket.min_generation()) {
       return WithReason(
           absl::UnavailableError(absl::StrCat("this gateway serves generation ", pin->generation->key.id,
                                               ", which is below min_generation ", request.min_generation())),

@@ -1,6 +1,7 @@
 // The scatter against scripted replicas on real sockets.
 #include "roles/gateway/scatter/scatter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -227,6 +228,22 @@ TEST_F(ScatterTest, AReplicaThatIsBackForOneLaneIsBackForAll) {
   skipped_ = {};
   while (!complete_on(0)) ASSERT_LT(BootClock::now(), limit);
   EXPECT_TRUE(complete_on(1));
+}
+
+// An open fault: B2201.
+TEST_F(ScatterTest, ALaneWhoseConnectionIsSilentStillLeavesOutAReplicaThatAnotherHears) {
+  const FakeReplica replica([first = static_cast<Channel*>(nullptr)](Frame& reply, Channel& channel) mutable {
+    if (first == nullptr && IsScan(reply)) first = &channel;
+    return first != &channel;
+  });
+  lanes_ = 2;
+  Start({&replica});
+  while (replica.scans() == 0) Submit(milliseconds(100), 0, std::make_shared<BatchToken>(0)).get();
+  while (Submit(seconds(30), 0, std::make_shared<BatchToken>(1)).get().answers.empty()) continue;
+  const RoundResult result = Submit(milliseconds(100), 0, std::make_shared<BatchToken>(0)).get();
+  // On a slow machine, the lane may have given the connection up by now.
+  if (replica.connections() > 2) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(result.answers.empty()), "answers");
 }
 
 FakeReplica::Script FollowLog(const std::atomic<uint64_t>& position) {

@@ -165,12 +165,13 @@ Duration Keeper::Step(const std::stop_token& stop) {
     if (ids.staged != 0 && ids.staged != ids.canary)
       staged[{!line.heard.Urgent(ids.staged), ids.staged}] = &line;
   }
-  // A canary serves, so it waits for no turn.
+  // A canary serves, so it waits for no turn, and nothing that is only staged may take its memory.
+  bool taken = false;
   for (Line& line : std::views::values(lines_)) {
     if (const std::optional<Duration> pause = Load(line, line.heard.ids.canary, stop)) return *pause;
+    taken = taken || line.UnderWay(line.heard.fence.canary.id);
   }
   // One at a time, in the same order on every node. Else two might each get half of the memory for one.
-  bool taken = false;
   for (const auto& [turn, line] : staged) {
     if (GiveWayToEarlierTurn(*staged.begin()->second, *line)) return 0s;
     if (taken) {
@@ -297,11 +298,7 @@ void Keeper::FollowModels() {
   const auto deleted = [&](const auto& one) { return !absl::c_linear_search(models, one.first); };
   for (Line& line : lines_ | std::views::filter(deleted) | std::views::values)
     Drop(line, [](const Copies::value_type&) { return true; }, kLinger);
-  if (std::erase_if(lines_, deleted) > 0) {
-    CleanDisk(UINT64_MAX, [&](std::string_view served, uint64_t) {
-      return std::ranges::count(models, served, &ModelName::stored) > 0;
-    });
-  }
+  if (std::erase_if(lines_, deleted) > 0) CleanDisk(UINT64_MAX, DiskCache::Any);
 
   bool starting = false;
   for (const ModelName& model : models) {
@@ -542,7 +539,10 @@ void Keeper::CleanDisk(uint64_t before, DiskCache::MayStay may_stay) const {
   std::vector<uint64_t> ids;
   for (const Line& line : std::views::values(lines_))
     std::ranges::unique_copy(std::views::keys(std::views::keys(line.copies)), std::back_inserter(ids));
-  means_.sources.cache.Clean(before, ids, may_stay);
+  const std::vector<ModelName> models = node_.view.Models();
+  means_.sources.cache.Clean(before, ids, [&](std::string_view model, uint64_t id) {
+    return std::ranges::count(models, model, &ModelName::stored) > 0 && may_stay(model, id);
+  });
 }
 
 }  // namespace genpin

@@ -127,6 +127,38 @@ TEST_F(KeeperTest, NothingIsSetAsideForAGenerationThatFitsOnlyByTheEstimate) {
   EXPECT_TRUE(Eventually([&] { return keeper_->room().for_requests > 8 * kUnit; }));
 }
 
+TEST_F(KeeperTest, NoStagedGenerationLoadsWhileACanaryIsOnItsWay) {
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {});
+  *record_.mutable_staged() = *record_.mutable_canary()->mutable_generation() =
+      RefOf({3, Sha256Of("not on the disk")});
+  record_.mutable_lineup()->set_version(1);
+  record_.mutable_lineup()->add_models("wide");
+  // As of an hour from now, so that it keeps waiting for an order.
+  ASSERT_EQ(node_->view.HearRecord(record_, BootClock::now() + 1h, false), absl::OkStatus());
+  pb::Record wide;
+  *wide.mutable_config() = record_.config();
+  *wide.mutable_staged() = Make(2, {});
+  ASSERT_EQ(node_->view.HearRecord(wide, BootClock::now(), false, *ModelName::Parse("wide")),
+            absl::OkStatus());
+  const int64_t looks = Loaded::looks + 30;
+  ASSERT_TRUE(Eventually([&] {
+    node_->view.HearPlanner();
+    node_->wakeups.keeper.Notify();
+    return Loaded::looks > looks;
+  }));
+  EXPECT_EQ(loads_[2], 0);
+}
+
+TEST_F(KeeperTest, TheFilesOfAModelThatWasDeletedMeanwhileGo) {
+  const pb::GenerationRef deleted = Make(1, {});
+  cache_.MarkServed(1, "wide");
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(2, {});
+  Tell();
+  EXPECT_TRUE(Eventually([&] { return !cache_.OpenFile(deleted.manifest()).ok(); }));
+}
+
 // An open fault: B2208.
 TEST_F(KeeperTest, AFurtherShardStillTakesTheMemoryOfAWholeCanary) {
   Start(NodeOptions::Role::kReplica, 3);

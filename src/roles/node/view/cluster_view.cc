@@ -88,6 +88,9 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
     line.etcd_renewed = began;
     Finish(line, {.began = began, .etcd = FenceOf(record)});
   }
+  if (wrote && gateway_ && model.is_default()) {
+    for (Line& other : std::views::values(lines_)) other.permit->KeepUnbroken(line.permit->expiry(), Now());
+  }
 
   const RolloutIds before = line.ids;
   line.ids.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),

@@ -28,6 +28,11 @@ class Permit {
   explicit Permit(Duration life, Instant unbroken_until = Instant::min())
       : life_(life), unbroken_until_(unbroken_until) {}
 
+  // etcd has renewed that other permit.
+  void KeepUnbroken(Instant until, Instant now) {
+    if (expiry_ == Instant::min() && now < unbroken_until_) unbroken_until_ = until;
+  }
+
   Duration renew_interval() const { return life_ / 4; }
 
   // How long until the store must be asked: at once without a permit, or else when etcd's renewal is late.

@@ -19,6 +19,15 @@ class PermitTest : public testing::Test {
   Permit permit_{milliseconds(5000)};
 };
 
+TEST(NewModelsPermit, MayBeginFromEtcdForAsLongAsThereIsNoGap) {
+  const Instant start(1h);
+  for (const Duration gap : {4s, 6s}) {
+    Permit permit(5s, start + 5s);
+    permit.KeepUnbroken(start + gap + 5s, start + gap);
+    EXPECT_EQ(permit.Finish({.began = start + 8s, .etcd = Fence()}, start + 8s), gap < 5s);
+  }
+}
+
 TEST_F(PermitTest, EtcdAloneCannotStartAGateway) {
   const Renewal renewal{.began = At(0), .etcd = Floor(3)};
   EXPECT_FALSE(permit_.Finish(renewal, At(1)));

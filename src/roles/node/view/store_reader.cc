@@ -100,13 +100,13 @@ absl::Status StoreReader::ReadFence() {
     RETURN_IF_ERROR(Annotate(ReadOwnStamp(catalog_, node_.view), "cannot list the store"));
   // A gateway that has been away must not answer before it knows who has come meanwhile.
   if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
-  const Instant others_due = BootClock::now() + kPatienceWithOthers;
+  absl::Status others = AwaitOtherFences(0s);
   BeginOtherFences(*config);
   // Nor before it knows the other models. But one that is answering renews its permit first.
-  absl::Status others = node_.serving.permit_held() ? absl::OkStatus() : AwaitOtherFences(others_due);
+  if (!node_.serving.permit_held()) others.Update(AwaitOtherFences(kPatienceWithOthers));
   // If this names a newer takedown list, it earns its permit once that is applied.
   RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began));
-  others.Update(AwaitOtherFences(others_due));
+  others.Update(AwaitOtherFences(kLeastInterval));
   others.Update(lineup.status());
   RETURN_IF_ERROR(Annotate(others, "cannot read the models from the store"));
   return Annotate(roster_outcome_, "cannot read the replicas' addresses from the store");
@@ -120,7 +120,8 @@ void StoreReader::BeginOtherFences(const pb::ClusterConfig& config) {
   }
 }
 
-absl::Status StoreReader::AwaitOtherFences(Instant until) {
+absl::Status StoreReader::AwaitOtherFences(Duration patience) {
+  const Instant until = BootClock::now() + patience;
   absl::Status status;
   for (auto& [model, reading] : fence_readings_) {
     if (reading.wait_for(until - BootClock::now()) != std::future_status::timeout)

@@ -32,8 +32,8 @@ class StoreReader {
   absl::StatusOr<bool> CameWithACopy(const pb::Roster& roster);
   absl::Status ReadFence();
   void BeginOtherFences(const pb::ClusterConfig& config);
-  // The outcome of those readings that end by then.
-  absl::Status AwaitOtherFences(Instant until);
+  // The outcome of those readings that end within that time.
+  absl::Status AwaitOtherFences(Duration patience);
   absl::Status ReadRoster();
 
   NodeContext& node_;
