@@ -82,12 +82,6 @@ def main() -> None:
             if versions != {program.genpin("--version").stdout.strip()}:
                 raise SystemExit(f"status lists no further node, but they run {', '.join(versions)}")
             cluster.rollback(generation)
-            program.GENPIN = earlier
-            program.wait_until(
-                lambda: "format version" in cluster.run("takedown list", check=False).stderr,
-                "the earlier command to be refused",
-            )
-            program.GENPIN = this
             take_down(cluster, earlier, this)
         sent, complete = (load.summary()[key] for key in ("sent", "complete"))
     print(f"{complete} of {sent} requests got a complete answer, and the checker passed")

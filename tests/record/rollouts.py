@@ -29,6 +29,7 @@ class Operator:
         self.model, self._judge_url = model, judge_url
         self._rng = random.Random(f"{world.seed} {model}")
         self._served: dict[int, str] = {}  # each generation's run
+        self._log_name = ""  # Kept for when the cluster does not answer.
         self._snapshots = [Snapshot(0, (0,) * len(world.change_groups), world.catalog)]
         self.retired = threading.Event()
 
@@ -64,7 +65,11 @@ class Operator:
         shards, dealing = rng.choice([1, 2, 3, 8, 8, 8, 8, 13, 32, 64]), rng.choice(["random", "runs"])
         build = exports.write_items(folder, run, rows, self._world.values_after(snapshot.versions))
         build += ["--shards", shards, "--dealing", dealing, "--out", folder / "index"]
-        build += ["--position", snapshot.position] if snapshot.position else []
+        self._log_name = (
+            lab.admin("items", "position", limit=5).stdout.strip().partition("@")[2] or self._log_name
+        )
+        if snapshot.position:
+            build += ["--position", f"{snapshot.position}@{self._log_name}".removesuffix("@")]
         subprocess.run([lab.program, "index", "build", *map(str, build)], check=True, capture_output=True)
         np.savez(
             lab.folder / f"record/{name}.npz", rows=rows, shards=np.load(folder / "index/item_shards.npy")
