@@ -158,7 +158,6 @@ def test_a_replica_that_serves_nothing_does_not_vouch_for_a_change(start_cluster
     assert "no replica of shard 0" in refused.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="B2016: a copy that lacks no entry passes for the store")
 def test_a_controller_on_a_level_copy_confirms_no_addition(start_cluster, catalog, add, tmp_path):
     cluster = start_cluster(1, 1)
     cluster.publish(catalog)

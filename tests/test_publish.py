@@ -9,6 +9,7 @@ import numpy as np
 import towers
 from towers import ITEMS, tower, write_export
 
+from harness import program
 from harness.cluster import local_cluster
 from harness.export import Export
 from harness.program import wait_until
@@ -38,6 +39,7 @@ def publish(cluster, export, *flags):
 
 def stored(cluster):
     """But for the list of replicas, which the leader writes in its own time."""
+    program.wait_until((cluster.directory / "store/default/upgraded").exists, "the leader's own first write")
     return sorted(path for path in (cluster.directory / "store").rglob("*") if "rosters" not in path.parts)
 
 

@@ -1,4 +1,4 @@
-# B2012: after a repair, readers followed segments that were never committed
+# B2012: after a repair, readers followed segments that were never committed, fixed in part (open)
 
 **Found by** two models, one testing the item log and one the operator's tools.
 

@@ -1,4 +1,4 @@
-# B2014: with an empty etcd, one damaged entry hid the whole item log
+# B2014: with an empty etcd, one damaged entry hid the whole item log, fixed in part (open)
 
 **Found by** two models, one testing the item log and one the operator's tools.
 

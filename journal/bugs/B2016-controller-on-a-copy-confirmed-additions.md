@@ -1,4 +1,4 @@
-# B2016: a controller on an outdated copy of the store confirmed additions into the copy (open)
+# B2016: a controller on an outdated copy of the store confirmed additions into the copy
 
 **Found by** a model testing the item log.
 
@@ -11,6 +11,6 @@ If the cluster's own store has lost that entry, `items repair` or `recover --ado
 
 **Tests.** `NothingIsConfirmedIntoAStoreThatLacksTheHeadOrHasAnother`, `test_a_controller_on_a_copy_that_lacks_the_logs_end_does_not_lead` and `item_loss_simulation_test.cc`.
 
-**What is left.** A copy that lacks no entry still passes. Only the nodes could tell it from their store. `test_a_controller_on_a_level_copy_confirms_no_addition` shows that.
+**A twin.** A model testing the fix found that a copy that lacks no entry still passed. The leader now also asks whether the nodes share its store. `test_a_controller_on_a_level_copy_confirms_no_addition` covers that.
 
 **Cost.** Each controller reads etcd's head and one entry every 2 s. A new leader takes no write while the newest entry is missing, until the repair.

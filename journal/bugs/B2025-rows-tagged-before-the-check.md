@@ -1,4 +1,4 @@
-# B2025: `embed_rows` handed out rows before it checked the weights
+# B2025: `embed_rows` handed out rows before it checked the weights, fixed in part (open)
 
 **Found by** a model testing exports.
 

@@ -1,4 +1,4 @@
-# B2030: a region that was started from the other's backup had its `cluster_id`
+# B2030: a region that was started from the other's backup had its `cluster_id`, fixed in part (open)
 
 **Found by** a model testing takedowns and regions.
 

@@ -1,4 +1,4 @@
-# B2040: an empty `any_of` beside another test passed everything
+# B2040: an empty `any_of` beside another test passed everything, fixed in part (open)
 
 **Found by** models testing the clients and the search.
 

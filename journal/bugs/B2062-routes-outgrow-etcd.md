@@ -1,4 +1,4 @@
-# B2062: changes of routes outgrew etcd's limit, and then stopped takedowns and rollbacks
+# B2062: changes of routes outgrew etcd's limit, and then stopped takedowns and rollbacks, fixed in part (open)
 
 **Found by** a model testing the connectors.
 

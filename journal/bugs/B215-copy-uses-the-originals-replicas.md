@@ -1,4 +1,4 @@
-# B215: a cluster started from a copy of a store used the original's replicas
+# B215: a cluster started from a copy of a store used the original's replicas, fixed in part (open)
 
 **Found by** a model testing the operator's tools.
 

@@ -2,7 +2,7 @@
 
 One file for each: who found it, how it showed, its cause, the fix, its test and its cost. Numbers up to 139 were known at
 0.4.0 (0a48b83). Those from 201 were found while these were being fixed, and many from 290 on were caused by a fix.
-Those from 801 were known at 0.5.0 (769a8c3), and those from 851 were found after it.
+Those from 801 were known at 0.5.0 (769a8c3), and those from 851 were found after it. Those from 2001 were known at 0.6.0 (490e264), and those from 2201 were found after it.
 
 ## What the fixes of 0.5.0 cost
 
@@ -42,14 +42,68 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 
 | Bug | What went wrong |
 |---|---|
+| [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs (open) |
+| [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros (open) |
 | [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster, fixed in part (open) |
+| [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features, fixed in part (open) |
+| [B215](B215-copy-uses-the-originals-replicas.md) | A cluster started from a copy of a store used the original's replicas, fixed in part (open) |
+| [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival, fixed in part (open) |
+| [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly (open) |
 | [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open without a canary) |
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
+| [B503](B503-one-stream-still-ended.md) | An idle gateway of 256 MiB ended a lone stream of legal batches, fixed in part (open) |
 | [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
+| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passed if all its vectors were then centred or scaled (open) |
+| [B710](B710-overload-on-too-many-connections.md) | An overload on more connections than the limit collapsed, fixed in part (open) |
+| [B741](B741-restarts-elsewhere-spend-a-spare.md) | One replica's restarts let a commit spend another shard's last spare copy, fixed in part (open) |
+| [B801](B801-items-of-an-unpublished-checkpoint.md) | A tower passed with the items of a checkpoint that was never published (open) |
+| [B814](B814-unreached-replicas-take-the-catalog.md) | Replicas out of reach were told to load the whole catalog, fixed in part (open) |
+| [B815](B815-stampede-without-a-controller.md) | Without a controller, every node reads the store, fixed in part (open) |
+| [B816](B816-a-lost-zone-holds-a-rollout.md) | A lost zone held a sound generation, fixed in part (open) |
+| [B933](B933-stale-graph-sealed.md) | `write_tower` sealed the graph of an earlier checkpoint (open) |
+| [B934](B934-tiny-sample-weakens-the-checks.md) | A tiny `--histories` turned the quality checks off (open) |
+| [B1082](B1082-a-cut-off-zone-tries-every-peer.md) | A zone that was cut off tried every peer before the store, fixed in part (open) |
+| [B1580](B1580-an-arm-lost-its-first-keys.md) | An arm that was ramped up and back lost its first keys, fixed in part (open) |
+| [B1581](B1581-holds-did-not-add-up-the-models.md) | The holds for cost, and the room for added items, did not add up the models, fixed in part (open) |
+| [B1601](B1601-attributes-in-folders-and-capitals.md) | Attributes in partition folders, or under names in capitals, were misread (open) |
 | [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller (open) |
+| [B1622](B1622-an-idle-model-seemed-to-refuse.md) | The status of an idle model said that every request was refused, fixed in part (open) |
+| [B1624](B1624-an-old-disk-without-etcd-lacks-the-canary.md) | A gateway that returned with an old disk and without etcd refused a canary's callers, fixed in part (open) |
 | [B1760](B1760-least-window.md) | An overloaded cluster that slowed down answered nearly everything late, fixed in part (open) |
 | [B1761](B1761-costly-on-shared-cores.md) | On shared cores, 1% of costly requests make others late (open) |
+| [B1820](B1820-a-change-that-a-shard-could-not-read-stopped-filters.md) | A change of attributes that one shard could not read stopped all filtered requests, fixed in part (open) |
 | [B1824](B1824-a-relaying-gateway-lost-the-store.md) | A gateway that passed takedowns on, and then lost the store, refused all requests (open) |
+| [B2012](B2012-repair-followed-uncommitted-segments.md) | After a repair, readers followed segments that were never committed, fixed in part (open) |
+| [B2014](B2014-damaged-entry-hid-the-log.md) | With an empty etcd, one damaged entry hid the whole item log, fixed in part (open) |
+| [B2025](B2025-rows-tagged-before-the-check.md) | `embed_rows` handed out rows before it checked the weights, fixed in part (open) |
+| [B2030](B2030-region-from-backup-has-the-same-id.md) | A region that was started from the other's backup had its `cluster_id`, fixed in part (open) |
+| [B2034](B2034-retry-undoes-rollback-of-attributes.md) | A retried publish undid the rollback of wrong attributes (open) |
+| [B2040](B2040-empty-any-of-passed-everything.md) | An empty `any_of` beside another test passed everything, fixed in part (open) |
+| [B2051](B2051-damaged-attribute-files.md) | Damaged or cut attribute files pass (open) |
+| [B2061](B2061-changes-of-departed-items-pile-up.md) | Changes of attributes were never trimmed, and those of departed items stayed in memory (open) |
+| [B2062](B2062-routes-outgrow-etcd.md) | Changes of routes outgrew etcd's limit, and then stopped takedowns and rollbacks, fixed in part (open) |
+| [B2078](B2078-a-bake-ignored-a-gateway-without-etcd.md) | A bake took the silence of a gateway without etcd for health, fixed in part (open) |
+| [B2084](B2084-a-replica-that-cannot-load-an-arm.md) | A replica that cannot load a second model keeps its place (open) |
+| [B2085](B2085-no-trial-in-a-lull.md) | A second model gets no trial if it is staged in a lull (open) |
+| [B2092](B2092-a-silent-store-delayed-a-tower.md) | A silent store in a rollout kept a gateway from replacing its tower, fixed in part (open) |
+| [B2093](B2093-a-stored-index-keeps-a-damaged-tower.md) | After `index build --store`, publishing again does not replace a damaged tower (open) |
+| [B2094](B2094-a-returning-region-never-reaches-its-lease.md) | A returning region's queue never reaches its lease (open) |
+| [B2104](B2104-regions-give-users-other-arms.md) | Regions with equal shares give users other arms (open) |
+| [B2106](B2106-a-wiped-etcd-hides-a-retreat.md) | After a wipe of etcd, `status` has neither the canary nor why it retreated (open) |
+| [B2110](B2110-explain-gives-wrong-ranks.md) | `explain` gives wrong ranks (open) |
+| [B2201](B2201-one-lane-missed-a-replica-that-was-back.md) | A gateway left out a replica that had just answered it, fixed in part (open) |
+| [B2204](B2204-a-repaired-set-blocks-rollouts.md) | After a lost set is repaired, no rollout or rollback can end (open) |
+| [B2205](B2205-stand-ins-keep-lost-shards-unplaced.md) | Stand-ins for spare copies keep a shard with no copy from being placed (open) |
+| [B2206](B2206-a-trade-of-sets-deadlocks.md) | With several models, two replicas that trade sets wait for each other (open) |
+| [B2207](B2207-two-shard-counts-overfill-replicas.md) | Two models with different shard counts overfill the replicas (open) |
+| [B2208](B2208-a-scale-out-unloads-a-canary.md) | A scale-out can unload every copy of part of a canary (open) |
+| [B2209](B2209-a-rollback-and-a-publish-deadlock.md) | A rollback and another model's publish wait for each other's memory (open) |
+| [B2233](B2233-lost-manifest-holds-its-replacement.md) | With the serving manifest lost, another model's additions hold its replacement (open) |
+| [B2257](B2257-one-change-doubles-its-columns.md) | The first change of an attribute copies its whole column, unpriced (open) |
+| [B2258](B2258-additions-outgrow-the-generation-before-a-refresh.md) | Additions can outgrow the generation from before a refresh (open) |
+| [B2274](B2274-clean-up-spoils-a-backup.md) | The clean-up can delete what a backup under way still needs (open) |
+| [B2275](B2275-snapshot-brings-back-a-drain.md) | A restored etcd snapshot brings back a drain that was undone (open) |
+| [B2310](B2310-ready-without-replicas.md) | A gateway that reaches no replica says that it is ready (open) |
 
 ## Fixed
 
@@ -84,8 +138,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B27](B027-stored-tower-not-the-checked-one.md) | The tower that `publish` stored was not the one that it checked |
 | [B28](B028-sparse-training-hides-new-tower.md) | After sparse training a new tower was taken for the old one |
 | [B29](B029-stale-vectors-after-upgrade.md) | After an upgrade, the previous run's vectors passed with a new tower |
-| [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs |
-| [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros |
 | [B32](B032-padding-side-guessed.md) | `publish` guessed the wrong side of padding for a causal tower |
 | [B33](B033-padding-id-guessed.md) | `publish` guessed the wrong padding id |
 | [B34](B034-ids-one-row-out-of-step.md) | Ids that were one row out of step passed the pairing check |
@@ -141,7 +193,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B84](B084-large-count-starves.md) | Requests with a large `count` starved at half load |
 | [B86](B086-malformed-date.md) | A certificate with a malformed date counted as valid |
 | [B86](B086-tower-environment.md) | A tower's process inherited the S3 keys |
-| [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features |
 | [B88](B088-package-reads-build-paths.md) | The package read files under the paths of the machine that built it |
 | [B89](B089-etcd-peer-port.md) | A node's certificate opened etcd's peer port in a local cluster |
 | [B90](B090-half-written-authorities.md) | A half-written file of authorities was taken into use |
@@ -208,7 +259,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B212](B212-get-many-raises.md) | `get_many` raised for one request that could not be encoded |
 | [B213](B213-index-on-mount-point.md) | `index build --out` on a mount point failed after all the work |
 | [B214](B214-query-misreads-flags.md) | `query` read a null feature as 0, and `--count 010` as 8 |
-| [B215](B215-copy-uses-the-originals-replicas.md) | A cluster started from a copy of a store used the original's replicas |
 | [B216](B216-copy-that-is-ahead.md) | `recover`, or one gateway, with a copy of the store that was ahead stopped the cluster |
 | [B217](B217-hold-credits-wrong-model.md) | A long hold credited the wrong model as proven |
 | [B218](B218-total-outage-pages-nobody.md) | A total outage paged nobody |
@@ -222,7 +272,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B226](B226-input-with-default.md) | A tower's input that has a default was never fed |
 | [B227](B227-old-opset-function.md) | The mends broke local functions of opset 13 and 14 |
 | [B228](B228-rollback-leaves-out-loading-gateway.md) | A rollback committed without a gateway that was still loading |
-| [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival |
 | [B230](B230-old-gateway-mixes-users.md) | Half-way through an upgrade, a gateway of 0.3.0 mixed users |
 | [B231](B231-old-index-skips-zero-hold.md) | An index that 0.3.0 built skipped the hold for zeros |
 | [B232](B232-drain-leaves-no-room.md) | `drain` left no memory for a rollback |
@@ -230,7 +279,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B234](B234-json-silent-on-absent-export.md) | `publish --json` printed nothing if the export was absent |
 | [B235](B235-damaged-file-alert-misses-repeat.md) | `GenpinDamagedFile` missed damage that was found at two starts in a row |
 | [B240](B240-abort-through-a-copy.md) | An abort through a copy of the store was undone by a restore of etcd |
-| [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly |
 | [B242](B242-copy-in-name-order-lacks-the-list.md) | A copy of a running store in the order of names could lack the takedown list |
 | [B250](B250-failed-takedown-comes-with-the-next.md) | A takedown change that failed took effect with anyone's next change |
 | [B251](B251-restart-replays-every-takedown.md) | A gateway that started replayed up to ten minutes of takedowns, one by one |
@@ -331,7 +379,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B500](B500-trial-passes-a-hungrier-tower.md) | The trial passed a tower that needs more memory for its runs |
 | [B501](B501-trial-copies-pass-the-limit.md) | The trial's copies of large requests took a gateway past its limit |
 | [B502](B502-leases-that-end-one-by-one.md) | A commit spent the last spare copy while leases ended one by one |
-| [B503](B503-one-stream-still-ended.md) | An idle gateway of 256 MiB ended a lone stream of legal batches |
 | [B504](B504-gives-way-only-once.md) | A staged generation made way for a lost tower only once |
 | [B505](B505-outage-spends-the-wait-for-traffic.md) | An outage used up the trial's wait for traffic |
 | [B520](B520-newest-view-without-weight.md) | A sample whose requests end in a view of weight 0 turned the quality checks off |
@@ -342,7 +389,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B526](B526-rolled-back-run-named-after-its-twin.md) | A bad calibration that was rolled back went live again, as the good one |
 | [B527](B527-zero-rows-free-tower-in-large-catalog.md) | In a large catalog, a few zero rows still let a late tower go live |
 | [B528](B528-repair-of-tower-held-for-hits.md) | The repair of a tower that was held for its hits is refused |
-| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passed if all its vectors were then centred or scaled |
 | [B530](B530-narrow-table-of-tags-held.md) | A table from ids to tags was held for its zeros if it had 8 or 16 bits |
 | [B531](B531-export-of-refilled-histories.md) | `write_export` wrote the last request for all, if a generator refilled one array |
 | [B532](B532-error-under-status-200-tried-once.md) | An S3 error that came under status 200 was tried once |
@@ -402,7 +448,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B683](B683-certificates-folder-with-a-stray-file.md) | `cluster up --tls` ended in etcd's stack trace if `certs/` held only a stray file |
 | [B690](B690-weak-pair-allows-random-rows.md) | `--allow-weak-pair` let unwritten rows go live |
 | [B700](B700-float16-attention-crashes-the-runtime.md) | A float16 tower with attention crashed `write_export`, and `publish` refused it |
-| [B710](B710-overload-on-too-many-connections.md) | An overload on more connections than the limit collapsed |
 | [B711](B711-large-json-bodies-close-each-other.md) | Large JSON bodies that arrived together were all lost |
 | [B712](B712-large-grpc-messages-close-each-other.md) | Large gRPC messages that arrive together were nearly all lost |
 | [B720](B720-checker-passed-short-answers.md) | The checker passed a short answer that was under the recall floor |
@@ -414,7 +459,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B735](B735-stray-quote-swallows-other-forms.md) | Stray quotes still swallowed rows with words before the id |
 | [B736](B736-diverged-table-taken-for-caps.md) | A diverged table went live if values of the request capped it |
 | [B740](B740-stalled-uploads-keep-others-out.md) | Stalled uploads had another address's requests refused |
-| [B741](B741-restarts-elsewhere-spend-a-spare.md) | One replica's restarts let a commit spend another shard's last spare copy |
 | [B742](B742-slow-uploads-that-fit-are-refused.md) | Slow uploads that fitted the budget were refused |
 | [B750](B750-slow-store-stalls-a-burst.md) | On a slow store, waiting takedowns came into force one at a time |
 | [B751](B751-checkpoint-beside-a-whole-list.md) | A gateway that started after a long `replace` passed its memory limit |
@@ -427,7 +471,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B765](B765-mend-from-the-next-run.md) | A mend could take its rows from the next run |
 | [B766](B766-sample-padded-beyond-the-tower.md) | A sample that was padded beyond the tower's length was refused as a weak pair |
 | [B770](B770-small-calls-wait-behind-uploads.md) | Small gRPC calls wait behind large ones that would fit |
-| [B801](B801-items-of-an-unpublished-checkpoint.md) | A tower passed with the items of a checkpoint that was never published |
 | [B802](B802-build-ignored-the-run-file.md) | `index build` stamped any run on vectors whose export named another |
 | [B803](B803-structureless-catalog-held.md) | A sound catalog with little structure was held |
 | [B804](B804-short-id-above-the-header.md) | `502 urgent` above a takedown file's header was dropped |
@@ -440,9 +483,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B811](B811-replacements-get-no-shards.md) | Under churn, replacements got no shards until nothing served |
 | [B812](B812-restarts-stop-repairs.md) | A rolling restart stopped repairs and drains |
 | [B813](B813-restarts-hold-a-rollback.md) | A rolling restart held a rollback, and `status` hid why |
-| [B814](B814-unreached-replicas-take-the-catalog.md) | Replicas out of reach were told to load the whole catalog |
-| [B815](B815-stampede-without-a-controller.md) | Without a controller, every node reads the store |
-| [B816](B816-a-lost-zone-holds-a-rollout.md) | A lost zone held a sound generation |
 | [B817](B817-drained-names-fill-the-record.md) | Drained names filled the record |
 | [B818](B818-stopping-gateway-gave-no-notice.md) | A gateway that stopped in good order lost requests behind a balancer |
 | [B819](B819-slow-and-long-json-bodies.md) | Slow or long JSON bodies made others late |
@@ -459,15 +499,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B930](B930-rolled-back-vectors-return.md) | Rolled-back item vectors went live again with the next catalog refresh |
 | [B931](B931-holdout-weakens-the-checks.md) | `--holdout` could turn the quality checks off |
 | [B932](B932-dry-run-misses-a-staged-run.md) | A dry run passed an export that `publish` then refused |
-| [B933](B933-stale-graph-sealed.md) | `write_tower` sealed the graph of an earlier checkpoint |
-| [B934](B934-tiny-sample-weakens-the-checks.md) | A tiny `--histories` turned the quality checks off |
 | [B935](B935-new-cluster-reports-an-empty-store.md) | A first `publish` said that the store holds no cluster |
 | [B950](B950-a-full-etcd-lingers-in-status.md) | A full etcd lingered in `status` as a fault of the store's clean-up |
 | [B1020](B1020-no-tally-passes-over-128-dimensions.md) | Over 128 dimensions, nearly every loose round was doubted |
 | [B1060](B1060-long-histories-take-the-lanes-time.md) | Long histories got cores that the lanes and ports needed |
 | [B1080](B1080-restart-behind-a-firewall.md) | A restart behind a firewall moved a spare |
 | [B1081](B1081-restarts-look-like-crashes.md) | Rolling restarts under frequent elections looked like crashes |
-| [B1082](B1082-a-cut-off-zone-tries-every-peer.md) | A zone that was cut off tried every peer before the store |
 | [B1200](B1200-later-rounds-overspend-the-bound.md) | Later rounds could spend more than their share of the bound |
 | [B1201](B1201-growing-uploads-leave-holes.md) | Uploads that grew together kept the memory of their earlier steps |
 | [B1300](B1300-an-answer-depended-on-its-crowd.md) | On a dealt index, an answer depended on the queries that shared its pass |
@@ -481,16 +518,11 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1520](B1520-capped-answers-depend-on-neighbours.md) | A capped answer depended on the requests beside it |
 | [B1540](B1540-benchmark-of-192-processes-held-768-copies.md) | The benchmark of 192 processes held 768 copies |
 | [B1560](B1560-costly-frames-double-a-long-pass.md) | Costly frames doubled a pass that was long already |
-| [B1580](B1580-an-arm-lost-its-first-keys.md) | An arm that was ramped up and back lost its first keys |
-| [B1581](B1581-holds-did-not-add-up-the-models.md) | The holds for cost, and the room for added items, did not add up the models |
 | [B1600](B1600-another-clusters-position.md) | A cluster took another's position for its own |
-| [B1601](B1601-attributes-in-folders-and-capitals.md) | Attributes in partition folders, or under names in capitals, were misread |
 | [B1602](B1602-cronjob-dropped-attributes.md) | The Kubernetes job published without attributes or a position |
 | [B1620](B1620-a-starting-gateway-denied-models.md) | A gateway that had just started said that models and routes did not exist |
 | [B1621](B1621-route-set-returned-early.md) | `route set` returned while a gateway still went by the old shares |
-| [B1622](B1622-an-idle-model-seemed-to-refuse.md) | The status of an idle model said that every request was refused |
 | [B1623](B1623-look-up-takes-a-lagging-shard-for-an-empty-one.md) | A look-up took a lagging shard for one that lacks the item |
-| [B1624](B1624-an-old-disk-without-etcd-lacks-the-canary.md) | A gateway that returned with an old disk and without etcd refused a canary's callers |
 | [B1625](B1625-two-staged-models-waited-for-each-other.md) | A node fetched neither of two staged generations |
 | [B1626](B1626-cut-off-relays-delayed-the-log.md) | Replicas that were cut off from the store delayed the item log for the others |
 | [B1627](B1627-a-cut-off-gateway-misses-the-opening.md) | A gateway that was cut off from etcd did not hear that a canary had opened |
@@ -498,7 +530,130 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1720](B1720-the-judge-made-other-vectors.md) | The record's judge made other vectors than the cluster had |
 | [B1780](B1780-a-restored-log-used-a-position-again.md) | An index from before a restore hid later additions |
 | [B1781](B1781-a-canary-after-recover-asked-for-an-upgrade.md) | Just after `recover`, `publish --canary` asked for an upgrade |
-| [B1820](B1820-a-change-that-a-shard-could-not-read-stopped-filters.md) | A change of attributes that one shard could not read stopped all filtered requests |
 | [B1821](B1821-a-route-passed-the-holds-for-filters.md) | `route set` passed the holds for attributes and required filters |
 | [B1822](B1822-uploads-reached-one-model.md) | The Python writer gave uploads to one model only |
 | [B1823](B1823-an-explanation-was-behind-its-position.md) | An explanation called an item unknown that the response's position covered |
+| [B2001](B2001-publish-drops-additions-of-an-earlier-run.md) | A publish dropped confirmed additions, once one export had had them |
+| [B2002](B2002-trimmed-log-lets-a-publish-drop-additions.md) | After a trim, an index without `--position` dropped additions |
+| [B2003](B2003-position-of-a-forgotten-run.md) | A trimmed `--position` passed once its run's additions were all deleted |
+| [B2004](B2004-trim-hides-the-gap-of-a-rollback.md) | After a trim, `items missing` listed nothing of what a rollback had dropped |
+| [B2005](B2005-holds-ignore-added-videos.md) | The holds for size and quality ignored added videos |
+| [B2006](B2006-retry-takes-another-position.md) | `--if-serving` took a generation with another position for its own |
+| [B2007](B2007-abandoned-write-undid-a-later-one.md) | A write that its caller had given up undid a later, confirmed one |
+| [B2008](B2008-another-generation-typed-a-write.md) | A held generation, or another model, decided the type of a confirmed write |
+| [B2009](B2009-change-reached-one-spelling.md) | `items set` changed only a retired generation's spelling of an attribute |
+| [B2010](B2010-repair-gave-up-intact-packs.md) | `items repair` gave up every intact pack before a lost object |
+| [B2011](B2011-repair-deleted-a-pack-after-one-bad-read.md) | `items repair` deleted an intact pack after one bad read |
+| [B2013](B2013-second-loss-skipped-in-silence.md) | After a repair, a later loss beside the first was skipped in silence |
+| [B2015](B2015-restored-log-ignored-changes.md) | A restored cluster confirmed additions and changes, and ignored them |
+| [B2016](B2016-controller-on-a-copy-confirmed-additions.md) | A controller on an outdated copy of the store confirmed additions into the copy |
+| [B2017](B2017-clean-up-deletes-restored-model.md) | The clean-up deleted a restored model's serving generation |
+| [B2018](B2018-confirmed-in-mid-upgrade.md) | `items add` and `keep` were confirmed in the midst of an upgrade, and did not hold |
+| [B2019](B2019-confirmed-without-a-sync.md) | A takedown or an addition was confirmed although its entry was never synced |
+| [B2020](B2020-late-deletion-undoes-keep.md) | A late deletion undid a confirmed `keep` |
+| [B2021](B2021-another-model-vouches.md) | `get_many` handed over a retired generation, for which another model had vouched |
+| [B2022](B2022-currency-lacks-routes-and-lease.md) | `get_many` went by a route's old shares, and past a region's lease |
+| [B2023](B2023-second-model-loses-its-marker.md) | A second model went back to an older generation |
+| [B2024](B2024-seal-ignores-parts-of-the-model.md) | A wrong pair went live as sealed, since a seal ignored parts of its model |
+| [B2026](B2026-rollback-of-canary-drops-flags.md) | A `rollback` that ended a canary ignored its flags |
+| [B2027](B2027-replace-drops-lease-and-fence.md) | `takedown replace` of a lost list removed the lease and the fence of `items set` |
+| [B2028](B2028-refused-change-takes-effect.md) | A `remove` that said "nothing was changed" took effect |
+| [B2029](B2029-old-gateway-ignores-the-lease.md) | A gateway of 0.5.0 was not locked out, and served past the lease |
+| [B2031](B2031-replica-on-copy-hides-videos.md) | A replica on a copy of the store hid allowed videos |
+| [B2032](B2032-region-without-a-lease.md) | Without a lease, a region that returned served what was taken down meanwhile |
+| [B2033](B2033-worse-model-after-an-overlapping-cutover.md) | A much worse model went live if a cutover happened during its publish |
+| [B2035](B2035-late-refresh-undoes-a-newer-one.md) | A late refresh replaced a newer one |
+| [B2036](B2036-fill-gaps-brings-back-dropped-videos.md) | With two models, `fill_gaps` brought back what a refresh had dropped |
+| [B2037](B2037-mean-recall-missed-added-items.md) | Under `--mean-recall`, most added videos were never found |
+| [B2038](B2038-mean-recall-with-seen-lists.md) | `--mean-recall` was missed when the best items were excluded or taken down |
+| [B2039](B2039-mean-recall-with-unused-interests.md) | `--mean-recall` was missed if the tower left interests unused |
+| [B2041](B2041-json-rounded-a-bound.md) | JSON rounded a whole bound above 2^53 |
+| [B2042](B2042-numpy-time-sent-as-ticks.md) | Python sent a NumPy time as nanoseconds |
+| [B2043](B2043-repeated-request-lost-exclusions.md) | A repeated `Request` lost exclusions that were an iterator |
+| [B2044](B2044-writer-ignored-a-series-index.md) | The writer gave videos each other's values |
+| [B2045](B2045-writer-stored-json-as-a-string.md) | The writer stored a JSON list as one string |
+| [B2046](B2046-time-stored-as-ticks.md) | A time for an integer attribute was stored as raw ticks |
+| [B2047](B2047-spreadsheets-rounded-number.md) | A spreadsheet's `4.81516E+11` was taken for an exact creator |
+| [B2048](B2048-attributes-joined-by-row-key.md) | The vectors' `--id-column` overrode the attributes' own `item_id` |
+| [B2049](B2049-csv-cells-misread.md) | CSV kept quotes, and misread marks for no value and dates |
+| [B2050](B2050-joined-feather-parts.md) | Joined Feather parts were read as the first alone |
+| [B2052](B2052-s3-export-replaced-between-files.md) | An export on S3 that was replaced between its ids and its vectors was paired wrongly |
+| [B2053](B2053-table-logs-unseen-on-s3.md) | On S3, Hudi tables and Delta partitions were read with their deleted rows |
+| [B2054](B2054-additions-passed-the-memory-limit.md) | Accepted additions took replicas past their memory limit, also at each restart |
+| [B2055](B2055-loads-counted-no-additions.md) | A load counted no additions, and those to a rollback target had no bound |
+| [B2056](B2056-members-of-lists-were-not-counted.md) | The members of lists were not counted against memory |
+| [B2057](B2057-additions-left-no-room-for-their-export.md) | Accepted additions left no room for any rollout that kept them |
+| [B2058](B2058-packing-exhausted-the-controller.md) | Packing changed attributes took one controller after another past its memory limit |
+| [B2059](B2059-calls-of-items-exhausted-a-controller.md) | Eight legal calls of `Items` exhausted a controller |
+| [B2060](B2060-item-vectors-exhausted-a-gateway.md) | One client's `return_item_vectors` took a gateway to four times its limit |
+| [B2063](B2063-missing-lists-nothing-for-a-shared-run.md) | `items missing` listed nothing for a held run that two models have |
+| [B2064](B2064-receipts-outgrow-etcd.md) | The receipts of a burst of takedowns outgrew etcd's limit |
+| [B2065](B2065-row-groups-took-quadratic-time.md) | Parquet took time by the square of its row groups |
+| [B2066](B2066-bad-text-flooded-the-log.md) | Any client could flood a gateway's log |
+| [B2067](B2067-rollouts-under-many-elections.md) | A rollout was suspected of never ending under churn and elections (not reproduced) |
+| [B2068](B2068-restored-backup-refused-all-filters.md) | The documented backup could restore to a cluster that refused every filtered request |
+| [B2069](B2069-backup-routes-to-missing-model.md) | The documented backup could route users to a model that it lacked |
+| [B2070](B2070-adopt-store-knows-one-model.md) | A store that was set back was noticed and adopted only for `default` |
+| [B2071](B2071-pending-version-blocks-replace.md) | A pending version kept `takedown replace` from mending a lost list |
+| [B2072](B2072-recover-takes-a-dead-branch.md) | `recover` raised the takedown list to a lost cluster's version |
+| [B2073](B2073-damage-hides-an-intact-list.md) | A damaged version or checkpoint hid an intact takedown list |
+| [B2074](B2074-unreadable-change-stops-takedowns.md) | One unreadable queued change stopped all takedowns |
+| [B2075](B2075-damaged-pack-stopped-replicas.md) | A damaged pack stopped replicas that had all of it on disk |
+| [B2076](B2076-lost-manifest-stops-all-writes.md) | One lost manifest stopped every model's writes |
+| [B2077](B2077-min-generation-hid-a-canarys-failures.md) | A failing canary was promoted if callers sent `min_generation` |
+| [B2079](B2079-promotion-checks-no-hold.md) | A promotion dropped an attribute that requests used |
+| [B2080](B2080-canary-guards-needed-the-store.md) | With a silent, slow or lost store, a bad canary kept its users |
+| [B2081](B2081-no-canary-without-etcd.md) | A gateway without etcd never loaded a canary after a cutover |
+| [B2082](B2082-a-held-model-kept-a-canary-from-loading.md) | Another model's held generation kept a new gateway from loading a canary |
+| [B2083](B2083-ready-before-the-canary.md) | A replica was ready before it had the canary |
+| [B2086](B2086-no-permit-for-a-new-model.md) | A gateway without the store refused a new model |
+| [B2087](B2087-a-route-to-a-model-without-a-record.md) | `route set` admitted a model that had no record |
+| [B2088](B2088-other-models-cost-the-permit.md) | Without etcd, reads for other models cost `default` its permit |
+| [B2089](B2089-stopped-gateways-block-takedowns.md) | Gateways that had stopped already blocked every takedown |
+| [B2090](B2090-long-log-kept-a-replica-down.md) | Without etcd, a replica could not restart if the item log was long or the store slow |
+| [B2091](B2091-added-items-needed-the-store.md) | A shard with added items could not be loaded without the store |
+| [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller |
+| [B2096](B2096-lost-gateway-hid-the-reason.md) | One lost gateway hid the `reason` of every refusal |
+| [B2097](B2097-second-gateway-halved-the-deadline.md) | A second gateway halved the Python client's deadline |
+| [B2098](B2098-bad-string-failed-its-neighbours.md) | One bad string in the C++ client failed other users' requests |
+| [B2099](B2099-legal-item-vectors-never-answered.md) | Some legal requests for item vectors could never be answered |
+| [B2100](B2100-status-silent-on-the-item-log.md) | `status` named nothing while replicas were stuck on the item log |
+| [B2101](B2101-add-names-no-run-of-another-model.md) | `items add` named no staged run of another model |
+| [B2102](B2102-model-delete-wiped-rollback-files.md) | `model delete` wiped every model's rollback generation from the nodes' disks |
+| [B2103](B2103-copy-takes-another-models-id.md) | A publish through a copy of the store took another model's id |
+| [B2105](B2105-query-vectors-ended-a-canary.md) | Requests with `query_vectors` ended a sound canary |
+| [B2107](B2107-clients-probe-held-a-rollout.md) | The Python client's own test request held a rollout |
+| [B2108](B2108-taken-down-videos-hold-an-export.md) | An export that left out taken-down videos was held for quality |
+| [B2109](B2109-get-many-kept-a-slow-gateway.md) | `get_many` never avoided a slow gateway |
+| [B2111](B2111-ordinary-inputs-refused.md) | Ordinary inputs were refused |
+| [B2202](B2202-forget-left-files-on-nodes.md) | `forget` left a generation's files on the nodes if a withdrawn one shared them |
+| [B2203](B2203-a-restart-deleted-another-models-files.md) | A restarting replica deleted another model's canary and rollback generation |
+| [B2210](B2210-moved-shards-orphaned-added-items.md) | After its shards had moved, a replica could not restart without the store |
+| [B2211](B2211-empty-replica-vouched-for-a-change.md) | A replica that had loaded nothing vouched for `items set` |
+| [B2212](B2212-replica-without-etcd-missed-the-first-addition.md) | A replica without etcd never found a cluster's first addition |
+| [B2230](B2230-lost-lineup-trims-serving-additions.md) | With a lineup lost, the trimmer deleted a serving model's additions |
+| [B2231](B2231-late-trim-deletes-serving-additions.md) | A trim that was held up deleted the additions of a run that served again |
+| [B2232](B2232-catalogs-cannot-stand-in-for-the-trimmed-log.md) | After a trim, a slow export still dropped additions, and a sound one was held |
+| [B2250](B2250-fill-gaps-failed-on-an-aborted-run.md) | `fill_gaps` raised if a run was aborted while it worked |
+| [B2251](B2251-one-run-stopped-fill-gaps-for-all.md) | One run that refused items stopped `upload` and `fill_gaps` for all |
+| [B2252](B2252-a-large-call-failed-its-neighbours.md) | One large call of `Items` had its neighbours refused |
+| [B2253](B2253-writer-never-looked-its-name-up-again.md) | The writer never looked its controllers' name up again |
+| [B2255](B2255-handed-back-shards-filled-the-disk.md) | Shards that a replica had handed back filled its disk for good |
+| [B2256](B2256-frame-of-vectors-in-another-order.md) | A data frame of vectors in another order than the ids was confirmed |
+| [B2270](B2270-repair-deletes-before-it-writes.md) | One bad read could delete a version of the takedown list |
+| [B2271](B2271-lost-manifest-costs-kept-files.md) | One lost manifest made the clean-up delete a kept generation's intact files |
+| [B2272](B2272-hours-beside-a-canary.md) | The hours that a generation served beside a canary did not count |
+| [B2273](B2273-rollback-takes-a-place.md) | A rollback to an older generation deleted one of the last four |
+| [B2276](B2276-damaged-lineup-has-no-remedy.md) | No command mended a backup's damaged lineup |
+| [B2290](B2290-client-returned-to-a-gateway-that-left.md) | The C++ client went back to a gateway that had left the name |
+| [B2291](B2291-clients-never-left-a-refusing-region.md) | Behind a balancer, the clients never left a region that refused or hung |
+| [B2292](B2292-retries-kept-failed-gateways-for-an-arm.md) | For a second model, neither client avoided gateways that had failed |
+| [B2293](B2293-go-example-waited-to-dial-again.md) | The Go example lost all requests when a gateway was killed after another's reboot |
+| [B2294](B2294-java-example-stopped-without-dns.md) | The Java example stopped when only the name server was away |
+| [B2295](B2295-node-took-an-untrusted-certificate.md) | A node replaced its certificate by one that nobody trusts |
+| [B2296](B2296-threads-sealed-with-dropout.md) | Threads that shared a model sealed vectors made with dropout |
+| [B2297](B2297-writer-wrapped-a-number-for-a-float.md) | The writer stored an integer from 2^63 as a negative float |
+| [B2298](B2298-get-many-failed-through-nginx.md) | Through nginx, `get_many` lost most requests that had a `SeenFilter` |
+| [B2311](B2311-a-set-stayed-on-one-machine.md) | All three copies of a set stayed on one machine |
+| [B2312](B2312-no-stand-in-for-a-resharded-canary.md) | Nobody stood in for the lost shard of a canary with another shard count |
+| [B2313](B2313-two-test-stores-shared-a-socket.md) | The S3 stores of two tests could share a socket |

@@ -20,6 +20,7 @@ class PermitTest : public testing::Test {
 };
 
 TEST(NewModelsPermit, MayBeginFromEtcdForAsLongAsThereIsNoGap) {
+  using namespace std::chrono_literals;
   const Instant start(1h);
   for (const Duration gap : {4s, 6s}) {
     Permit permit(5s, start + 5s);
