@@ -114,7 +114,9 @@ def test_a_tower_that_refuses_live_requests_is_held_and_a_sound_one_passes(start
     taste = {"features": {"taste": {"floats": [0] * DIM}}}
     towers.write_lines(needy.histories, [request | taste for request in towers.histories()])
     cluster.publish(plain)
-    load = start_traffic(cluster, plain, 300)
+    # A client of both gateways would probe the slower with copies, which they count and it does not.
+    loads = [cluster.start_load(plain, 150, 600, gateway=node.grpc) for node in cluster.nodes("gateway")]
+    cluster.wait_for_status("the traffic", lambda status: status["requests_per_second"] > 240)
     cluster.publish(needy, "--no-wait")
     reason = hold(cluster)
     assert "live requests that the serving one answers" in reason and "taste" in reason
@@ -123,10 +125,11 @@ def test_a_tower_that_refuses_live_requests_is_held_and_a_sound_one_passes(start
     logs = [(cluster.directory / f"logs/{node.name}.log").read_text() for node in cluster.nodes("gateway")]
     assert sum("trying generation 2" in log for log in logs) == 1
     assert sum("trying generation 3" in log for log in logs) == 2
-    load.stop()
-    assert set(load.events()["generation"]) <= {0, 1, 3}
+    for load in loads:
+        load.stop()
+        assert set(load.events()["generation"]) <= {0, 1, 3}
     # Mirrored requests show in no figure.
-    assert cluster.total("gateway", "genpin_requests_total") <= load.summary()["sent"]
+    assert cluster.total("gateway", "genpin_requests_total") <= sum(load.summary()["sent"] for load in loads)
 
 
 def test_a_catalog_of_under_half_is_held_until_it_is_accepted(start_cluster, export):

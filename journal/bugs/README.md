@@ -4,6 +4,20 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 0.4.0 (0a48b83). Those from 201 were found while these were being fixed, and many from 290 on were caused by a fix.
 Those from 801 were known at 0.5.0 (769a8c3), and those from 851 were found after it. Those from 2001 were known at 0.6.0 (490e264), and those from 2201 were found after it.
 
+## What the fixes of 0.7.0 cost
+
+`bench/run --items 300000 --hosts 4 --rate 10000 --seed 5519027 --seconds 20 --sample 2000`, three runs of each commit in turn, on one virtual
+machine with 32 AMD EPYC cores. All six sustained the rate through a `publish` with a replica killed, and the checker passed them.
+
+| | 0.6.0 (490e264) | With the fixes (6368c98) |
+|---|---|---|
+| CPU µs a request | 1,052 to 1,087 | 1,074 to 1,082 |
+| Of that, the replicas | 871 to 893 | 884 to 892 |
+| Of that, the gateway | 145 to 156 | 150 to 152 |
+| p99, ms | 8.4 to 10.4 | 9.2 to 9.5 |
+
+So plain requests show no cost. The fixes were timed together, and not at the peak. Filters, JSON, writes and the Python client were not timed.
+
 ## What the fixes of 0.5.0 cost
 
 `bench/run --hosts 4 --rate 10000 --seed 382916 --seconds 40 --sample 3000`, three runs of each commit in turn, on one virtual
@@ -657,3 +671,4 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2311](B2311-a-set-stayed-on-one-machine.md) | All three copies of a set stayed on one machine |
 | [B2312](B2312-no-stand-in-for-a-resharded-canary.md) | Nobody stood in for the lost shard of a canary with another shard count |
 | [B2313](B2313-two-test-stores-shared-a-socket.md) | The S3 stores of two tests could share a socket |
+| [B2314](B2314-a-test-counted-the-clients-probes.md) | A test took the client's probes for a trial's requests |
