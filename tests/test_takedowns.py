@@ -210,3 +210,4 @@ def test_a_gateway_on_a_copy_that_is_ahead_does_not_serve_a_takedown(small, tmp_
     small.run("takedown add", "--", item)
     assert stray.query(EVERYTHING)[0] == 503
     small.wait_for_status("its problem", lambda status: stray.name in str(status["problems"]))
+    program.wait_until(lambda: "lacks the takedown list" in str(stray.query(EVERYTHING)), "its own verdict")

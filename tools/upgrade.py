@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster from an earlier build to this one, as `status` directs, under load and the checker."""
+"""Upgrades a cluster from the last release to this one, as `status` directs, under load and the checker."""
 
 import argparse
 import signal
@@ -82,7 +82,9 @@ def main() -> None:
             if versions != {program.genpin("--version").stdout.strip()}:
                 raise SystemExit(f"status lists no further node, but they run {', '.join(versions)}")
             cluster.rollback(generation)
-            take_down(cluster, earlier, this)
+            # The release before has the same record format, so its command must still work.
+            take_down(cluster, earlier)
+            take_down(cluster, this)
         sent, complete = (load.summary()[key] for key in ("sent", "complete"))
     print(f"{complete} of {sent} requests got a complete answer, and the checker passed")
     raise SystemExit(complete != sent)

@@ -9,7 +9,7 @@
 **Fix**. Every earlier release reads the record before it stores anything, and refuses another format than 1. A new cluster's record has format 2, and an upgraded one's
 [gets it](../one-writer.md#earlier-releases) once no earlier release runs.
 
-**Test**. `TakedownTest.EarlierReleasesAreLockedOutOnceNoneOfThemRuns`. `tools/upgrade.py` runs both releases' commands at every step, and sees the old one refused at the end.
+**Test**. `TakedownTest.EarlierReleasesAreLockedOutOnceNoneOfThemRuns`. `tools/upgrade.py` of 0.6.0 runs both releases' commands at every step, and sees the old one refused at the end.
 
 **Cost**. All commands of earlier releases fail from then on, `publish` and `status` too, and their nodes cannot join.
 

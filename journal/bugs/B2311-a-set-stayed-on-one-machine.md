@@ -11,3 +11,5 @@
 **Test.** `Placement.ASetOnOneMachineTradesAMember`.
 
 **Cost.** Such a fleet moves two replicas after the upgrade.
+
+**The first case.** It still reports 18 partial answers of 47. It stops the machine as soon as the sets have changed, which is probably before the traded shards are loaded.
