@@ -199,6 +199,20 @@ def test_an_index_that_its_build_stored_is_stored_again_only_by_a_second_publish
     assert not kept.samefile(built)
 
 
+def test_publishing_a_stored_index_again_replaces_a_damaged_tower(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    export, store = exports[0], cluster.directory / "store"
+    index = export.build_index(1, tmp_path / "index", "--store", store)
+    files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+    cluster.run("publish", *files)
+    whole = (export.directory / "tower.data").read_bytes()
+    [stored] = (path for path in (store / "default/files").iterdir() if path.read_bytes() == whole)
+    faults.flip_byte(stored)
+    export.build_index(1, index, "--store", store)
+    cluster.run("publish", *files, "--no-wait")
+    assert stored.read_bytes() == whole
+
+
 def test_a_build_for_a_store_without_a_cluster_is_refused_at_once(exports, tmp_path):
     with pytest.raises(CommandError, match="--store must be that of a cluster"):
         exports[0].build_index(2, tmp_path / "index", "--store", tmp_path)

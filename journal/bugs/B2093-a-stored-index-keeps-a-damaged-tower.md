@@ -1,4 +1,4 @@
-# B2093: after `index build --store`, publishing again does not replace a damaged tower (open)
+# B2093: after `index build --store`, publishing again does not replace a damaged tower
 
 **Found by** a model testing the store and etcd.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `publish` skips every stored file of the right size, though the build wrote only the index's.
 
-**Fix.** None yet.
+**Fix.** The build vouches only for the index's files, so the tower's are always stored.
 
-**Test.** `test_publishing_a_stored_index_again_replaces_a_damaged_tower` is expected to fail.
+**Test.** `test_publishing_a_stored_index_again_replaces_a_damaged_tower`, which failed before.
+
+**Cost.** A refresh after `index build --store` uploads its tower again, as any other does.

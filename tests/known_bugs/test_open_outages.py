@@ -10,7 +10,6 @@ import pyarrow.parquet as pq
 from arms import bucket_behind, model, wait_for_generations
 from open_bug import shows, through_link, wait_until_down
 
-from harness import faults
 from harness.cable import Cable
 from harness.program import wait_until
 
@@ -45,21 +44,6 @@ def test_filters_are_answered_in_part_if_the_reader_of_a_change_dies(start_clust
         cluster.kill(*cluster.nodes("controller"), level)  # No controller places the shard again.
         code, answer = cluster.query({"filter": [{"attribute": "creator", "none_of_ints": [-7]}]})
         assert code == 200 and answer["partial"], answer
-
-
-@shows("B2093")
-def test_publishing_a_stored_index_again_replaces_a_damaged_tower(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    export, store = model(tmp_path, 0), cluster.directory / "store"
-    index = export.build_index(1, tmp_path / "index", "--store", store)
-    files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
-    cluster.run("publish", *files)
-    whole = (export.directory / "tower.data").read_bytes()
-    [stored] = (path for path in (store / "default/files").iterdir() if path.read_bytes() == whole)
-    faults.flip_byte(stored)
-    export.build_index(1, index, "--store", store)
-    cluster.run("publish", *files, "--no-wait")
-    assert stored.read_bytes() == whole
 
 
 @shows("B2094")

@@ -47,6 +47,9 @@ absl::StatusOr<std::vector<pb::FileRef>> TakeOverStoredIndex(const StoreLayout& 
   ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(StoreLayout::kFiles));
   std::set<std::pair<std::string, uint64_t>> stored;
   for (const StoredObject& object : objects) stored.emplace(object.key, object.bytes);
+  // The build did not write the tower's, which may be older and damaged.
+  for (const pb::FileRef& file : manifest.tower_files())
+    stored.erase({StoreLayout::FileKey(file.sha256()), file.bytes()});
   std::erase_if(files, [&](const pb::FileRef& file) {
     return stored.contains({StoreLayout::FileKey(file.sha256()), file.bytes()});
   });
