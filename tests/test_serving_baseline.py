@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 from small_jobs import VIDEOS, Jobs
 
+from harness.program import wait_until
+
 AGES = VIDEOS % 18
 
 
@@ -60,9 +62,6 @@ def test_attributes_that_were_rolled_back_stay_out(jobs):
     assert jobs.publish(*jobs.export("a", ages=AGES + 1), "--dry-run")["outcome"] == "checked"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="B2034: only attributes that served all requests and were rolled back count"
-)
 def test_a_retry_brings_back_no_attributes_that_were_replaced_or_have_retreated(jobs):
     first, canary = jobs.export("a", ages=0 * AGES), jobs.export("a", ages=AGES + 1)
     jobs.go_live(*first)
@@ -71,6 +70,37 @@ def test_a_retry_brings_back_no_attributes_that_were_replaced_or_have_retreated(
     assert jobs.publish(*canary, "--canary", 50)["outcome"] == "canary"
     jobs.cluster.run("rollback", "--to", 2)
     assert jobs.held_for(*canary) == ["rolled-back"]
+
+
+def test_wrong_attributes_stay_out_once_their_manifest_is_gone(jobs):
+    jobs.go_live(*jobs.export("a", ages=AGES))
+    manifests = jobs.cluster.directory / "store/default/manifests"
+    before, wrong = set(manifests.iterdir()), jobs.export("a", ages=0 * AGES)
+    jobs.go_live(*wrong)
+    [manifest] = set(manifests.iterdir()) - before
+    jobs.cluster.run("rollback", "--to", 1)
+    wait_until(lambda: any(manifests.with_name("past").glob("*02-brief-*")), "the clean-up to log it")
+    manifest.unlink(missing_ok=True)
+    assert jobs.held_for(*wrong) == ["rolled-back"]
+
+
+def test_a_later_export_may_return_to_earlier_attributes(jobs):
+    jobs.go_live(*jobs.export("a", VIDEOS, jobs.position(), AGES))
+    for ages in np.where(VIDEOS == 5, 99, AGES), AGES:
+        jobs.cluster.run("items set", *jobs.ages([5], [ages[5]]))
+        jobs.go_live(*jobs.export("a", VIDEOS, jobs.position(), ages))
+
+
+def test_another_models_addition_holds_no_replacement_of_a_lost_manifest(start_cluster, tmp_path):
+    jobs = Jobs(start_cluster(1, 1), tmp_path)
+    export = jobs.export("a", VIDEOS[1:])
+    jobs.go_live(*export)
+    [manifest] = (jobs.cluster.directory / "store/default/manifests").iterdir()
+    jobs.cluster.run("model create", "wide")
+    jobs.go_live(*jobs.export("w", VIDEOS[1:]), "--model", "wide")
+    jobs.add("w", VIDEOS[:1])
+    manifest.unlink()
+    assert jobs.publish(*export)["outcome"] == "acknowledged"
 
 
 def test_a_refresh_that_was_read_before_the_serving_one_is_held(jobs):

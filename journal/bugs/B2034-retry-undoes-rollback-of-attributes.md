@@ -1,4 +1,4 @@
-# B2034: a retried publish undid the rollback of wrong attributes (open)
+# B2034: a retried publish undid the rollback of wrong attributes
 
 **Found by** a model using the product as a team would.
 
@@ -6,12 +6,12 @@
 
 **Cause.** The holds knew a generation by its tower and vectors, and the serving one had the same.
 
-**Fix.** Among such generations, the manifests decide. An export is held as `rolled-back` if it repeats one that was: in all its publisher's choices, or in attributes that no later good one had.
-That needs the manifest, which the store keeps for as long as the generation is a rollback target. The lasting log of generations was left as it is, since 0.6.0 looks its entries up by name.
+**Fix.** Among such generations, digests of the attributes and of the publisher's choices decide. An export is held as `rolled-back` if it repeats one that was, or a canary that retreated: in all those choices, or in attributes that no later good one had.
+It is held as `older` if it repeats one in full whose attributes have been replaced. An export with a later position may return to earlier attributes.
+The digests go into the lasting log of generations as an entry of their own, since 0.6.0 looks its entries up by name.
 
-**Test.** `test_attributes_that_were_rolled_back_stay_out`.
+**What failed.** The first fix read manifests. A model testing it found that it missed a canary that had retreated, and a retry after newer attributes. It also forgot once the manifest was cleaned up.
 
-**What is left.** A model testing the fix found two more ways: a canary that has retreated, and a retry after newer attributes have replaced the wrong ones.
-`FindUndoneVariant` passes over both. `test_a_retry_brings_back_no_attributes_that_were_replaced_or_have_retreated` is an expected failure.
+**Test.** `test_attributes_that_were_rolled_back_stay_out`, `test_a_retry_brings_back_no_attributes_that_were_replaced_or_have_retreated` and `test_wrong_attributes_stay_out_once_their_manifest_is_gone`, which all failed before.
 
-**Cost.** A rolled-back change of shards or flags also needs `accept` to return.
+**Cost.** A rolled-back change of shards or flags also needs `accept` to return. The store keeps one more empty object for each generation that has attributes.

@@ -22,3 +22,6 @@ The true export comes last, since `export` may load its argument into the live m
 
 **What remains.** Tensors that trade places are caught since [B2024](B2024-seal-ignores-parts-of-the-model.md). A seal covers the model that it is given, and cannot see what a caller's own function reads beside it:
 plain arrays or compiled code of another model in `embed`, or another mean in a second run of one `transform`. `test_plain_arrays_of_another_model_are_refused` is expected to fail.
+
+The proof that works for `export` cannot be made for `embed`. A sound item job may look up fixed content vectors, which are data and no part of the model.
+It then ignores its model, and reads a plain array, call for call as the stale one does. The two differ only in where that array once came from.

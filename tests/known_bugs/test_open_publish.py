@@ -2,7 +2,6 @@
 
 import pytest
 from open_bug import shows
-from small_jobs import VIDEOS, Jobs
 from test_comparison import ALL, DENSE, FIRST, MIXED, RECENT, SORTED, changed, noise, write
 from test_one_run import publish
 
@@ -32,19 +31,6 @@ def case(bug, vectors, requests):
 )
 def test_a_faulty_export_is_stopped(cluster, tmp_path, vectors, requests):
     assert publish(cluster, write(tmp_path, DENSE, vectors, requests), "--dry-run").returncode == 1
-
-
-@shows("B2233: with the serving manifest lost, any model's additions hold its replacement")
-def test_another_models_addition_holds_no_replacement_of_a_lost_manifest(start_cluster, tmp_path):
-    jobs = Jobs(start_cluster(1, 1), tmp_path)
-    export = jobs.export("a", VIDEOS[1:])
-    jobs.go_live(*export)
-    [manifest] = (jobs.cluster.directory / "store/default/manifests").iterdir()
-    jobs.cluster.run("model create", "wide")
-    jobs.go_live(*jobs.export("w", VIDEOS[1:]), "--model", "wide")
-    jobs.add("w", VIDEOS[:1])
-    manifest.unlink()
-    assert jobs.publish(*export)["outcome"] == "acknowledged"
 
 
 @shows("B529: a trained gain over a stretch of fixed vectors looks like an export of two runs")

@@ -8,6 +8,7 @@
 #include "rollout/items/added_batches.h"
 #include "rollout/items/catalog_ids.h"
 #include "rollout/items/trimmed_ids.h"
+#include "rollout/record/store/past.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -48,6 +49,13 @@ const KeptGeneration* Counterpart(const std::vector<KeptGeneration>& kept, const
   return any;
 }
 
+absl::StatusOr<bool> HasServed(const StoreLayout& model, std::string_view run) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, model.ListMarkers());
+  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(model, markers));
+  // A generation whose claim is lost too may be of any run.
+  return FirstOfRun(past, run) || FirstOfRun(past, "");
+}
+
 }  // namespace
 
 absl::Status ItemGap::Update(const pb::ItemLogHead& head, uint64_t through) {
@@ -77,6 +85,12 @@ absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, u
     const std::string& run = stream.training_run();
     if (run.empty() || run == next_.index.training_run()) continue;
     const bool own = run == from_.index.training_run();
+    // A lost catalog may have whatever was added to its own model.
+    if (from_.lost && !own) {
+      ASSIGN_OR_RETURN(const bool served_it,
+                       HasServed(StoreLayout(log_.catalog().store(), from_.model), run));
+      if (!served_it) continue;
+    }
     const absl::Status read =
         VisitBatches(log_, stream, counted_, through, [&](const pb::ItemBatch& batch, uint64_t position) {
           for (const int64_t id : batch.ids()) note(id, own);

@@ -3,18 +3,21 @@
 #include <tuple>
 
 #include "absl/strings/str_join.h"
+#include "base/sha256.h"
 
 namespace genpin {
 
 bool HaveSameChoices(const pb::Manifest& one, const pb::Manifest& other) {
-  const auto choices = [](const pb::Manifest& manifest) {
-    const pb::SearchSettings& settings = manifest.calibration().settings();
-    const pb::IndexDescription& index = manifest.index();
-    return std::tuple(manifest.pair_digest(), index.shards_size(), index.attributes_digest(),
-                      index.position(), manifest.tower_ports().SerializeAsString(), settings.exact(),
-                      settings.mean_recall(), absl::StrJoin(manifest.required_filters(), ","));
-  };
-  return choices(one) == choices(other);
+  return ChoicesDigest(one) == ChoicesDigest(other);
+}
+
+std::string ChoicesDigest(const pb::Manifest& manifest) {
+  const pb::SearchSettings& settings = manifest.calibration().settings();
+  const pb::IndexDescription& index = manifest.index();
+  const std::tuple choices(manifest.pair_digest(), index.shards_size(), index.attributes_digest(),
+                           index.position(), manifest.tower_ports().SerializeAsString(), settings.exact(),
+                           settings.mean_recall(), absl::StrJoin(manifest.required_filters(), ","));
+  return Sha256Of(absl::StrJoin(choices, "\n"));
 }
 
 }  // namespace genpin

@@ -24,10 +24,19 @@ using Past = std::map<uint64_t, PastGeneration>;
 
 constexpr std::array<std::string_view, 3> kServices = {"never", "brief", "long"};
 constexpr std::string_view kMinutes = "-minutes-";
+constexpr std::string_view kVariant = "-variant-";
+constexpr std::string_view kNoAttributes = "0";
 // A claim's file that is this much younger than the claim has been copied since.
 constexpr absl::Duration kCopiedAfter = absl::Hours(1);
 
 std::string Tag(std::string_view text) { return text.empty() ? "" : Sha256Of(text).substr(0, 16); }
+
+std::string VariantOf(const pb::Manifest& manifest) {
+  if (!manifest.has_index()) return "";
+  return absl::StrCat(manifest.index().attributes_digest(), ".", Tag(ChoicesDigest(manifest)));
+}
+
+std::string_view AttributesIn(std::string_view variant) { return variant.substr(0, variant.find('.')); }
 
 std::string LogKey(const StoreLayout& catalog, const PastGeneration& one) {
   return absl::StrFormat("%s-%s-%d-%s-%s-%s", StoreLayout::NumberedKey(catalog.past(), one.id),
@@ -60,11 +69,16 @@ absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
     if (!past.contains(one->id) || knows(*one) > knows(past[one->id])) past[one->id] = *one;
   }
   for (const StoredObject& object : objects) {
-    const std::pair<std::string_view, std::string_view> parts =
-        absl::StrSplit(absl::StripPrefix(object.key, catalog.past()), kMinutes);
-    const auto one = past.find(StoreLayout::NumberOf(parts.first));
-    if (int minutes = 0; one != past.end() && absl::SimpleAtoi(parts.second, &minutes))
+    std::string_view name = absl::StripPrefix(object.key, catalog.past());
+    const std::string_view id = name.substr(0, name.find('-'));
+    name.remove_prefix(id.size());
+    const auto one = past.find(StoreLayout::NumberOf(id));
+    if (one == past.end()) continue;
+    if (absl::ConsumePrefix(&name, kVariant)) {
+      one->second.variant = name;
+    } else if (int minutes = 0; absl::ConsumePrefix(&name, kMinutes) && absl::SimpleAtoi(name, &minutes)) {
       one->second.served = std::max(one->second.served, std::chrono::minutes(minutes));
+    }
   }
   return past;
 }
@@ -84,6 +98,7 @@ absl::StatusOr<PastGeneration> Describe(const StoreLayout& catalog, uint64_t id,
     if (one.unlogged->empty()) one.unlogged = manifest.training_run();
     one.pair = Tag(manifest.pair_digest());
     one.model = Tag(manifest.model_digest());
+    one.variant = VariantOf(manifest);
   }
   one.run = Tag(*one.unlogged);
   return one;
@@ -153,20 +168,26 @@ void FindUndone(std::vector<PastGeneration>& past) {
   }
 }
 
-// Generations of one pair may differ in their attributes, their positions or their flags, and one may have
-// been rolled back for that. Null unless `manifest` repeats such a one.
-absl::StatusOr<const PastGeneration*> FindUndoneVariant(const StoreLayout& catalog,
+// Generations of the serving weights may differ in their attributes, their positions or their flags. This
+// finds the one that `manifest` would bring back: one whose attributes or choices were rolled back, or one
+// that it repeats in full, as a retried job does, after other attributes have replaced it. Null if there is
+// none.
+absl::StatusOr<const PastGeneration*> FindFormerVariant(const StoreLayout& catalog,
                                                         const std::vector<PastGeneration>& past,
                                                         const pb::Manifest& manifest) {
-  bool attributes_are_good = false;
+  const std::string wanted = VariantOf(manifest);
+  const PastGeneration* last = nullptr;  // with these attributes
   for (const PastGeneration& one : past) {
-    if (!one.marked || one.model.empty() || one.model != Tag(manifest.model_digest())) continue;
-    ASSIGN_OR_RETURN(const pb::Manifest earlier, UnlessLost(catalog.ReadManifest(one.marked->manifest)));
-    if (!earlier.has_index() || earlier.index().attributes_digest() != manifest.index().attributes_digest())
-      continue;
-    if (HaveSameChoices(earlier, manifest)) return one.undone_by == 0 ? nullptr : &one;
-    if (one.undone_by == 0) attributes_are_good = true;
-    if (!attributes_are_good) return &one;
+    if (one.model.empty() || one.model != Tag(manifest.model_digest())) continue;
+    std::string variant = one.variant;
+    if (variant.empty() && one.marked) {
+      ASSIGN_OR_RETURN(const pb::Manifest earlier, UnlessLost(catalog.ReadManifest(one.marked->manifest)));
+      variant = VariantOf(earlier);
+    }
+    if (variant.empty() || AttributesIn(variant) != AttributesIn(wanted)) continue;
+    if (last == nullptr) last = &one;
+    if (last->undone_by != 0) return last;
+    if (variant == wanted) return one.undone_by == 0 && last == &past.front() ? nullptr : &one;
   }
   return nullptr;
 }
@@ -213,9 +234,11 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
   };
   for (const PastGeneration& one : past | std::views::drop(1)) {
     if (!one.unlogged) continue;
+    const std::string id = StoreLayout::NumberedKey(catalog.past(), one.id);
     if (one.service == Service::kBrief && one.served >= kServicesKept.front())
-      RETURN_IF_ERROR(log(
-          absl::StrCat(StoreLayout::NumberedKey(catalog.past(), one.id), kMinutes, one.served.count()), ""));
+      RETURN_IF_ERROR(log(absl::StrCat(id, kMinutes, one.served.count()), ""));
+    if (!one.variant.empty() && AttributesIn(one.variant) != kNoAttributes)
+      RETURN_IF_ERROR(log(absl::StrCat(id, kVariant, one.variant), ""));
     RETURN_IF_ERROR(log(LogKey(catalog, one), *one.unlogged));
   }
   return absl::OkStatus();
@@ -255,7 +278,7 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   if (serving.pair.empty() && same_run(serving)) return Precedent();
   const PastGeneration* speaker = last(same_catalog);
   if (speaker == &serving) {
-    ASSIGN_OR_RETURN(const PastGeneration* const variant, FindUndoneVariant(catalog, past, manifest));
+    ASSIGN_OR_RETURN(const PastGeneration* const variant, FindFormerVariant(catalog, past, manifest));
     if (variant != nullptr) speaker = variant;
   } else if (speaker == nullptr) {
     speaker = last([&](const PastGeneration& one) { return one.service != Service::kNone && same_run(one); });
