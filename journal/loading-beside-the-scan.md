@@ -88,6 +88,15 @@ We emulated that at 2M items, with the patience of 40M, 3.2 ms between batches a
 With 1% of replies 100 ms late, on six crowded Zen 5 cores with 600,000 items, two runs had a p99 of 5.6 and 7.8 ms at 200/s, and of 13.7 and 11.4 at 4,000/s. One of 0.5.0 between them had 5.4 and 14.2.
 The first had 64 answers over 40 ms at 4,000/s, and the others none.
 
+## Loads on a shared host (03a825c)
+
+This entry was written later, from the commit and its author's note. It answers the first and the third point below, and was never timed as a whole.
+
+- A node keeps its turn on the host until it has loaded, and rests between copies from peers.
+- A node reads `smaps_rollup` again only once a cheap figure has moved by 2%.
+- A gateway may gather a batch for up to 8 ms if its replicas share cores.
+- On a busy host `publish` takes a third of the idle cores, so it may need more than 45 s there.
+
 ## What is left
 
 - **192 processes** still miss, also now that they hold [only 192 copies](bugs/B1540-benchmark-of-192-processes-held-768-copies.md). We have no timeline of that layout. A host's four turns end when a node has fetched, not when it has loaded, so we suspect that too many load at once.

@@ -96,3 +96,11 @@ so this does not say how much of the gain is the search's.
 
 Fewer items between the threshold and the 200th score, which takes a larger sample. Lists that are finer than 4,096 at 40M, so that a pass reads fewer tiles.
 In a crowded gateway, switching threads was a quarter of the profile.
+
+## Probing with half the memory (dbe737d)
+
+This entry was written later, from the commit and its author's note. The runs behind the figures are lost.
+
+Probes had read two planes of each item's code. They now read only the high bits, which lie beside each strip's lengths and places.
+Loose queries are rotated in float32, and again in float64 only where a coordinate lies near the edge of a step.
+That brought `--mean-recall` at 40M items up to its target against 0.5.0. At 2M items it fell from 0.99 to 0.87 of that release's speed, and we did not find out why.

@@ -27,4 +27,7 @@ It shows readily with nginx's 503 page, and ten callers on three cores for 22 s.
 
 The last is one run, and we do not know why it differs, so it is only a lead. `test_a_proxys_error_page_aborts_no_caller` is expected to fail.
 
+We also guessed at the filters that look at each message. `grpc.minimal_stack` leaves those out, and 4 callers of 10 still aborted.
+So did 3 of 10 that used a bare grpcio channel, with none of our code or options.
+
 **Until it is fixed there,** give a proxy's errors no body. A gateway sends no such page to a gRPC call.
