@@ -27,6 +27,7 @@ COMMON_CORES = f"taskset -c {','.join(CPUS[QUIET:])}"
 IDLE = "chrt --idle 0"
 UNIT_TESTS = "ctest --test-dir build --output-on-failure"
 EVERYDAY_COMMANDS = "tests/test_docs.py::test_the_tutorial_works"
+RECORD = "tests/record/run.py 4101 --seconds 90 --rate 150 --catalog 10000"
 
 
 @dataclass
@@ -89,6 +90,11 @@ def all_stages() -> list[Stage]:
     ]
 
 
+def record_stage() -> Stage:
+    others = ("quiet-tests",) if QUIET else ("thread-tests", "fuzzing")
+    return Stage("record", f"{QUIET_CORES} {RECORD}", ("program",), after=others)
+
+
 def run(stage: Stage, earlier: dict[str, Future[Outcome]], zero: float) -> Outcome:
     passed = {name: earlier[name].result().passed for name in stage.needs + stage.after}
     if not all(passed[name] for name in stage.needs):
@@ -118,6 +124,10 @@ def run_all(stages: list[Stage]) -> bool:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser("./dev test", description=__doc__)
-    parser.add_argument("--quick", action="store_true", help="only the unit tests, and one cluster test")
+    extent = parser.add_mutually_exclusive_group()
+    extent.add_argument("--quick", action="store_true", help="only the unit tests, and one cluster test")
+    extent.add_argument("--record", action="store_true", help="also a record under faults, which needs root")
+    options = parser.parse_args()
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # Else the threads would go on to the later stages.
-    sys.exit(0 if run_all(quick_stages() if parser.parse_args().quick else all_stages()) else 1)
+    stages = quick_stages() if options.quick else all_stages()
+    sys.exit(0 if run_all([*stages, record_stage()] if options.record else stages) else 1)

@@ -51,6 +51,8 @@ def _check_origin(history: History, row: Row, request: Message, response: Messag
             "arms",
             f"{export['model']} answered for {request.model!r}, with the key {request.routing_key.hex()}",
         )
+    if row.sent > history.lease_ends(row.sent, row.received)[1] + 0.02:
+        yield "leases", "it was answered after the end of the lease"
     lasts = row.sent + response.currency.current_ms / 1000
     if number < history.floor(export["model"], lasts):
         yield "currency", f"a cutover was acknowledged within its {response.currency.current_ms} ms"
@@ -91,7 +93,7 @@ def _check_service(history: History, trouble: Trouble, row: Row, response: Messa
         return
     if trouble.strained(sent - 1, received, gateway) or trouble.out(gateway, sent - 3, received):
         return
-    if response.partial and not trouble.replicas_failed(sent - 30, received):
+    if response.partial and not trouble.replicas_failed(sent - 15, received):
         yield "needless-gaps", f"no replica had failed, but {response.missing_shards} are missing"
     copies = trouble.copies(gateway, response.model, response.generation, sent, received)
     if ready := [name for name, shards in copies.items() if shards & set(response.missing_shards)]:
@@ -101,6 +103,18 @@ def _check_service(history: History, trouble: Trouble, row: Row, response: Messa
         )
     if behind and not trouble.any_fault(sent - _FRESH - 3, received):
         yield "freshness", f"position {response.position} was passed {_FRESH} s ago"
+    elif response.position < history.position_by(sent - 10):
+        healthy = [
+            trouble.healthy_shards(gateway, response.model, int(sent) - back, True) for back in (0, 4, 8)
+        ]
+        if all(
+            one.get(response.generation) == history.export_of[response.generation]["shards"]
+            for one in healthy
+        ):
+            yield (
+                LEAD,
+                f"over 10 s behind the log at {response.position}, though each shard can follow it",
+            )
     if received - sent > 0.5 and not trouble.any_fault(sent - 3, received):
         yield DELAY, f"an answer took {received - sent:.2f} s"
 

@@ -25,6 +25,7 @@ class Draw(NamedTuple):
     typical: bool  # its gateway was shedding nothing, which would thin a dearer arm out more
     model: str
     generation: int
+    version: int = -1  # of the takedown list, if it was asked for
 
 
 def _is_off(count: int, keys: int, percent: float) -> bool:

@@ -194,6 +194,18 @@ def check_commands(history: History, trouble: Trouble, draws: list[Draw]) -> Tim
                     f"generation {number} was {files[number]}, and is now {shown}",
                 )
     yield from _check_writes(history, trouble)
+    versions = np.array([(d.sent, d.received, d.version) for d in draws if d.version >= 0]).reshape(-1, 3)
+    for change in of["takedown"]:
+        before = versions[versions[:, 1] < change["began"], 2].max(initial=-1)
+        if (after := versions[versions[:, 0] > change["ended"], 2].min(initial=math.inf)) <= before:
+            yield (
+                "currency",
+                change["ended"],
+                f"takedown_version {after} after a change, and {before} before it",
+            )
+    for repair in of["repair"]:
+        if repair["verb"] == "items" and not repair["code"] and "needs no repair" not in repair["text"]:
+            yield LEAD, repair["began"], f"`items repair` of a whole log said {repair['text']}"
     for event in of["missing"]:
         yield from _check_missing(history, event)
     for event in of["unattended"]:

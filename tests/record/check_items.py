@@ -81,7 +81,10 @@ class Listing:
         wanted = self._generation.vectors[places if self._request.return_item_vectors else []]
         if given.size != wanted.size or (
             given.size
-            and (np.linalg.norm(given.reshape(wanted.shape) - wanted, axis=1) > 0.005 * lengths).any()
+            and (
+                np.abs(given.reshape(wanted.shape) - wanted).max(axis=1)
+                > np.abs(wanted).max(axis=1) * (1.01 / 32767)
+            ).any()
         ):
             yield "item-vectors", "they are not this generation's, or not as asked"
 
@@ -210,6 +213,16 @@ class Listing:
                 break
         if name not in true:
             yield "explanations", f"{name} in place of {true}: {told.message}"
+        if name == "RETURNED" and self._response.item_ids[told.rank - 1] != self._request.explain_item_id:
+            yield "explanations", f"rank {told.rank} is not its place in the answer"
+        if name != "RETURNED" and told.HasField("shard") and place >= 0:
+            row = generation.rows[place]
+            failing = [
+                [n for n, (a, table) in enumerate(self._conditions) if not table[v[a][row]]]
+                for v in self._values
+            ]
+            if list(told.failed_conditions) not in failing:
+                yield "explanations", f"failed_conditions {told.failed_conditions} in place of {failing}"
         if place >= 0 and told.HasField("shard") and told.shard != generation.shard[place]:
             yield "explanations", f"shard {told.shard} in place of {generation.shard[place]}"
         slack = 0.005 * self._sizes.max() * generation.lengths[place]
@@ -225,6 +238,8 @@ class Listing:
         if len(self._places) < len(wanted):
             yield "length", what
         if "--mean-recall=0.9" in generation.export["flags"]:
+            if len(lacking) > 0.6 * len(wanted) and len(wanted) >= 100:
+                tally["under 40% recall with --mean-recall"] += 1
             if self._row.kind == "sample":
                 tally.update({"samples under --mean-recall": 1, "items that samples lack": len(lacking)})
             return

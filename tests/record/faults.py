@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -68,7 +69,11 @@ class Faults:
             lab.stop(*names, how=signal.SIGTERM if fate == "term" else signal.SIGKILL)
             time.sleep(rng.choice([0, span, span]))
             for name in names:
-                disks = {"old": f"{name}.old", "empty": None, "cloned": rng.choice(lab.running("r") or [""])}
+                disks = {
+                    "old": f"{name}.old",
+                    "empty": None,
+                    "cloned": rng.choice(lab.running(name[0]) or [""]),
+                }
                 if fate in disks:
                     lab.replace_disk(name, disks[fate])
                 elif fate == "moved" and name[0] == "r":
@@ -252,6 +257,68 @@ class Faults:
         for _ in range(3):
             time.sleep(span / 3)
             self._lab.admin("recover", limit=30)
+
+    def all_gateways(self, span: float) -> None:
+        self._outage(GATEWAYS, min(span, 7))
+
+    def power_with_old_disks(self, span: float) -> None:
+        self._outage(self._lab.running("gr"), min(span, 3), ("old", "empty"))
+
+    def freeze(self, span: float) -> None:
+        self._outage(self._some(self._lab.running("grce")), min(span, 20), ("pause",))
+
+    def random_cuts(self, span: float) -> None:
+        """Each direction of each link by itself."""
+        names, share = self._lab.running("grces"), self._rng.choice([0.03, 0.08, 0.15])
+        cuts = [(a, b, "drop") for a in names for b in names if a != b and self._rng.random() < share]
+        self._journal.say("    cuts", [f"{a}>{b}" for a, b, _ in cuts], span)
+        with self._lab.network.cut(cuts):
+            time.sleep(span)
+
+    def leaders_in_turn(self, span: float) -> None:
+        end = now() + min(span, 20)
+        while now() < end:
+            self._outage(self._leader(), 6, ("pause", "pause", "kill"))
+            time.sleep(1)
+
+    def needless_repair(self, span: float) -> None:
+        for command in [("items", "repair"), ("recover", "--adopt-store")] * 2:
+            time.sleep(span / 4)
+            done = self._lab.admin(*command, limit=30)
+            self._journal.say("   ", *command, done.returncode, (done.stdout + done.stderr).strip()[-200:])
+            self._journal.note(
+                "repair", verb=command[0], code=done.returncode, text=done.stdout + done.stderr
+            )
+
+    def drain_and_undo(self, span: float) -> None:
+        lab = self._lab
+        names = lab.claim(self._some(lab.running("r"), 2))
+        if names:
+            self._journal.say(
+                "    drain --no-wait", names, lab.admin("drain", "--no-wait", *names, limit=30).returncode
+            )
+            time.sleep(min(span, 12))
+            until(
+                lambda: (
+                    not (d := lab.admin("drain", "--undo", *names)).returncode or "not drained" in d.stderr
+                ),
+                90,
+                1,
+            )
+        lab.release(names)
+
+    def full_disks(self, span: float) -> None:
+        names = self._some(self._lab.running("gr"), 4)
+        self._journal.say("    full disks", names, span)
+        self._journal.note("fate", fate="full", names=names)
+        for full in True, False:
+            for name in names:
+                disk = self._lab.disk(name).parent
+                size = (
+                    shutil.disk_usage(disk).used + self._rng.choice([4096, 50_000, 10**6]) if full else "2g"
+                )
+                subprocess.run(["mount", "-o", f"remount,size={size}", disk], capture_output=True)
+            time.sleep(span * full)
 
     def nothing(self, span: float) -> None:
         time.sleep(span)

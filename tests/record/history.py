@@ -50,6 +50,7 @@ class History:
         self._acknowledgements = self._find_acknowledgements()
         self.takedowns = self._by_group("takedown", len(world.takedown_groups))
         self.changes = self._by_group("set", len(world.change_groups))
+        self.leases = Steps(of["lease"])
         self.routes = {
             name: Steps([e for e in of["route"] if e["name"] == name]) for name in ("split", "feed")
         }
@@ -79,6 +80,9 @@ class History:
     def _find_exports(self) -> dict[int, Event]:
         """By the command that made each generation. `status` counts only for those that none named."""
         shown = {entry[0]: entry[2:] for status in self.events["status"] for entry in status["history"]}
+        model_of = {
+            entry[0]: status["model"] for status in self.events["status"] for entry in status["history"]
+        }
         found: dict[int, Event] = {}
         for number in sorted({*self.rolls, *shown}):
             roll = self.rolls.get(number, {})
@@ -89,7 +93,7 @@ class History:
             elif number in shown:
                 alike = [export for other, export in found.items() if shown.get(other) == shown[number]]
                 of_run = [export for export in self._exports.values() if export["run"] == shown[number][0]]
-                found[number] = (alike + of_run)[0]
+                found[number] = next(one for one in alike + of_run if one["model"] == model_of[number])
         return found
 
     def _find_acknowledgements(self) -> dict[str, list[tuple[float, int]]]:
@@ -113,6 +117,12 @@ class History:
     def floor(self, model: str, at: float) -> int:
         rising = self._acknowledgements[model]
         return rising[bisect.bisect(rising, (at, math.inf)) - 1][1]
+
+    def lease_ends(self, sent: float, received: float) -> tuple[float, float]:
+        """The earliest and the latest end of the leases that may be in force."""
+        least, most = self.leases.bounds(sent, received)
+        ends = [{"first": math.inf, "until": math.inf}, *self.leases.changes][least : most + 1]
+        return min(one["first"] for one in ends), max(one["until"] for one in ends)
 
     def position_by(self, at: float) -> float:
         """The item log had come at least so far."""

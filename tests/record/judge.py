@@ -97,7 +97,15 @@ def _judge_file(path: Path) -> Verdict:
         typical = (row.gateway, int(row.sent)) not in shedding
         asked = request.model, request.routing_key, request.min_generation, ordinary, typical
         verdict.draws.append(
-            Draw(row.sent, row.received, row.gateway, *asked, response.model, response.generation)
+            Draw(
+                row.sent,
+                row.received,
+                row.gateway,
+                *asked,
+                response.model,
+                response.generation,
+                response.currency.takedown_version if request.return_currency else -1,
+            )
         )
         if searched := queries_of(history, row, request, response):
             answers[response.generation].append((row, request, response, searched[0]))
@@ -119,7 +127,20 @@ def _count_events(history: History, tables: dict[str, Counter[str]]) -> None:
     for roll in of["roll"]:
         verb = "bake" if flag(roll, "--bake") else "canary" if flag(roll, "--canary") else roll["verb"]
         tables["Commands"][f"{'flawed ' * roll['run'].startswith('flawed')}{verb}: {roll['outcome']}"] += 1
-    for kind in "promote", "unattended", "takedown", "add", "set", "missing", "route", "delete", "drained":
+    for kind in (
+        "promote",
+        "unattended",
+        "takedown",
+        "add",
+        "set",
+        "missing",
+        "route",
+        "delete",
+        "drained",
+        "lease",
+        "tidy",
+        "repair",
+    ):
         tables["Commands"][kind] += len(of[kind])
     tables["Commands"]["added items"] += sum(len(e["rows"]) for e in of["add"] if "position" in e)
     for outcome in "ignored", "unchecked":

@@ -23,7 +23,8 @@ Done = subprocess.CompletedProcess[str]
 class Lab:
     def __init__(self, folder: Path, program: Path, journal: Journal, copies: int, cores: int) -> None:
         self.folder, self.program, self.journal = folder, program, journal
-        self.copies, self._cores = copies, cores
+        self.copies, self._cores, self.row_width = copies, cores, 16
+        self.hosts, self.memory = "own", {}
         self.network = Network(journal)
         self.ip = self.network.ip
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -83,10 +84,11 @@ class Lab:
                 f" --listen-peer-urls=http://{ip}:2380 --initial-advertise-peer-urls=http://{ip}:2380"
             )
             return ["etcd", f"--initial-cluster={members}", *flags.split()]
-        node = f"--host={name} --cores={self._cores} --memory-limit=3GiB"
+        host = {"own": name, "zone": f"host-{int(name[1:]) % 3}", "one": "host"}[self.hosts]
+        node = f"--host={host} --cores={self._cores} --memory-limit={self.memory.get(name[0], '3GiB')}"
         role = {
             "c": f"controller --listen={ip}:7420 --items-listen={ip}:{ITEMS_PORT}"
-            f" --shards=8 --replicas={self.copies}",
+            f" --shards=8 --replicas={self.copies} --row-width={self.row_width}",
             "g": f"gateway --listen={ip}:{GRPC_PORT} {node}",
             "r": f"replica --listen={ip}:7410 {node}",
         }[name[0]]
@@ -97,6 +99,11 @@ class Lab:
         for name in names:
             if name not in self.ip:
                 self.network.add(name)
+                if name[0] in "gr":
+                    self.disk(name).parent.mkdir()
+                    subprocess.run(
+                        ["mount", "-t", "tmpfs", "-o", "size=2g", "none", self.disk(name).parent], check=True
+                    )
             command = ["ip", "netns", "exec", name, *map(str, self._command(name))]
             with (self.folder / f"logs/{name}.log").open("a") as log:
                 self.processes[name] = subprocess.Popen(
@@ -128,7 +135,8 @@ class Lab:
             self.journal.note("up", node=name)
 
     def disk(self, name: str) -> Path:
-        return self.folder / "work" / name
+        own = name[:1] in ("g", "r") and name[1:].isdigit()  # a file system of its own
+        return self.folder / "work" / (f"disk-{name}/data" if own else name)
 
     def replace_disk(self, name: str, source: str | None) -> None:
         """By a copy of another, or by an empty one."""
@@ -209,7 +217,16 @@ class Lab:
             began=began,
             model=model,
             **{
-                key: status.get(key) for key in ("serving", "staged", "acknowledged", "waiting_for", "canary")
+                key: status.get(key)
+                for key in (
+                    "serving",
+                    "staged",
+                    "acknowledged",
+                    "waiting_for",
+                    "canary",
+                    "held_for",
+                    "wait_reason",
+                )
             },
             history=[
                 [g["id"], g["state"], g["training_run"], g["manifest"][:12]] for g in status["history"][:5]

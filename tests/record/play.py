@@ -69,12 +69,18 @@ def play_faults(lab: Lab, rng: random.Random, names: list[str], seconds: float) 
         lab.journal.say("+".join(chosen))
         with lab.journal.span("scene", name="+".join(chosen)):
             for job in [
-                spawn(play, name, rng.uniform(0, 2), rng.choice([1, 3, 7, 7, 12, 20])) for name in chosen
+                spawn(
+                    play,
+                    name,
+                    rng.uniform(0, 2),
+                    rng.choice([1, 1, 3, 3, 3, 7, 7, 7, 7, 7, 12, 12, 12, 20, 20, 50]),
+                )
+                for name in chosen
             ]:
                 job.join()
         lab.journal.say("over")
         await_healing(lab)
-        time.sleep(rng.choice([1, 4, 8, 14]))
+        time.sleep(rng.choice([0, 1, 4, 8, 14]))
         if now() - saved > 90:
             save_disks(lab)
             saved = now()
@@ -86,6 +92,9 @@ def main(folder: Path, options: argparse.Namespace) -> None:
     lab = Lab(
         folder, Path(options.genpin), journal, copies=[2, 3, 2, 3, 1][seed % 5], cores=[2, 2, 9][seed % 3]
     )
+    lab.row_width = [16, 16, 2, 16][seed % 4]
+    lab.hosts = ["one", "zone", "one", "own"][seed // 2 % 4]
+    lab.memory = dict(zip("rg", options.memory or []))
     lab.bring_up()
     spawn(watch_machine, journal)
     world = World(seed, options.catalog)
@@ -109,6 +118,7 @@ def main(folder: Path, options: argparse.Namespace) -> None:
     jobs += [spawn(writers.change, group) for group in range(len(world.change_groups))]
     jobs += [spawn(takedowns.churn, group) for group in range(len(world.takedown_groups))]
     jobs += [spawn(experiments.work), *(spawn(operator.work) for operator in operators)]
+    jobs += [spawn(takedowns.leases), spawn(takedowns.replacements), *(spawn(one.tidy) for one in operators)]
     time.sleep(4)
     save_disks(lab)
     play_faults(lab, random.Random(seed), options.faults or faults.NAMES, options.seconds)

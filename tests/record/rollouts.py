@@ -19,7 +19,7 @@ from tasks import spawn, until
 from world import TOWER_ROWS, World
 from writers import Writers
 
-PATIENCE = 150  # seconds for a rollout, through whatever faults it meets
+PATIENCE = 110  # seconds for a rollout, through whatever faults it meets
 _NUMBERS = itertools.count()
 
 
@@ -52,7 +52,9 @@ class Operator:
                 )
             for entry in status["history"] if "fresh-gap" in reasons else []:
                 if entry["id"] == status["staged"]:
-                    self._writers.fill_gap(entry["training_run"])
+                    serving = [e["training_run"] for e in status["history"] if e["id"] == status["serving"]]
+                    named = ["--from-run", *serving] if serving and self._rng.random() < 0.5 else []
+                    self._writers.fill_gap(entry["training_run"], *named)
 
     def _export(self, name: str, run_name: str) -> list[object]:
         """Builds an index as of a recent position of the item log, or of none. Returns `publish`'s flags."""
@@ -123,6 +125,36 @@ class Operator:
         )
         shutil.rmtree(self._lab.disk(name))
         return event
+
+    def tidy(self) -> None:
+        """Keeps and forgets generations, at any moment."""
+        while not self._lab.ending.wait(self._rng.uniform(5, 30)):
+            number = self._rng.choice([entry["id"] for entry in self._status["history"][:6]] or [1])
+            verb = self._rng.choice(
+                [["keep"], ["keep", "--undo"], ["keep", "--undo"], ["forget"], ["forget"]]
+            )
+            with self._lab.journal.span(
+                "tidy", model=self.model, verb=" ".join(verb), generation=number
+            ) as event:
+                done = self._lab.admin(*verb, number, "--model", self.model, limit=40)
+                event |= {"code": done.returncode, "text": (done.stdout + done.stderr)[-200:]}
+            self._lab.journal.say(
+                f"  {self.model}:", *verb, number, done.returncode, event["text"].strip()[-120:]
+            )
+
+    def adopt(self) -> None:
+        """Publishes the run that the other model serves, as at the end of an experiment."""
+        other = self._lab.last["wide" if self.model == "default" else "default"]
+        for entry in other["history"]:
+            if entry["id"] == other["serving"] and entry["training_run"].startswith("run"):
+                self.publish("--allow-older", run=entry["training_run"])
+
+    def refreshed_canary(self) -> None:
+        if self._canary(run=self._served[max(self._served)])["outcome"] == "canary":
+            time.sleep(self._rng.uniform(5, 15))
+
+    def above(self) -> None:
+        self._either(f"--above={max(self._served) + self._rng.randint(1, 40)}")
 
     def refresh(self) -> None:
         self.publish(run=self._served[max(self._served)])
@@ -209,6 +241,12 @@ class Operator:
         plain = [
             self.publish,
             self.refresh,
+            self.refresh,
+            self.adopt,
+            self.adopt,
+            self.above,
+            self.refreshed_canary,
+            self.rollback,
             self.rollback,
             self.abort,
             self.race,
@@ -216,7 +254,7 @@ class Operator:
             self.interrupted,
         ]
         canaries = [self.promoted_canary, self.abandoned_canary, self.baked_canary]
-        jobs: list[Any] = [*plain, *canaries * 3, self.orphaned_canary, self.flawed_canary]
+        jobs: list[Any] = [*plain, *canaries * 2, self.orphaned_canary, self.flawed_canary]
         for job in itertools.cycle(self._rng.sample(jobs, len(jobs))):
             if self._lab.ending.wait(self._rng.uniform(0, 4)):
                 return

@@ -26,6 +26,7 @@ _ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
     "OMP_NUM_THREADS": "1",
     "GRPC_VERBOSITY": "NONE",
+    "PYTHONDONTWRITEBYTECODE": "1",
     "GRPC_ENABLE_FORK_SUPPORT": "0",
 }
 
@@ -63,6 +64,9 @@ def main() -> int:
     parser.add_argument("--rate", type=float, default=800, help="requests a second, for each seed")
     parser.add_argument(
         "--catalog", type=int, default=60_000, help="items that exports draw on, up to 450,000"
+    )
+    parser.add_argument(
+        "--memory", nargs=2, metavar=("REPLICA", "GATEWAY"), help="limits, such as 200MiB 400MiB"
     )
     parser.add_argument("--faults", nargs="+", choices=faults.NAMES, metavar="FAULT", help="draw only these")
     parser.add_argument(
