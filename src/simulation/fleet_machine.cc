@@ -45,7 +45,7 @@ std::vector<uint32_t> FleetMachine::Step(const pb::Record& record, const Plans& 
     *member_.mutable_assignment() = plan->second.assignment();
   }
   if (plan != plans.end() && plan->second.incarnation() == member_.incarnation())
-    cramped_for_ = plan->second.cramped_for();
+    cramped_for_ = plan->second.cramped_for().empty() ? 0 : plan->second.cramped_for(0);
   std::map<Key, Copy> before = std::exchange(copies_, {});
   const bool keeps_old = record.acknowledged() < record.floor().id();
   for (const pb::GenerationRef& generation :

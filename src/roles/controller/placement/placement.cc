@@ -80,7 +80,7 @@ uint64_t CrampedFor(const pb::Record& record, const pb::NodeStatus& node, const 
   if (staged == 0 ||
       LayoutOf(plan.assignment(), ShardCount(record.staged(), record.config())).leaving().empty())
     return 0;
-  return plan.cramped_for() == staged || IsCramped(node, record) ? staged : 0;
+  return absl::c_linear_search(plan.cramped_for(), staged) || IsCramped(node, record) ? staged : 0;
 }
 
 // Then etcd has gone back, and the record will be raised. If it is not, that node has another store.
@@ -207,7 +207,9 @@ void Conclude(const Records& records, const pb::NodeStatus& node, const std::str
   pb::Assignment& assignment = *plan.mutable_assignment();
   const pb::Record& record = records.first();
   DropUnusedLayouts(records, node, assignment);
-  plan.set_cramped_for(CrampedFor(record, node, plan));
+  const uint64_t cramped = CrampedFor(record, node, plan);
+  plan.clear_cramped_for();
+  if (cramped != 0) plan.add_cramped_for(cramped);
   if (assignment.SerializeAsString() != before) assignment.set_version(assignment.version() + 1);
   if (assignment.version() != node.member().assignment().version() ||
       assignment.version() != plan.let_go().version() || !plan.has_let_go()) {

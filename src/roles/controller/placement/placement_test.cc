@@ -463,13 +463,13 @@ TEST(Placement, AReplicaThatCannotLoadItsOwnShardsStagesNoneThatItIsHandingOver)
   *node.mutable_member()->mutable_assignment() = cluster.plans["0"].assignment();
   *cluster.record.mutable_staged() = cluster.Generation(2);
   cluster.Update();
-  EXPECT_EQ(cluster.plans["0"].cramped_for(), 0);
+  EXPECT_THAT(cluster.plans["0"].cramped_for(), IsEmpty());
   cluster.Set("0", 1, pb::GenerationStatus::FETCHED, own).set_problem("out of memory");
   cluster.Update();
-  EXPECT_EQ(cluster.plans["0"].cramped_for(), 2);
+  EXPECT_THAT(cluster.plans["0"].cramped_for(), ElementsAre(2));
   cluster.Set("0", 1, pb::GenerationStatus::READY, own).clear_problem();
   cluster.Update();
-  EXPECT_EQ(cluster.plans["0"].cramped_for(), 2);
+  EXPECT_THAT(cluster.plans["0"].cramped_for(), ElementsAre(2));
 }
 
 TEST(Placement, ALossThatLeavesASetOneMemberIsRepairedSooner) {

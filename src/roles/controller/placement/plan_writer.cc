@@ -68,8 +68,12 @@ absl::Status PlanWriter::Update(const ClusterState& state, Instant now,
   fetch_planner_.Update(records, state.nodes, now, plans);
   const Group gateways = Gateways(GroupsOf(state.nodes, record.config()));
   RankGateways(gateways, plans);
-  const bool unhurried = StagedIsRollback(record) && AnswersWell(gateways);
-  for (auto& [name, plan] : plans) plan.set_unhurried_rollback(unhurried ? record.staged().id() : 0);
+  std::vector<uint64_t> unhurried;
+  for (const pb::Record* one : records) {
+    if (StagedIsRollback(*one) && AnswersWell(gateways)) unhurried.push_back(one->staged().id());
+  }
+  for (auto& [name, plan] : plans)
+    plan.mutable_unhurried_rollbacks()->Assign(unhurried.begin(), unhurried.end());
   const std::string last = stamp_;
   const absl::Status status = Write(state, plans);
   if (stamp_ != last) awaited_until_ = now + kTimeout;

@@ -38,7 +38,7 @@ std::pair<uint64_t, uint32_t> CopyOf(const pb::FetchOrder& order) {
 
 bool ClusterView::Snapshot::Urgent(uint64_t id) const {
   return id == ids.floor || id == fence.canary.id || ids.floor == 0 ||
-         (staged_is_rollback && id != unhurried_rollback);
+         (staged_is_rollback && !staged_is_unhurried);
 }
 
 GenerationKey ClusterView::Snapshot::Wanted(uint64_t id) const {
@@ -222,16 +222,17 @@ const ClusterView::Line& ClusterView::LineFor(uint64_t id) const {
 }
 
 ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
-  Snapshot snapshot{.heard = line.heard,
-                    .ids = line.ids,
-                    .fence = line.fence,
-                    .staged = line.staged,
-                    .epoch = line.epoch,
-                    .staged_is_rollback = line.staged_is_rollback,
-                    .unhurried_rollback = plan_.unhurried_rollback(),
-                    .cramped_for = plan_.cramped_for(),
-                    .forgotten = line.forgotten,
-                    .trial_gateways = line.trial_gateways};
+  Snapshot snapshot{
+      .heard = line.heard,
+      .ids = line.ids,
+      .fence = line.fence,
+      .staged = line.staged,
+      .epoch = line.epoch,
+      .staged_is_rollback = line.staged_is_rollback,
+      .staged_is_unhurried = absl::c_linear_search(plan_.unhurried_rollbacks(), line.ids.staged),
+      .staged_is_cramped = absl::c_linear_search(plan_.cramped_for(), line.ids.staged),
+      .forgotten = line.forgotten,
+      .trial_gateways = line.trial_gateways};
   snapshot.upgraded = upgraded_;
   if (!own_stamps_.empty()) snapshot.store_stamp = own_stamps_.back();
   snapshot.on_copy = OnCopy();

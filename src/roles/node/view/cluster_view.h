@@ -35,8 +35,8 @@ class ClusterView {
     GenerationKey staged;
     uint64_t epoch = 0;
     bool staged_is_rollback = false;
-    uint64_t unhurried_rollback = 0;
-    uint64_t cramped_for = 0;
+    bool staged_is_unhurried = false;
+    bool staged_is_cramped = false;        // it is not held for the shards that are leaving
     uint64_t forgotten = 0;                // as in the record
     std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
@@ -59,7 +59,9 @@ class ClusterView {
     // This replica's, ascending.
     std::vector<uint32_t> ShardsOf(const GenerationKey& key) const;
     bool Holds(const GenerationKey& key, uint32_t shard) const;
-    bool Cramped(const GenerationKey& key) const { return key.id == cramped_for && key.id > ids.floor; }
+    bool Cramped(const GenerationKey& key) const {
+      return staged_is_cramped && key.id == ids.staged && key.id != ids.canary;
+    }
   };
 
   // If `identity` names a cluster, the node may join no other.
