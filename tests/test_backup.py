@@ -11,18 +11,22 @@ import numpy as np
 import pytest
 
 from harness.cluster import Cluster, local_cluster
-from harness.program import GENPIN, ROOT, finish, genpin, wait_until
+from harness.program import ENVIRONMENT, GENPIN, ROOT, finish, genpin, wait_until
 from harness.uploads import add_items, items_of, without
 
 
-def steps():
-    """The manual's commands: one list to take a backup, and one to restore it."""
+def steps(language="sh"):
+    """The manual's commands: one list to take a backup, and one to restore it. A bucket's are in bash."""
     section = (ROOT / "docs/tasks/back-up.md").read_text()
-    return [block.splitlines() for block in re.findall(r"```sh\n(.*?)```", section, re.DOTALL)]
+    return [block.splitlines() for block in re.findall(rf"```{language}\n(.*?)```", section, re.DOTALL)]
+
+
+def passes():
+    return [step for step in steps()[0] if step.startswith("tar ")]
 
 
 def test_the_steps_of_a_backup_mean_the_same_in_any_shell():
-    for step in steps()[0]:
+    for step in passes():
         words = [
             subprocess.check_output([shell, "-c", f"tar() {{ echo $@; }}; {step}"])
             for shell in ("sh", "bash")
@@ -31,7 +35,7 @@ def test_the_steps_of_a_backup_mean_the_same_in_any_shell():
 
 
 def follow(step, directory):
-    env = os.environ | {"PATH": f"{GENPIN.parent}{os.pathsep}{os.environ['PATH']}"}
+    env = ENVIRONMENT | {"PATH": f"{GENPIN.parent}{os.pathsep}{os.environ['PATH']}"}
     subprocess.run(["bash", "-euc", step], cwd=directory, env=env, check=True, timeout=900)
 
 
@@ -40,7 +44,7 @@ def test_a_backup_has_every_model(tmp_path):
     for path in (tmp_path / "out/cluster/store" / key for key in keys):
         path.parent.mkdir(parents=True)
         path.touch()
-    for step in steps()[0]:
+    for step in passes():
         follow(step, tmp_path)
     follow(steps()[1][0], tmp_path)
     assert [key for key in keys if not (tmp_path / "out/restored/store" / key).exists()] == []
@@ -49,7 +53,7 @@ def test_a_backup_has_every_model(tmp_path):
 def test_a_backup_has_no_route_that_is_newer_than_its_floors(tmp_path):
     store = tmp_path / "out/cluster/store/default"
     (store / "floors").mkdir(parents=True)
-    first, *later = steps()[0]
+    first, *later = passes()
     follow(first, tmp_path)
     (store / "lineups").mkdir()
     (store / "lineups/1").touch()
@@ -66,7 +70,7 @@ def answer(cluster, **request):
 
 
 def test_a_backup_that_is_taken_during_a_publish_is_restored_by_the_runbook(tmp_path, exports, indexes):
-    (*early, last), restore = steps()
+    (*early, last), restore = passes(), steps()[1]
     with local_cluster(tmp_path / "out/cluster", 1, 1, indexes=indexes) as lost:
         lost.publish(exports[0])
         item = answer(lost)["itemIds"][0]

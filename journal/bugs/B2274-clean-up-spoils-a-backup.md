@@ -1,15 +1,16 @@
-# B2274: the clean-up can delete what a backup under way still needs (open)
+# B2274: the clean-up deleted what a backup under way still needed
 
-**Found by** a model testing the operator's tools.
+**Found by** two models, one testing the operator's tools and one the fixes to the store.
 
-**How it showed**. Four refreshes, or a `forget`, came between the first pass and the third. The restored cluster had no whole generation. A `model delete` at that time leaves the copy a route to a model without files. Before [B2069](B2069-backup-routes-to-missing-model.md) took the routes first, that needed a later moment.
+**How it showed**. Four refreshes, or a `forget`, came between the first pass and the third. The restored cluster had no whole generation. A `model delete` at that time left the copy a route to a model without files.
 
-**Cause**. Files are deleted as soon as their generation is no rollback target, and the copy has no marker of a later one.
+**Cause**. Files were deleted as soon as their generation was no rollback target. Nothing told the clean-up of the copy.
 
-**Fix**. None yet. `genpin keep` on what serves, for as long as the copy takes, avoids it.
+**Fix**. The manual's backup now lies between `genpin backup begin` and `genpin backup end`, which store and delete a hold. While there is one, no file, manifest, takedown list or part of the item log is deleted, nor a floor's first marker.
+The clean-up looks for holds after it has decided what is unused, so the two need no handshake. A hold ends after 24 hours, or when the store is full, and `backup end` then fails. `status` names one that is six hours old.
 
-**Test**. `tests/known_bugs/test_open_retention.py`.
+**Test**. `tests/test_backup_beside_commands.py`, for a directory and a bucket, the `SweepBesideBackups` tests and `NothingIsTrimmedDuringABackupHoweverLongItTakes`. With holds ignored they failed, but for the one about a hold that must be ignored.
 
-**Cost**. None.
+**Cost**. Two more steps in a backup, and room for what is published during it. `forget` meanwhile succeeds, and says that the files go when the backup ends. A copy without those steps is as exposed as before, and `recover` says what it lacks.
 
-**What was weighed**. Keeping all files for six hours would let frequent publishes fill the store, and `forget` promises to delete at once. Copying the files a pass earlier gains little, since they are what takes the time. A last step that fails if the copy lacks them would at least tell.
+**What was weighed**. Keeping all files for six hours would let frequent publishes fill the store, and delay every `forget`. Reserving only what serves at `backup begin` misses a cutover just before the first pass.

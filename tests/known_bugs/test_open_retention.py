@@ -2,10 +2,8 @@
 
 from arms import model
 from open_bug import shows
-from test_backup import follow, steps
 
 from harness import faults
-from harness.cluster import local_cluster
 from harness.program import wait_until
 
 
@@ -16,21 +14,6 @@ def test_a_good_model_outlasts_four_bad_runs(start_cluster, tmp_path):
         cluster.publish(model(tmp_path, seed))
     cluster.run("keep", 5)  # It returns after a clean-up.
     assert 1 in cluster.status()["rollback_targets"]
-
-
-@shows("B2274: the clean-up deletes what a backup under way still needs")
-def test_a_backup_has_what_served_during_its_first_pass(tmp_path):
-    (*early, last), restore = steps()
-    with local_cluster(tmp_path / "out/cluster", 1, 1) as cluster:
-        cluster.publish(model(tmp_path, 0))
-        needed = [path.name for path in (cluster.directory / "store/default/files").iterdir()]
-        for step in early:
-            follow(step, tmp_path)
-        cluster.publish(model(tmp_path, 1))
-        cluster.run("forget", 1)
-        follow(last, tmp_path)
-    follow(restore[0], tmp_path)
-    assert all((tmp_path / "out/restored/store/default/files" / name).exists() for name in needed)
 
 
 @shows("B2275: a restored etcd brings back a drain that was undone")

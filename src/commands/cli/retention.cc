@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "commands/cli/operate.h"
+#include "rollout/record/store/backup_holds.h"
 
 namespace genpin {
 namespace {
@@ -27,9 +28,27 @@ const Command kForget(34, [](CLI::App& app) {
   command.add_option("generation", *id, "One that no longer serves")->required()->check(CLI::PositiveNumber);
   OnCluster(AboutOneModel(command), [id](Operator& cluster) -> absl::Status {
     ASSIGN_OR_RETURN(const std::vector<uint64_t> forgotten, cluster.Forget(*id));
-    for (const uint64_t one : forgotten) std::cout << "Generation " << one << " is deleted from the store.\n";
+    ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(cluster.catalog()));
+    const char* const fate = copying
+                                 ? " will be deleted from the store when the backup that is under way ends.\n"
+                                 : " is deleted from the store.\n";
+    for (const uint64_t one : forgotten) std::cout << "Generation " << one << fate;
     return absl::OkStatus();
   });
+});
+
+// Both work without etcd, so that a cluster that is down can be backed up.
+const Command kBackup(42, [](CLI::App& app) {
+  CLI::App& backup = *app.add_subcommand("backup", "Hold back the store's clean-up while you copy the store")
+                          ->require_subcommand(1);
+  OnCluster(*backup.add_subcommand("begin", "Run this before the copy"),
+            [](Operator& cluster) { return BeginBackup(cluster.catalog(), cluster.environment().Random()); });
+  OnCluster(*backup.add_subcommand("end", "Run this after the copy, which is whole only if it succeeds"),
+            [](Operator& cluster) -> absl::Status {
+              RETURN_IF_ERROR(EndBackup(cluster.catalog()));
+              cluster.CallForSweep().IgnoreError();  // The next is due within minutes anyway.
+              return absl::OkStatus();
+            });
 });
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "rollout/items/item_packer.h"
 #include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
+#include "rollout/record/store/backup_holds.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
 
@@ -247,6 +248,18 @@ TEST_F(ItemLogTest, PacksKeepALongStreamShortAndReplaceItsSegmentsAfterAWhile) {
   ItemGap gap(log, Serving("a"), {.index = next});
   CHECK_OK(gap.Update(Head(), 335));
   EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(334, 335));
+}
+
+TEST_F(ItemLogTest, NothingIsTrimmedDuringABackupHoweverLongItTakes) {
+  Add("a", {1});
+  CHECK_OK(store.Create("default/cluster.json", ""));
+  CHECK_OK(BeginBackup(catalog, Random()));
+  ItemTrimmer trimmer(etcd, catalog, *this, std::chrono::hours(1));
+  for (int hour = 0; hour < 3; ++hour, now += std::chrono::hours(1)) CHECK_OK(SweepKeeping("b", trimmer));
+  EXPECT_THAT(Read("a").value(), ElementsAre(1));
+  CHECK_OK(EndBackup(catalog));
+  CHECK_OK(SweepKeeping("b", trimmer));
+  EXPECT_THAT(*store.List(ItemLog::kSegments), IsEmpty());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "rollout/items/item_client.h"
 #include "rollout/items/segment_chain.h"
 #include "rollout/items/trimmed_ids.h"
+#include "rollout/record/store/backup_holds.h"
 
 namespace genpin {
 namespace {
@@ -53,6 +54,8 @@ absl::Status ItemTrimmer::Sweep(ReadKept read_kept) {
     if (!run.empty()) now.unused[run] = UnusedThrough(run, LastSegmentOf(stream).position, kept);
   }
   looks_.push_back(now);
+  ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(log_.catalog()));
+  if (copying) return absl::OkStatus();
   absl::Status unpacked;
   std::map<std::string, Superseded> before = std::exchange(superseded_, {});
   for (const pb::ItemStream& stream : head.entry().streams()) {

@@ -109,8 +109,10 @@ class Operator {
   absl::Status Keep(uint64_t id);
   absl::Status StopKeeping(uint64_t id);
   // Has the generation's manifest deleted, and the files that no other needs. Returns all generations that
-  // had this manifest, as they go together.
+  // had this manifest, as they go together. If a backup is under way, they go only after it.
   absl::StatusOr<std::vector<uint64_t>> Forget(uint64_t id);
+  // Asks the leader to clean up the store now.
+  absl::Status CallForSweep();
 
   // Both queue a change, and return once the leading controller has put it in force. The second makes `ids`
   // the whole list, and works on a store that has lost the earlier ones. After UNKNOWN or DEADLINE_EXCEEDED

@@ -8,6 +8,7 @@
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
+#include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/rollback_targets.h"
 
 namespace genpin {
@@ -55,11 +56,16 @@ absl::Status CheckUnused(const GenerationKey& generation, const pb::Record& reco
 
 }  // namespace
 
+absl::Status Operator::CallForSweep() {
+  const auto call = [&](pb::Record& record) {
+    record.set_sweep_call(environment_->Random());
+    return absl::OkStatus();
+  };
+  return Update(call).status();
+}
+
 absl::Status Operator::AwaitSweep(absl::FunctionRef<absl::StatusOr<bool>(const pb::GenerationIds&)> done) {
-  absl::Status status = Update([&](pb::Record& record) {
-                          record.set_sweep_call(environment_->Random());
-                          return absl::OkStatus();
-                        }).status();
+  absl::Status status = CallForSweep();
   const auto swept = [&](const pb::Record&) -> absl::StatusOr<bool> {
     ASSIGN_OR_RETURN(const ClusterState state, ReadState({keys::RollbackTargets(model_)}));
     const pb::GenerationIds& targets = state.Of(model_).rollback_targets;
@@ -120,6 +126,8 @@ absl::StatusOr<std::vector<uint64_t>> Operator::Forget(uint64_t id) {
   const std::string manifest = StoreLayout::ManifestKey(generation.manifest);
   RETURN_IF_ERROR(AwaitSweep([&](const pb::GenerationIds& now) -> absl::StatusOr<bool> {
     if (absl::c_linear_search(now.ids(), id)) return false;
+    ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog()));
+    if (copying) return true;
     // The manifest goes first, and the clean-up's notice stays until the files have followed it.
     ASSIGN_OR_RETURN(const std::vector<StoredObject> left, store_->List(manifest));
     ASSIGN_OR_RETURN(const ArtifactKeys named, NamedBySweeps(*store_, kSweeps, {manifest}));

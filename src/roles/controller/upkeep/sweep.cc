@@ -16,6 +16,7 @@
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
 #include "rollout/record/lineup.h"
+#include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/past.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
@@ -87,6 +88,8 @@ absl::Status DropInUse(const StoreLayout& catalog, const std::vector<ModelName>&
     kept.merge(KeysOf(manifest, digest));
   }
   std::erase_if(keys, [&](const std::string& key) { return kept.contains(OriginalOf(key)); });
+  ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
+  if (copying) keys.clear();
   return absl::OkStatus();
 }
 
@@ -149,7 +152,7 @@ class Ages {
       const std::string& key = object.key;
       const auto is_under = [&](const char* prefix) { return key.starts_with(prefix); };
       if (StoreLayout::ParseMarker(key).ok() ||
-          std::ranges::any_of(std::array{kReservations, kSweeps, kLapsedSweeps,
+          std::ranges::any_of(std::array{kReservations, kSweeps, kLapsedSweeps, kBackupHolds,
                                          StoreLayout::kTakedownCheckpoints, StoreLayout::kTakedownChanges},
                               is_under)) {
         present[key] = memory.contains(key) ? memory[key] : ended;
@@ -162,6 +165,7 @@ class Ages {
   bool HasExpired(const std::string& key) const {
     const bool of_command = key.starts_with(kReservations) || key.starts_with(StoreLayout::kTakedownChanges);
     return (of_command && IsOlder(key, kAbandonedAge)) ||
+           (key.starts_with(kBackupHolds) && IsOlder(key, kLongestBackup)) ||
            (key.starts_with(kLapsedSweeps) && IsOlder(key, kLongestPause));
   }
 
@@ -174,7 +178,7 @@ class Ages {
 class Bookkeeping {
  public:
   Bookkeeping(const StoreLayout& catalog, const std::vector<StoredObject>& all, const Ages& ages,
-              const std::vector<RollbackTarget>& targets, std::set<uint64_t> of_other_models)
+              const std::vector<RollbackTarget>& targets, std::set<uint64_t> of_other_models, bool copying)
       : markers_(catalog.floors()), of_other_models_(std::move(of_other_models)) {
     for (const StoredObject& object : all) {
       const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(object.key);
@@ -182,6 +186,7 @@ class Bookkeeping {
       if (floors_.insert(marker->floor.id).second) firsts_.insert(object.key);
       if (ages.IsOlder(object.key, kLongestListing)) settled_.push_back(*marker);
     }
+    if (copying) return;  // The backup may have begun under any of these floors.
     while (floors_.size() > StoreLayout::kNumbersKept) floors_.erase(floors_.begin());
     if (floors_.size() == StoreLayout::kNumbersKept) oldest_recent_ = *floors_.begin();
     for (const GenerationKey& target : targets) floors_.insert(target.id);
@@ -276,7 +281,8 @@ absl::Status SweepBookkeeping(const StoreLayout& catalog, const std::vector<Stor
   RETURN_IF_ERROR(LogPast(catalog, past));
   ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
   ASSIGN_OR_RETURN(std::set<uint64_t> others, alone ? std::set<uint64_t>() : IdsOfOtherModels(catalog, all));
-  const Bookkeeping bookkeeping(catalog, all, ages, targets, std::move(others));
+  ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
+  const Bookkeeping bookkeeping(catalog, all, ages, targets, std::move(others), copying);
   return DeleteIf(catalog.store(), all, [&](const std::string& key) { return bookkeeping.IsSpent(key); });
 }
 
@@ -293,6 +299,8 @@ absl::Status SweepUploads(Store& store, const std::vector<StoredObject>& all, co
 
 absl::Status CompactTakedowns(const StoreLayout& catalog, const std::vector<StoredObject>& all,
                               const Ages& ages) {
+  ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
+  if (copying) return absl::OkStatus();
   Fence marked;
   uint64_t aged = 0;
   for (const StoredObject& object : all) {
@@ -322,6 +330,27 @@ absl::Status KeepBallast(Store& store) {
       found.empty() ? store.Create(kBallast, std::string(kBallastBytes, 'x')) : store.Create(kRoomCheck, "x");
   if (!status.ok() && !absl::IsAlreadyExists(status)) return Annotate(status, "the store may be full");
   return store.Delete(kRoomCheck);
+}
+
+// Takedowns need room more than a backup needs to succeed. `genpin backup end` then tells of it.
+absl::Status KeepRoom(Store& store, const std::vector<StoredObject>& all) {
+  const absl::Status room = KeepBallast(store);
+  if (absl::IsResourceExhausted(room))
+    RETURN_IF_ERROR(
+        DeleteIf(store, all, [](const std::string& key) { return key.starts_with(kBackupHolds); }));
+  return room;
+}
+
+absl::Status CheckNoBackupIsOverdue(const StoreLayout& catalog, const std::vector<StoredObject>& all,
+                                    const Ages& ages) {
+  ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
+  const auto overdue = [&](const StoredObject& object) {
+    return object.key.starts_with(kBackupHolds) && ages.IsOlder(object.key, kLongestCopy);
+  };
+  if (!copying || std::ranges::none_of(all, overdue)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("it has waited over ", kLongestCopy.count(),
+                   " hours for a backup; if that no longer runs, run `genpin backup end`"));
 }
 
 }  // namespace
@@ -354,7 +383,8 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, Sw
   if (environment.Now() - began > kSweepLife / 2) status.Update(RestoreFromSpares(store));
   status.Update(SweepUploads(store, all, ages));
   status.Update(CompactTakedowns(catalog, all, ages));
-  if (HasAnyUnder(all, StoreLayout::kFiles)) status.Update(KeepBallast(store));
+  if (HasAnyUnder(all, StoreLayout::kFiles)) status.Update(KeepRoom(store, all));
+  status.Update(CheckNoBackupIsOverdue(catalog, all, ages));
   return status;
 }
 

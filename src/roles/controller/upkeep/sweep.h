@@ -23,7 +23,7 @@ using SweepMemory = std::map<std::string, Instant>;
 // Deletes what no generation of any model needs any more. It decides from the store alone, and takes an
 // object to be as old as it has known it, so neither a restored etcd nor a wrong date can cost a file. Safe
 // beside publishers and other sweeps: see rollout/operator/reservation.h. A part that fails does not stop the
-// others.
+// others. It leaves what a backup may need: see rollout/record/store/backup_holds.h.
 absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory);
 
 }  // namespace genpin

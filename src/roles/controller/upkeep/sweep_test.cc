@@ -7,6 +7,7 @@
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
+#include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/past.h"
 #include "rollout/record/takedowns/test_log.h"
 #include "testing/memory_etcd.h"
@@ -270,6 +271,61 @@ TEST_F(Sweep, SaysThatTheStoreIsFullThoughItHasNothingToDelete) {
   for (int sweeps = 0; sweeps < 2; ++sweeps) ASSERT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
   small.limit = small.Used();
   EXPECT_THAT(SweepStore(layout, *this, memory).message(), testing::HasSubstr("the store may be full"));
+}
+
+class SweepBesideBackups : public Sweep {
+ protected:
+  void Begin(const StoreLayout& layout) {
+    pb::ClusterConfig config;
+    config.set_format(kControlFormat);
+    ASSERT_TRUE(layout.CreateConfig(config).ok());
+    ASSERT_EQ(BeginBackup(layout, Random()), absl::OkStatus());
+  }
+};
+
+TEST_F(SweepBesideBackups, WhatServedStaysUntilTheLastOfThemHasEnded) {
+  Serve(0);
+  Begin(catalog);
+  Begin(catalog);
+  ASSERT_EQ(EndBackup(catalog), absl::OkStatus());
+  for (uint64_t later = 0; later < 40; ++later) {
+    Serve(1 + (later % 9));
+    ASSERT_THAT(WholeAfterSweep(), testing::Contains(0)) << later;
+  }
+  EXPECT_EQ(catalog.ListMarkers()->front().floor.id, 1);
+  ASSERT_EQ(EndBackup(catalog), absl::OkStatus());
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(SweepBesideBackups, OneThatHasDiedIsNamedAndThenGivenUp) {
+  Begin(catalog);
+  for (const uint64_t model : {0, 1, 2, 3, 4}) Serve(model);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1, 2, 3, 4));
+  time += absl::Hours(7);
+  EXPECT_THAT(SweepStore(catalog, *this, memory).message(), testing::HasSubstr("`genpin backup end`"));
+  time += absl::FromChrono(kLongestBackup);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
+  EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(catalog)));
+}
+
+TEST_F(SweepBesideBackups, AHoldThatCameWithACopyHoldsNothing) {
+  Begin(catalog);
+  DateAll(time + absl::Seconds(1));
+  for (const uint64_t model : {0, 1, 2, 3, 4}) Serve(model);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(SweepBesideBackups, AFullStoreIsCleanedAndTheBackupFails) {
+  SmallStore small([this] { return time; });
+  const StoreLayout layout(small);
+  Begin(layout);
+  ASSERT_TRUE(PutSample(layout, Model(1)).ok());
+  ASSERT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
+  ASSERT_EQ(layout.CheckFilesStored(Model(1)), absl::OkStatus());
+  small.limit = small.Used();
+  for (int sweeps = 0; sweeps < 2; ++sweeps) SweepStore(layout, *this, memory).IgnoreError();
+  EXPECT_THAT(*small.List(StoreLayout::kFiles), testing::IsEmpty());
+  EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(layout)));
 }
 
 // Lets something happen between the decision to delete a file and its deletion.
