@@ -30,7 +30,8 @@ void Start(World& world, std::string_view name, Command command, MemoryStore* co
       world.NewProcess(absl::StrCat(name, "-", world.scheduler.Below(1000)));
   world.scheduler.Spawn(process, [&world, &process = *process, command = std::move(command), copy] {
     Patient environment(process);
-    Operator cluster(ConnectEtcd(world, process), ConnectStore(world, process, copy), environment);
+    Operator cluster(ConnectEtcd(world, process), ConnectStore(world, process, copy), environment,
+                     ModelName::Default());
     const absl::Status status = command(cluster, process);
     if (process.alive()) world.scheduler.Trace("%s ends: %s", process.name(), status.ToString());
   });

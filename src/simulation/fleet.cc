@@ -193,7 +193,7 @@ class Fleet final : FleetWorld {
 
   void Place() override {
     if (second_ > old_view_until_) return FleetWorld::Place();
-    placement_->Update(old_view_->record, old_view_->nodes, now, plans_);
+    placement_->Update(Records(old_view_->record), old_view_->nodes, now, plans_);
   }
 
   // In rows, with room for two generations and a tenth to spare.

@@ -116,7 +116,7 @@ void FleetWorld::Report() {
   for (const FleetMachine& machine : machines_) cut_off.add_unreached(machine.member().incarnation());
 }
 
-void FleetWorld::Place() { placement_->Update(record, nodes, now, plans_); }
+void FleetWorld::Place() { placement_->Update(Records(record), nodes, now, plans_); }
 
 void FleetWorld::Control() {
   if (bug_ == FleetBug::kNoMemory) {

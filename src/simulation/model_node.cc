@@ -76,12 +76,12 @@ absl::Status ModelNode::ReadStore() {
       ReadFenceOf(model, catalog_.store(), config, view_).IgnoreError();
     }
   }
-  return view_.HearStore(config, fence, began);
+  return view_.HearStore(config, fence, began, ModelName::Default());
 }
 
 absl::Status ModelNode::FollowTakedowns() {
   if (!gateway_) return absl::OkStatus();
-  const ClusterView::Snapshot heard = view_.Read();
+  const ClusterView::Shared heard = view_.ReadShared();
   if (const TakedownKey offered = heard.takedowns_offered.value_or(TakedownKey());
       offered.version != 0 && TakedownLog(catalog_).CheckHolds(offered).ok())
     status_.SetTakedownsRead(offered);

@@ -36,7 +36,8 @@ LocalNodes WithRole(const LocalNodes& nodes, std::string_view role) {
 bool Joins(const pb::LocalNode* node) { return node->role() == kGatewayRole || node->role() == kReplicaRole; }
 
 absl::StatusOr<Operator> OpenOperator(const pb::LocalCluster& cluster) {
-  return Operator::Open(GrpcAddresses(cluster, kEtcdRole), cluster.store(), SecurityOf(cluster, "operator"));
+  return Operator::Open(GrpcAddresses(cluster, kEtcdRole), cluster.store(), SecurityOf(cluster, "operator"),
+                        ModelName::Default());
 }
 
 absl::Status Exited(const pb::LocalNode& node) {

@@ -94,7 +94,8 @@ class RunningController final : public Controller {
       return HttpResponse{.content_type = "text/html; charset=utf-8", .body = std::string(StatusPage())};
     };
     routes.get["/status.json"] = [this] {
-      return HttpResponse{.content_type = "application/json", .body = StatusJson(BuildStatus(*Shown()))};
+      return HttpResponse{.content_type = "application/json",
+                          .body = StatusJson(BuildStatus(*Shown(), ModelName::Default()))};
     };
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
     if (!options_.items_listen.empty())

@@ -37,7 +37,7 @@ bool ServesARetreat(const pb::Record& record) {
 std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   const std::shared_ptr<const ClusterState> state = state_();
   const pb::Record record = state->record.value_or(pb::Record());
-  const pb::ClusterStatus status = BuildStatus(*state);
+  const pb::ClusterStatus status = BuildStatus(*state, ModelName::Default());
   const std::vector<Group> groups = GroupsOf(state->nodes, record.config(), record.floor());
   prometheus::Registry registry;
 

@@ -102,7 +102,9 @@ class TestCluster : public testing::Test, protected Environment {
 
   pb::Record Record() const { return *ParseRecord(etcd->values.at(keys::kRecord)); }
   std::shared_ptr<MemoryStore> CopyOfStore() const { return std::make_shared<MemoryStore>(*store); }
-  Operator Through(std::shared_ptr<Store> given) { return {etcd, std::move(given), *this}; }
+  Operator Through(std::shared_ptr<Store> given) {
+    return {etcd, std::move(given), *this, ModelName::Default()};
+  }
 
   // Each model is a training run of its own, with files of its own.
   static pb::Manifest Model(uint64_t model) {
@@ -136,7 +138,7 @@ class TestCluster : public testing::Test, protected Environment {
   const std::shared_ptr<TestEtcd> etcd = std::make_shared<TestEtcd>();
   const std::shared_ptr<HookedStore> store = std::make_shared<HookedStore>([this] { return time; });
   const StoreLayout catalog{*store};
-  Operator cluster{etcd, store, *this};
+  Operator cluster{etcd, store, *this, ModelName::Default()};
   std::optional<RolloutDriver> driver;  // none while no controller runs
   std::optional<CanaryGuard> guard;
   std::string bake;

@@ -107,7 +107,7 @@ class Pipeline final : public CandidateSource {
 
   // Sizes the groups for the serving tower and catalog. Thread-safe.
   void FollowTower() {
-    const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
+    const std::shared_ptr<const Resident> serving = node_.Find(node_.FloorOf(ModelName::Default()), 0);
     if (serving == nullptr) return;
     const auto& generation = static_cast<const GatewayGeneration&>(*serving);
     const Tower& tower = *generation.tower;
@@ -211,7 +211,7 @@ class RunningGateway final : public Gateway {
   bool AnnounceStop() override {
     frontend_->AnnounceStop();
     node_->Drain();
-    return node_->Find(node_->floor(), 0) != nullptr;
+    return node_->Find(node_->FloorOf(ModelName::Default()), 0) != nullptr;
   }
 
  private:

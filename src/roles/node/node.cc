@@ -55,7 +55,7 @@ std::function<LoadReport()> NotingService(const NodeContext& node, std::function
           first = std::optional<Instant>()]() mutable {
     LoadReport load = report();
     const Instant now = BootClock::now();
-    if (node.serving.PinFloor().ok()) {
+    if (node.serving.PinFloor(ModelName::Default()).ok()) {
       served = now;
       if (!first) first = now;
     } else {
@@ -192,7 +192,7 @@ uint64_t Node::scan_memory() const { return parts_->context->scan_memory; }
 
 MemoryRoom Node::room() const { return parts_->keeper->room(); }
 
-uint64_t Node::floor() const { return parts_->context->serving.floor(); }
+uint64_t Node::FloorOf(const ModelName& model) const { return parts_->context->serving.FloorOf(model); }
 
 uint64_t Node::FloorBeside(uint64_t generation) const {
   return parts_->context->serving.FloorBeside(generation);
@@ -207,14 +207,14 @@ absl::Status Node::Ready() const {
   if (member.cluster_id().empty()) {
     return absl::UnavailableError(absl::StrCat("this node has not joined a cluster yet. ", status.problem()));
   }
-  if (floor() != 0 && parts_->context->serving.starting())
+  if (FloorOf(ModelName::Default()) != 0 && parts_->context->serving.starting())
     return absl::UnavailableError("this node has not loaded all that serves yet; see genpin status");
   if (parts_->context->gateway()) {
-    ASSIGN_OR_RETURN(const Pin pin, PinFloor());
+    ASSIGN_OR_RETURN(const Pin pin, PinFloor(ModelName::Default()));
     RETURN_IF_ERROR(pin.generation->Health());
     return parts_->context->view.CheckReplicas();
   }
-  const ClusterView::Snapshot heard = parts_->context->view.Read();
+  const ClusterView::Snapshot heard = parts_->context->view.Read(ModelName::Default());
   const auto& shards = LayoutOf(member.assignment(), heard.ShardCount(heard.fence.floor)).shards();
   const uint64_t floor = heard.fence.floor.id;
   if (floor == 0) return absl::UnavailableError("no generation has been published yet; run genpin publish");
@@ -230,7 +230,8 @@ void Node::Drain() {
   NodeContext& context = *parts_->context;
   context.status.SetDraining();
   // One that is gone before the controller has seen this counts as lost to the trial.
-  if (absl::c_linear_search(context.view.Read().trial_gateways, context.status.incarnation()))
+  if (absl::c_linear_search(context.view.Read(ModelName::Default()).trial_gateways,
+                            context.status.incarnation()))
     std::this_thread::sleep_for(kTimeToBeSeen);
 }
 

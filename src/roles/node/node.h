@@ -200,7 +200,7 @@ class Node {
 
   // Gateways. Call after the requests to be pinned have arrived. UNAVAILABLE without a permit, or
   // while the floor is not resident. The response must leave within request_life() of this call.
-  absl::StatusOr<Pin> PinFloor(const ModelName& model = {}) const;
+  absl::StatusOr<Pin> PinFloor(const ModelName& model) const;
   // Never null. A new pointer means a new version.
   std::shared_ptr<const pb::Lineup> lineup() const;
   // Gateways: the same for requests that have arrived. UNAVAILABLE without a permit, as it may then be old.
@@ -234,8 +234,8 @@ class Node {
   // Replicas: the bytes that waiting scans may take. What its shards leave, up to a quarter of its limit.
   uint64_t scan_memory() const;
   MemoryRoom room() const;
-  // The highest floor of `default` that this node has heard of.
-  uint64_t floor() const;
+  // The highest floor of the model that this node has heard of.
+  uint64_t FloorOf(const ModelName& model) const;
   // The same for the model of that generation, or 0 if the node cannot tell whose it is.
   uint64_t FloorBeside(uint64_t generation) const;
   // Empty until the node has joined.

@@ -34,7 +34,7 @@ class DrainTest : public testing::Test, protected SampleCluster {
 
   const std::shared_ptr<MemoryEtcd> etcd = std::make_shared<MemoryEtcd>();
   const std::shared_ptr<MemoryStore> store = std::make_shared<MemoryStore>(absl::UnixEpoch);
-  Operator cluster{etcd, store, RealEnvironment()};
+  Operator cluster{etcd, store, RealEnvironment(), ModelName::Default()};
 };
 
 TEST_F(DrainTest, ForgetsTheOldestNamesOfStoppedMachinesAndNoneThatRuns) {

@@ -63,9 +63,9 @@ bool HasRetreated(const absl::Status& status);
 class Operator {
  public:
   static absl::StatusOr<Operator> Open(const std::vector<std::string>& etcd, const std::string& store,
-                                       const Security& security, ModelName model = {});
+                                       const Security& security, ModelName model);
   Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment,
-           ModelName model = {});
+           ModelName model);
 
   StoreLayout catalog() const { return StoreLayout(*store_, model_); }
   Environment& environment() const { return *environment_; }

@@ -26,8 +26,9 @@ namespace genpin {
 // Always fit to be a part of a key, a file's name or a metric's label.
 class ModelName {
  public:
-  // The model `default`.
   ModelName() = default;
+  // No function presumes it. Code that is about `default` alone says so by this name.
+  static ModelName Default() { return {}; }
   // Takes up to 63 small letters, digits, `-` and `_`, the first of them a letter. Empty means `default`.
   static absl::StatusOr<ModelName> Parse(std::string_view name);
 

@@ -103,12 +103,12 @@ TEST(Record, EveryFieldOfFormat1KeepsItsMeaning) {
 TEST(Status, IdsAreNumbersOrNull) {
   ClusterState state{{.record = NewRecord({})}};
   state.record->mutable_floor()->set_id(7);
-  EXPECT_THAT(StatusJson(BuildStatus(state)),
+  EXPECT_THAT(StatusJson(BuildStatus(state, ModelName::Default())),
               HasSubstr(R"("serving":7,"staged":null,"acknowledged":null,"waiting_for":"a controller)"));
 }
 
 TEST(Status, AWipedEtcdPointsToRecover) {
-  EXPECT_THAT(StatusText(BuildStatus({})), HasSubstr("genpin recover"));
+  EXPECT_THAT(StatusText(BuildStatus({}, ModelName::Default())), HasSubstr("genpin recover"));
 }
 
 }  // namespace

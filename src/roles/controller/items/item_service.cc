@@ -105,7 +105,7 @@ absl::Status ItemService::Listen(const std::string& address, const Security& sec
 
 Operator ItemService::NewOperator(Environment& environment) const {
   const std::shared_ptr<void> no_owner;
-  return {{no_owner, &etcd_}, {no_owner, &catalog_.store()}, environment};
+  return {{no_owner, &etcd_}, {no_owner, &catalog_.store()}, environment, ModelName::Default()};
 }
 
 absl::StatusOr<std::shared_ptr<const ItemService::Kept>> ItemService::ReadKept() {

@@ -143,7 +143,7 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
                                                       Sources& all) {
   std::vector<Need> needs;
   std::set<std::string> confined;
-  const pb::Record& record = records.first();
+  const pb::Record& record = records.OfDefaultModel();
   for (const auto& [name, node] : nodes) {
     if (IsFetchingWell(node) && (confined_.contains(name) || SeveralPeersFailed(node))) confined.insert(name);
   }
@@ -220,7 +220,7 @@ std::vector<const pb::NodeStatus*> FetchPlanner::StillLoading(const Records& rec
 }
 
 void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instant now, Plans& plans) {
-  const pb::Record& record = records.first();
+  const pb::Record& record = records.OfDefaultModel();
   Sources sources;
   std::vector<Need> needs = NeedsOf(records, nodes, sources);
   Usage usage;

@@ -23,7 +23,7 @@ class FetchPlan : public testing::Test, protected SampleCluster {
   // "0b<0a" means that 0b copies from 0a.
   std::string Orders() {
     for (const auto& [name, node] : nodes) plans[name];
-    planner.Update(record, nodes, now, plans);
+    planner.Update(Records(record), nodes, now, plans);
     std::vector<std::string> orders;
     for (const auto& [name, plan] : plans) {
       for (const pb::FetchOrder& order : plan.orders()) {

@@ -51,7 +51,7 @@ struct LayoutTurn {
   const uint32_t shards;
   // False while replicas that seem lost may well not be: after a loss of etcd, and while most fail.
   const bool losses_known;
-  const Records records = record;
+  const Records records{record};
   const uint64_t shard_bytes = ShardBytes();
 };
 

@@ -56,7 +56,7 @@ void AddReadyCopies(const pb::Record& record, const pb::NodeStatus& node, pb::As
 // This lets no copy go that is of use: a node unloads a generation by itself, and its layout goes afterwards.
 // A rollback finds the predecessor's on the disks.
 void DropUnusedLayouts(const Records& records, const pb::NodeStatus& node, pb::Assignment& assignment) {
-  const pb::Record& record = records.first();
+  const pb::Record& record = records.OfDefaultModel();
   std::set<uint32_t> used = {ShardCount(record)};
   for (const pb::Record* one : records) {
     for (const pb::GenerationRef& generation : {one->floor(), one->staged(), one->predecessor()}) {
@@ -205,7 +205,7 @@ void StandIn(const LayoutTurn& turn, const Cut& cut) {
 void Conclude(const Records& records, const pb::NodeStatus& node, const std::string& before,
               pb::NodePlan& plan) {
   pb::Assignment& assignment = *plan.mutable_assignment();
-  const pb::Record& record = records.first();
+  const pb::Record& record = records.OfDefaultModel();
   DropUnusedLayouts(records, node, assignment);
   const uint64_t cramped = CrampedFor(record, node, plan);
   plan.clear_cramped_for();
@@ -221,7 +221,7 @@ void Conclude(const Records& records, const pb::NodeStatus& node, const std::str
 
 pb::PlacementReport Placement::Update(const Records& records, const LiveNodes& nodes, Instant now,
                                       Plans& plans, const std::set<std::string>& doubted) {
-  const pb::Record& record = records.first();
+  const pb::Record& record = records.OfDefaultModel();
   const Reach reach(nodes, record.config());
   std::vector<Machine> machines = roll_call_.Take(record, nodes, reach, now, plans);
   for (Machine& machine : machines)

@@ -32,7 +32,7 @@ struct Placed : SampleCluster {
 
   // The nodes take their shards, and load none.
   void Update() {
-    report = placement.Update(record, nodes, now, plans);
+    report = placement.Update(Records(record), nodes, now, plans);
     Follow();
   }
 
@@ -609,7 +609,7 @@ TEST(Placement, NoCopyGoesInFavourOfADoubtedReplica) {
   cluster.StartAndServe(2);
   cluster.Await(1min);
   cluster.record.add_drained("0");
-  cluster.placement.Update(cluster.record, cluster.nodes, cluster.now, cluster.plans, {"1"});
+  cluster.placement.Update(Records(cluster.record), cluster.nodes, cluster.now, cluster.plans, {"1"});
   cluster.Follow();
   EXPECT_THAT(cluster.ShardsOf("0", 1), ElementsAre(0));
   cluster.Update();
@@ -687,7 +687,8 @@ TEST(Placement, ARecordFromBeforeAnotherShardCountTakesNothingFromTheServingOne)
     cluster.Serve(2);
     for (auto& [name, node] : cluster.nodes) *node.mutable_floor() = cluster.Generation(2);
 
-    Placement().Update(old_record, old_statuses ? old_nodes : cluster.nodes, cluster.now, cluster.plans);
+    Placement().Update(Records(old_record), old_statuses ? old_nodes : cluster.nodes, cluster.now,
+                       cluster.plans);
     cluster.Follow();
     for (const auto& [name, node] : cluster.nodes) EXPECT_THAT(cluster.ShardsOf(name, 2), SizeIs(3));
     cluster.Update();
@@ -719,7 +720,7 @@ TEST(Placement, OldStatusesTakeNoShardThatAReplicaHasGotSince) {
 
   cluster.placement = Placement();
   for (int second = 0; second < 10; ++second) {
-    cluster.placement.Update(old_record, old_nodes, cluster.now += 1s, cluster.plans);
+    cluster.placement.Update(Records(old_record), old_nodes, cluster.now += 1s, cluster.plans);
     cluster.Follow();
     ASSERT_EQ(cluster.FewestReady(), 2);
   }

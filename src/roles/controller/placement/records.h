@@ -17,14 +17,15 @@ inline uint64_t RoomForShards(uint64_t limit, uint64_t reserved) {
 // The records of all models, which share the replicas. They must outlive this.
 class Records {
  public:
-  // NOLINTNEXTLINE(google-explicit-constructor): a cluster with one model
-  Records(const pb::Record& only) : all_{&only} {}
+  // A cluster that has no model but `default`.
+  explicit Records(const pb::Record& only) : all_{&only} {}
   explicit Records(const ClusterState& state) {
     for (const ModelName& model : state.Models()) all_.push_back(&*state.Of(model).record);
   }
 
-  // That of `default`, which also speaks for the cluster.
-  const pb::Record& first() const { return *all_.front(); }
+  const pb::ClusterConfig& config() const { return all_.front()->config(); }
+  const auto& drained() const { return all_.front()->drained(); }
+  const pb::Record& OfDefaultModel() const { return *all_.front(); }
   auto begin() const { return all_.begin(); }
   auto end() const { return all_.end(); }
 
@@ -44,7 +45,7 @@ class Records {
   const pb::Record& Of(uint64_t id) const {
     const auto found =
         std::ranges::find_if(all_, [&](const pb::Record* one) { return FindInHistory(*one, id) != nullptr; });
-    return found == all_.end() ? first() : **found;
+    return found == all_.end() ? OfDefaultModel() : **found;
   }
 
   // What it takes to hold each model's largest generation, and to roll out any one of them again.

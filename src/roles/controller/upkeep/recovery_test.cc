@@ -21,7 +21,7 @@ class Recovering : public TestCluster {
  protected:
   std::map<uint64_t, std::string> States() {
     std::map<uint64_t, std::string> states;
-    const pb::ClusterStatus status = BuildStatus({{.record = Record()}});
+    const pb::ClusterStatus status = BuildStatus({{.record = Record()}}, ModelName::Default());
     for (const auto& generation : status.history()) states[generation.id()] = generation.state();
     return states;
   }

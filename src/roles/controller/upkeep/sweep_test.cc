@@ -352,7 +352,8 @@ TEST_F(Sweep, ADeletionThatOutlastsItsNoticeSparesAFileThatWasPublishedAgain) {
       for (SweepMemory anothers; another_leads && !slow->List(kSweeps)->empty(); time += absl::Minutes(10))
         ASSERT_EQ(SweepStore(layout, *this, anothers), absl::OkStatus());
       const absl::StatusOr<Reservation> reservation = Reservation::Make(layout, Model(1), *this);
-      const pb::Claim claim = *Operator(etcd, slow, *this).Stage(*PutSample(layout, Model(1)));
+      const pb::Claim claim =
+          *Operator(etcd, slow, *this, ModelName::Default()).Stage(*PutSample(layout, Model(1)));
       ASSERT_TRUE(layout.WriteMarker({KeyOf(claim.generation()), 0}).ok());
     };
     ASSERT_TRUE(SweepStore(layout, *this, memory).ok());
@@ -388,7 +389,8 @@ TEST_F(Sweep, SoDoesADeletionWhoseFirstTryArrivesAfterItsSecond) {
   ASSERT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
   ASSERT_THAT(*retrying->List(StoreLayout::kFiles), testing::IsEmpty());
 
-  const pb::Claim claim = *Operator(etcd, retrying, *this).Stage(*PutSample(layout, Model(1)));
+  const pb::Claim claim =
+      *Operator(etcd, retrying, *this, ModelName::Default()).Stage(*PutSample(layout, Model(1)));
   ASSERT_TRUE(layout.WriteMarker({KeyOf(claim.generation()), 0}).ok());
   ASSERT_THAT(retrying->under_way, testing::Not(testing::IsEmpty()));
   for (const std::string& key : retrying->under_way) ASSERT_TRUE(retrying->Delete(key).ok());

@@ -143,7 +143,7 @@ class TakedownTest : public testing::Test, public Environment {
   std::optional<TakedownWriter> writer;
   std::optional<RolloutDriver> driver;
   absl::Status written;
-  Operator cluster{etcd, store, *this};
+  Operator cluster{etcd, store, *this, ModelName::Default()};
 };
 
 TEST_F(TakedownTest, AKilledChangeIsShownAndComesBeforeTheNext) {

@@ -158,7 +158,7 @@ absl::StatusOr<Pin> LiveTrial::Pinned() const {
 
 void LiveTrial::Run(const std::stop_token& stop) {
   for (std::map<ModelName, uint64_t> tried; Pause(stop, kWindow);) {
-    if (!node_.PinFloor().ok()) lapsed_at_ = BootClock::now();
+    if (!node_.PinFloor(ModelName::Default()).ok()) lapsed_at_ = BootClock::now();
     std::vector<ModelName> models = OtherModels(*node_.lineup());
     models.emplace(models.begin());
     for (const ModelName& model : models) {

@@ -207,7 +207,7 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
 
 pb::CopyFileRequest Fetch::RequestFor(const std::string& digest) const {
   pb::CopyFileRequest request;
-  request.set_cluster_id(sources_.node.view.Read().cluster_id);
+  request.set_cluster_id(sources_.node.view.ReadShared().cluster_id);
   request.set_sha256(digest);
   return request;
 }

@@ -45,7 +45,7 @@ class FetchTest : public ScratchTest {
     pb::ClusterConfig config;
     config.set_cluster_id("ours");
     config.set_shards(1);
-    EXPECT_TRUE(node_->view.HearStore(config, {key_}, BootClock::now()).ok());
+    EXPECT_TRUE(node_->view.HearStore(config, {key_}, BootClock::now(), ModelName::Default()).ok());
     pb::GenerationStatus status;
     *status.mutable_generation() = RefOf(key_);
     status.set_shard(0);
@@ -111,7 +111,7 @@ TEST_F(FetchTest, AllOfAGatewaysFilesComeInOneStep) {
   pb::ClusterConfig config;
   config.set_cluster_id("ours");
   config.set_shards(1);
-  ASSERT_TRUE(node_->view.HearStore(config, {key_}, BootClock::now()).ok());
+  ASSERT_TRUE(node_->view.HearStore(config, {key_}, BootClock::now(), ModelName::Default()).ok());
   pb::GenerationStatus status;
   *status.mutable_generation() = RefOf(key_);
   node_->status.SetGeneration(status);

@@ -138,7 +138,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   means_.memory = {};
   DropLost();
   FollowMemoryLimit();
-  const ClusterView::Snapshot heard = node_.view.Read();
+  const ClusterView::Shared heard = node_.view.ReadShared();
   if (heard.cluster_id.empty()) return kIdle;
   node_.status.SetProblem(OwnStatus::Concern::kDisk,
                           directory_.Remember(heard.cluster_id, *heard.assignment));

@@ -86,7 +86,10 @@ class KeeperTest : public ScratchTest {
     return loaded;
   }
 
-  void Tell() { ASSERT_EQ(node_->view.HearRecord(record_, BootClock::now(), false), absl::OkStatus()); }
+  void Tell() {
+    ASSERT_EQ(node_->view.HearRecord(record_, BootClock::now(), false, ModelName::Default()),
+              absl::OkStatus());
+  }
   bool Has(uint64_t id, uint32_t shard = 0) const {
     const auto found = node_->serving.Find(id, shard);
     return found != nullptr && found->Health().ok();
@@ -135,7 +138,8 @@ TEST_F(KeeperTest, NoStagedGenerationLoadsWhileACanaryIsOnItsWay) {
   record_.mutable_lineup()->set_version(1);
   record_.mutable_lineup()->add_models("wide");
   // As of an hour from now, so that it keeps waiting for an order.
-  ASSERT_EQ(node_->view.HearRecord(record_, BootClock::now() + 1h, false), absl::OkStatus());
+  ASSERT_EQ(node_->view.HearRecord(record_, BootClock::now() + 1h, false, ModelName::Default()),
+            absl::OkStatus());
   pb::Record wide;
   *wide.mutable_config() = record_.config();
   *wide.mutable_staged() = Make(2, {});
@@ -384,7 +388,8 @@ TEST_F(KeeperTest, AGatewayWithRoomForOneGenerationNeedsNoAcknowledgement) {
   const pb::GenerationRef next = Make(2, {.peak = 6});
   Tell();
   ASSERT_TRUE(Eventually([&] { return Has(1); }));
-  ASSERT_EQ(node_->view.HearStore(record_.config(), {KeyOf(next)}, BootClock::now()), absl::OkStatus());
+  ASSERT_EQ(node_->view.HearStore(record_.config(), {KeyOf(next)}, BootClock::now(), ModelName::Default()),
+            absl::OkStatus());
   EXPECT_TRUE(Eventually([&] { return Has(2); }));
 }
 
@@ -403,7 +408,7 @@ TEST_F(KeeperTest, ALostTowerThatServedIsTriedEveryFewSecondsHoweverOftenItsLoad
   const auto wait_after_kills = [&](const pb::GenerationRef& generation, bool has_loaded = true) {
     flag_ = !has_loaded;
     loads_.at(generation.id()) = 0;
-    LocalCopy copy(means, KeyOf(generation), std::nullopt);
+    LocalCopy copy(means, KeyOf(generation), std::nullopt, ModelName::Default());
     const auto load = [&](int times) {
       EXPECT_TRUE(Eventually([&] { return copy.Advance({}), loads_.at(generation.id()) >= times; }));
     };

@@ -33,8 +33,7 @@ class LocalCopy {
   enum class Next : uint8_t { kReadStore, kVerify, kLoad, kCopy, kNothing };
 
   // `shard` is none on a gateway. `means` must outlive the copy.
-  LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard,
-            const ModelName& model = {});
+  LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard, const ModelName& model);
   LocalCopy(const LocalCopy&) = delete;
   LocalCopy& operator=(const LocalCopy&) = delete;
   ~LocalCopy();

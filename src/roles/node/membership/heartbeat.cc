@@ -95,7 +95,7 @@ void Heartbeat::Measure() {
   node_.status.SetLoad(load, memory);
   if (node_.tls) node_.status.SetProblem(OwnStatus::Concern::kCertificate, CheckExpiry(*node_.watched_tls));
   node_.metrics.memory.Set(static_cast<double>(memory));
-  node_.metrics.floor.Set(static_cast<double>(node_.serving.floor()));
+  node_.metrics.floor.Set(static_cast<double>(node_.serving.FloorOf(ModelName::Default())));
   node_.metrics.resident.Set(static_cast<double>(node_.serving.resident_count()));
   if (!node_.gateway()) return;
   node_.metrics.permit_held->Set(node_.serving.permit_held() ? 1 : 0);
@@ -228,12 +228,12 @@ absl::Status Heartbeat::Hear(const Etcd::Result& result, Instant began, bool wro
     }
     has_planner_ = result.values.contains(keys::kLeader);
   }
-  may_write_ = !node_.view.Read().cluster_id.empty();
+  may_write_ = !node_.view.ReadShared().cluster_id.empty();
   return absl::OkStatus();
 }
 
 absl::StatusOr<bool> Heartbeat::MayJoin(std::string_view value, const std::optional<std::string>& store_url) {
-  if (!node_.view.Read().cluster_id.empty()) return true;
+  if (!node_.view.ReadShared().cluster_id.empty()) return true;
   ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(value));
   const Instant now = BootClock::now();
   absl::StatusOr<bool> may = node_.join_check.MayJoin(record, store_url, now);
@@ -244,16 +244,16 @@ absl::StatusOr<bool> Heartbeat::MayJoin(std::string_view value, const std::optio
 
 absl::Status Heartbeat::HearRecord(std::string_view value, Instant began, bool wrote) {
   ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(value));
-  RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote));
+  RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote, ModelName::Default()));
   const uint32_t shards = ShardCount(record);
-  const int own = LayoutOf(*node_.view.Read().assignment, shards).shards_size();
+  const int own = LayoutOf(*node_.view.ReadShared().assignment, shards).shards_size();
   replicas_ = int64_t{shards} * record.config().replicas() / std::max(1, own);
   return absl::OkStatus();
 }
 
 Duration Heartbeat::Interval() const {
   Duration interval = kLeaseInterval;
-  if (const Duration renew = node_.view.Read().renew_interval; renew > 0s)
+  if (const Duration renew = node_.view.ReadShared().renew_interval; renew > 0s)
     interval = std::min(interval, renew);
   const auto fetching = [](const auto& held) { return StateOnDisk(held) == pb::GenerationStatus::FETCHING; };
   if (absl::c_any_of(node_.status.Read().generations(), fetching))
@@ -274,7 +274,7 @@ void Heartbeat::FollowPlan() {
   const pb::NodeStatus status = node_.status.Read();
   pb::NodePlan plan = plan_->incarnation() == status.member().incarnation() ? *plan_ : pb::NodePlan();
   // The leader thinks again when it sees our status, unless we lose the copies in question before.
-  if (plan.has_assignment() && !MayFollow(status, plan, node_.view.Read().usual_shards)) {
+  if (plan.has_assignment() && !MayFollow(status, plan, node_.view.ReadShared().usual_shards)) {
     plan.clear_assignment();
   } else {
     plan_.reset();

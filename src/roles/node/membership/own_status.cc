@@ -69,7 +69,7 @@ void OwnStatus::Describe(const ModelName& model, const ClusterView::Snapshot& he
 }
 
 pb::NodeStatus OwnStatus::Read() const {
-  const ClusterView::Snapshot heard = view_.Read();
+  const ClusterView::Snapshot heard = view_.Read(ModelName::Default());
   std::map<ModelName, ClusterView::Snapshot> others;
   for (const ModelName& model : view_.Models()) {
     if (!model.is_default()) others[model] = view_.Read(model);

@@ -198,6 +198,11 @@ void ClusterView::JudgeTakedowns(bool stray) {
   if (std::exchange(takedowns_stray_, stray) != stray) Publish();
 }
 
+ClusterView::Shared ClusterView::ReadShared() const {
+  const absl::MutexLock lock(mutex_);
+  return SharedPart();
+}
+
 ClusterView::Snapshot ClusterView::Read(const ModelName& model) const {
   const absl::MutexLock lock(mutex_);
   return lines_.contains(model) ? SnapshotOf(lines_.at(model)) : SnapshotOf({});
@@ -233,6 +238,12 @@ ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
       .staged_is_cramped = absl::c_linear_search(plan_.cramped_for(), line.ids.staged),
       .forgotten = line.forgotten,
       .trial_gateways = line.trial_gateways};
+  static_cast<Shared&>(snapshot) = SharedPart();
+  return snapshot;
+}
+
+ClusterView::Shared ClusterView::SharedPart() const {
+  Shared snapshot;
   snapshot.upgraded = upgraded_;
   if (!own_stamps_.empty()) snapshot.store_stamp = own_stamps_.back();
   snapshot.on_copy = OnCopy();
@@ -256,7 +267,8 @@ ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
 
 absl::Status ClusterView::CheckReplicas() const {
   const absl::MutexLock lock(directory_mutex_);
-  if (const std::optional<uint32_t> shard = directory_.OnlyInOtherReleases(serving_.floor())) {
+  if (const std::optional<uint32_t> shard =
+          directory_.OnlyInOtherReleases(serving_.FloorOf(ModelName::Default()))) {
     return absl::UnavailableError(
         absl::StrCat("only replicas of another release hold shard ", *shard, "; see genpin status"));
   }

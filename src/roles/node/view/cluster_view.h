@@ -24,21 +24,12 @@ namespace genpin {
 // Thread-safe. Each change reaches `serving` before the call returns, and wakes the threads it concerns.
 class ClusterView {
  public:
-  struct Snapshot {
+  // What is the same for all models.
+  struct Shared {
     std::string cluster_id;   // empty until the node has joined
-    bool heard = false;       // the model's floor, from anywhere
     bool upgraded = false;    // releases before 0.6 are locked out
     std::string store_stamp;  // of this node's store; empty until it is read
     bool on_copy = false;     // the leader's store has another
-    RolloutIds ids;
-    Fence fence;
-    GenerationKey staged;
-    uint64_t epoch = 0;
-    bool staged_is_rollback = false;
-    bool staged_is_unhurried = false;
-    bool staged_is_cramped = false;        // it is not held for the shards that are leaving
-    uint64_t forgotten = 0;                // as in the record
-    std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
     TakedownKey takedowns_wanted;
     TakedownKey takedowns_bound;  // by the record, which may be behind the store
@@ -48,6 +39,19 @@ class ClusterView {
     uint32_t usual_shards = 0;
     std::shared_ptr<const pb::Assignment> assignment;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
+  };
+  // That, and what has been heard of one model.
+  struct Snapshot : Shared {
+    bool heard = false;  // the model's floor, from anywhere
+    RolloutIds ids;
+    Fence fence;
+    GenerationKey staged;
+    uint64_t epoch = 0;
+    bool staged_is_rollback = false;
+    bool staged_is_unhurried = false;
+    bool staged_is_cramped = false;        // it is not held for the shards that are leaving
+    uint64_t forgotten = 0;                // as in the record
+    std::vector<uint64_t> trial_gateways;  // incarnations
 
     // The floor's or the staged generation's key, or else one with id 0.
     GenerationKey Wanted(uint64_t id) const;
@@ -69,13 +73,13 @@ class ClusterView {
 
   Instant Now() const { return serving_.Now(); }
   // Whether it has never joined a cluster.
-  bool IsNew() const { return identity_.cluster_id().empty() && Read().cluster_id.empty(); }
+  bool IsNew() const { return identity_.cluster_id().empty() && ReadShared().cluster_id.empty(); }
 
   // A reading that was asked for at or after `began`. Both refuse another cluster's, and learn nothing
   // from it. Only an etcd transaction that `wrote` can renew the permit.
-  absl::Status HearRecord(const pb::Record& record, Instant began, bool wrote, const ModelName& model = {});
+  absl::Status HearRecord(const pb::Record& record, Instant began, bool wrote, const ModelName& model);
   absl::Status HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began,
-                         const ModelName& model = {});
+                         const ModelName& model);
   // The store's. Readings for a model that is in no lineup are passed over.
   absl::Status HearLineup(const pb::ClusterConfig& config, const pb::Lineup& lineup);
 
@@ -93,8 +97,9 @@ class ClusterView {
   // Whether the applied list is ahead of the record's, and on another branch. It then earns no pin.
   void JudgeTakedowns(bool stray);
 
+  Shared ReadShared() const;
   // A model that has been deleted wants no generation.
-  Snapshot Read(const ModelName& model = {}) const;
+  Snapshot Read(const ModelName& model) const;
   // For the model that wants this generation, or else for `default`.
   Snapshot ReadFor(uint64_t id) const;
   // `default` first.
@@ -130,6 +135,7 @@ class ClusterView {
   Line& first() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return lines_.begin()->second; }
   const Line& first() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return lines_.begin()->second; }
   const Line& LineFor(uint64_t id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Shared SharedPart() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Snapshot SnapshotOf(const Line& line) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void LearnLineup(const pb::Lineup& lineup) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status Join(const pb::ClusterConfig& config, std::string_view source)

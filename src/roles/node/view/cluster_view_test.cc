@@ -34,14 +34,14 @@ class ClusterViewTest : public testing::Test {
     pb::Record record = NewRecord(config_);
     *record.mutable_floor() = RefOf(Key(floor));
     record.set_takedowns(takedowns);
-    return view_.HearRecord(record, began, /*wrote=*/true);
+    return view_.HearRecord(record, began, /*wrote=*/true, ModelName::Default());
   }
   absl::Status FromStore(uint64_t floor, Instant began = BootClock::now(), uint64_t takedowns = 0) {
-    return view_.HearStore(config_, {Key(floor), takedowns}, began);
+    return view_.HearStore(config_, {Key(floor), takedowns}, began, ModelName::Default());
   }
   // 0 for a refusal.
   uint64_t Pinned() {
-    const absl::StatusOr<Pin> pin = serving_.PinFloor();
+    const absl::StatusOr<Pin> pin = serving_.PinFloor(ModelName::Default());
     return pin.ok() ? pin->generation->key.id : 0;
   }
 
@@ -64,7 +64,7 @@ TEST_F(ClusterViewTest, EtcdAloneBeginsANewModelsPermitOnlyWithoutAGap) {
   const auto pins_new_model = [&](const std::string& name) {
     EXPECT_TRUE(AddModel(*record.mutable_lineup(), name).ok());
     record.mutable_lineup()->set_version(record.lineup().version() + 1);
-    EXPECT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/true).ok());
+    EXPECT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/true, ModelName::Default()).ok());
     EXPECT_TRUE(FromStore(5).ok());
     pb::Record own = NewRecord(config_);
     *own.mutable_floor() = RefOf(Key(6));
@@ -98,8 +98,9 @@ TEST_F(ClusterViewTest, NeverFallsBackToAnOlderResidentGeneration) {
 
 TEST_F(ClusterViewTest, TheStoreAloneOpensAndClosesACanarysShare) {
   const auto percent_after = [&](CanaryShare share) {
-    EXPECT_TRUE(view_.HearStore(config_, {Key(5), 0, Key(6), share}, BootClock::now()).ok());
-    return serving_.PinFloor()->canary_percent;
+    EXPECT_TRUE(
+        view_.HearStore(config_, {Key(5), 0, Key(6), share}, BootClock::now(), ModelName::Default()).ok());
+    return serving_.PinFloor(ModelName::Default())->canary_percent;
   };
   EXPECT_EQ(percent_after({}), 0);
   EXPECT_EQ(percent_after({pb::Canary::OPEN, 2.5}), 2.5);
@@ -109,11 +110,14 @@ TEST_F(ClusterViewTest, TheStoreAloneOpensAndClosesACanarysShare) {
 }
 
 TEST_F(ClusterViewTest, PinsNothingWhileAnOpenCanaryIsStillToBeLoaded) {
-  ASSERT_TRUE(view_.HearStore(config_, {Key(5), 0, Key(7)}, BootClock::now()).ok());
+  ASSERT_TRUE(view_.HearStore(config_, {Key(5), 0, Key(7)}, BootClock::now(), ModelName::Default()).ok());
   EXPECT_EQ(Pinned(), 0);
   serving_.EndStart();
   EXPECT_EQ(Pinned(), 5);
-  ASSERT_TRUE(view_.HearStore(config_, {Key(5), 0, Key(7), {pb::Canary::OPEN, 5}}, BootClock::now()).ok());
+  ASSERT_TRUE(view_
+                  .HearStore(config_, {Key(5), 0, Key(7), {pb::Canary::OPEN, 5}}, BootClock::now(),
+                             ModelName::Default())
+                  .ok());
   serving_.StopAwaitingCanary({}, 6);
   EXPECT_EQ(Pinned(), 0);
   serving_.StopAwaitingCanary({}, 7);
@@ -125,9 +129,10 @@ TEST_F(ClusterViewTest, OnlyAGatewayThatEtcdDoesNotAnswerFetchesWithoutWaitingFo
     Instant now = BootClock::now();
     Serving serving([&] { return now; });
     ClusterView view(gateway, Ours(), serving, wakeups_);
-    EXPECT_TRUE(view.HearStore(config_, {Key(5), 0, Key(7)}, now).ok());
+    EXPECT_TRUE(view.HearStore(config_, {Key(5), 0, Key(7)}, now, ModelName::Default()).ok());
     now += 3s;
-    EXPECT_TRUE(!etcd_answers || view.HearRecord(NewRecord(config_), now, /*wrote=*/true).ok());
+    EXPECT_TRUE(!etcd_answers ||
+                view.HearRecord(NewRecord(config_), now, /*wrote=*/true, ModelName::Default()).ok());
     return view.OrderFor(7, std::nullopt, {}).has_value();
   };
   EXPECT_TRUE(fetches(/*gateway=*/true, /*etcd_answers=*/false));
@@ -147,8 +152,8 @@ TEST_F(ClusterViewTest, APinCarriesTheTakedownsThatItsPermitRead) {
   view_.ApplyTakedowns({2, std::make_shared<const IdSet>(std::vector<int64_t>{42})});
   ASSERT_TRUE(FromStore(5, BootClock::now(), 2).ok());
   ASSERT_EQ(Pinned(), 5);
-  EXPECT_TRUE(serving_.PinFloor()->taken_down->contains(42));
-  EXPECT_EQ(serving_.PinFloor()->takedown_version, 2);
+  EXPECT_TRUE(serving_.PinFloor(ModelName::Default())->taken_down->contains(42));
+  EXPECT_EQ(serving_.PinFloor(ModelName::Default())->takedown_version, 2);
 }
 
 // Shards that hid a restored item beside shards that returned it would give an answer of neither list.
@@ -156,7 +161,7 @@ TEST_F(ClusterViewTest, NoReplicaMayHideWhatTheGatewayHasRestored) {
   view_.ApplyTakedowns({1});
   ASSERT_TRUE(FromStore(5, BootClock::now(), 1).ok());
   view_.ApplyTakedowns({.version = 2, .subsets = 0});
-  EXPECT_EQ(serving_.PinFloor()->takedown_subsets, 0);
+  EXPECT_EQ(serving_.PinFloor(ModelName::Default())->takedown_subsets, 0);
 }
 
 TEST_F(ClusterViewTest, AStoreThatIsBehindEtcdEarnsNoPermit) {
@@ -172,12 +177,12 @@ TEST_F(ClusterViewTest, APermitDoesNotCoverAListThatTheRecordShowsToBeOldOrAnoth
   ASSERT_EQ(Pinned(), 5);
   pb::Record record = NewRecord(config_);
   *record.mutable_takedowns_bound() = TakedownRefOf({1, "ours"});
-  ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/false).ok());
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/false, ModelName::Default()).ok());
   EXPECT_EQ(Pinned(), 0);
   view_.ApplyTakedowns({.version = 1, .digest = "ours"});
   EXPECT_EQ(Pinned(), 5);
   record.set_acknowledged_takedowns(2);
-  ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/false).ok());
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/false, ModelName::Default()).ok());
   EXPECT_EQ(Pinned(), 0);
 }
 
@@ -196,8 +201,8 @@ TEST_F(ClusterViewTest, AReplicaStartsFromTheFirstReleasesShardAndNeverGoesBackT
   identity.set_shard(2);
   config_.set_shards(4);
   ClusterView view(/*gateway=*/false, identity, serving_, wakeups_);
-  ASSERT_TRUE(view.HearStore(config_, {Key(5)}, BootClock::now()).ok());
-  EXPECT_THAT(view.Read().ShardsOf(Key(5)), testing::ElementsAre(2));
+  ASSERT_TRUE(view.HearStore(config_, {Key(5)}, BootClock::now(), ModelName::Default()).ok());
+  EXPECT_THAT(view.Read(ModelName::Default()).ShardsOf(Key(5)), testing::ElementsAre(2));
   for (const uint32_t version : {3, 1}) {
     pb::NodePlan plan;
     plan.mutable_assignment()->set_version(version);
@@ -206,14 +211,14 @@ TEST_F(ClusterViewTest, AReplicaStartsFromTheFirstReleasesShardAndNeverGoesBackT
     view.HearPlan(plan);
   }
   view.HearPlan({});
-  EXPECT_THAT(view.Read().ShardsOf(Key(5)), testing::ElementsAre(3));
+  EXPECT_THAT(view.Read(ModelName::Default()).ShardsOf(Key(5)), testing::ElementsAre(3));
 }
 
 TEST_F(ClusterViewTest, LearnsNothingFromAnotherCluster) {
   config_.set_cluster_id("theirs");
   EXPECT_THAT(FromEtcd(5).message(), HasSubstr("theirs"));
   EXPECT_THAT(FromStore(5).message(), HasSubstr("theirs"));
-  EXPECT_EQ(serving_.floor(), 0);
+  EXPECT_EQ(serving_.FloorOf(ModelName::Default()), 0);
   EXPECT_EQ(Pinned(), 0);
 }
 
@@ -221,7 +226,8 @@ TEST_F(ClusterViewTest, ACopyOfTheLeadersStoreGivesNoPermitWithoutEtcd) {
   pb::Record record = NewRecord(config_);
   record.set_store_stamp("the leader's");
   view_.HearStamp("a copy's");
-  ASSERT_TRUE(view_.HearRecord(record, BootClock::now() - 2h, /*wrote=*/true).ok() && FromStore(5).ok());
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now() - 2h, /*wrote=*/true, ModelName::Default()).ok() &&
+              FromStore(5).ok());
   EXPECT_EQ(Pinned(), 0);
   for (const char* stamp : {"the leader's", "after a change of mode"}) view_.HearStamp(stamp);
   ASSERT_TRUE(FromStore(5).ok());

@@ -22,7 +22,7 @@ void Serving::Set(Terms terms) {
   const std::scoped_lock lock(mutex_);
   std::swap(terms_, terms);  // the old ones are freed after the lock is released
   several_ = terms_.lineup->version() != 0;
-  floor_ = terms_.floor.id;
+  default_floor_ = terms_.floor.id;
 }
 
 void Serving::SetReplicas(ReplicaList replicas) {
@@ -60,8 +60,15 @@ bool Serving::Serves(uint64_t id) const {
   return serves(terms_) || std::ranges::any_of(std::views::values(terms_.others), serves);
 }
 
+uint64_t Serving::FloorOf(const ModelName& model) const {
+  if (model.is_default()) return default_floor_;
+  const std::scoped_lock lock(mutex_);
+  const auto found = terms_.others.find(model);
+  return found == terms_.others.end() ? 0 : found->second.floor.id;
+}
+
 uint64_t Serving::FloorBeside(uint64_t generation) const {
-  if (!several_) return floor();
+  if (!several_) return default_floor_;
   const std::scoped_lock lock(mutex_);
   const auto has_it = [&](const ModelTerms& model) {
     return std::ranges::count(model.recent, generation) > 0;

@@ -58,12 +58,13 @@ class Serving {
   void EndStart() { starting_ = false; }
   bool starting() const { return starting_; }
 
-  absl::StatusOr<Pin> PinFloor(const ModelName& model = {}) const;
+  absl::StatusOr<Pin> PinFloor(const ModelName& model) const;
   // As in Node.
   absl::StatusOr<std::shared_ptr<const pb::Lineup>> PinLineup() const;
   // Whether it is some model's floor or canary.
   bool Serves(uint64_t id) const;
   // As in Node.
+  uint64_t FloorOf(const ModelName& model) const;
   uint64_t FloorBeside(uint64_t generation) const;
   std::shared_ptr<const Resident> Find(uint64_t id, uint32_t shard) const;
   size_t resident_count() const;  // of generations
@@ -74,7 +75,6 @@ class Serving {
     const std::scoped_lock lock(mutex_);
     return terms_.*field;
   }
-  uint64_t floor() const { return floor_.load(); }
 
  private:
   std::shared_ptr<const Resident> FindLocked(uint64_t id, uint32_t shard) const;
@@ -87,7 +87,7 @@ class Serving {
   std::shared_ptr<const ReplicaList> replicas_ = std::make_shared<const ReplicaList>();
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::shared_ptr<const Resident>> resident_;
   std::map<ModelName, uint64_t> unawaited_canaries_;
-  std::atomic<uint64_t> floor_ = 0;
+  std::atomic<uint64_t> default_floor_ = 0;
   std::atomic<bool> several_ = false;  // models, now or earlier
   std::atomic<bool> starting_ = true;
 };

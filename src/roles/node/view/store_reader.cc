@@ -63,7 +63,7 @@ absl::Status StoreReader::CheckMayJoin() {
 }
 
 absl::StatusOr<bool> StoreReader::CameWithACopy(const pb::Roster& roster) {
-  const auto own = [&] { return node_.view.Read().store_stamp; };
+  const auto own = [&] { return node_.view.ReadShared().store_stamp; };
   if (roster.store_stamp().empty() || roster.store_stamp() == own()) return false;
   RETURN_IF_ERROR(ReadOwnStamp(catalog_, node_.view));
   return !own().empty() && roster.store_stamp() != own();
@@ -84,11 +84,12 @@ absl::Status StoreReader::ReadFence() {
   // Read each time, since markers do not say whose they are.
   const absl::StatusOr<pb::ClusterConfig> config = catalog_.ReadConfig();
   node_.join_check.HearStore(config, began);
-  if (const std::string joined = node_.view.Read().cluster_id;
+  if (const std::string joined = node_.view.ReadShared().cluster_id;
       !joined.empty() && absl::IsNotFound(config.status()))
     return StoreWithoutCluster(joined);
   RETURN_IF_ERROR(Annotate(config.status(), "cannot read the cluster's settings from the store"));
-  const absl::StatusOr<Fence> fence = catalog_.ReadFence(config->cluster_id(), node_.view.Read().fence);
+  const absl::StatusOr<Fence> fence =
+      catalog_.ReadFence(config->cluster_id(), node_.view.Read(ModelName::Default()).fence);
   RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));
   const absl::StatusOr<pb::Lineup> lineup = lineup_reading.get();
   // One that is damaged must not stop `default`.
@@ -96,7 +97,7 @@ absl::Status StoreReader::ReadFence() {
     RETURN_IF_ERROR(Annotate(lineup.status(), "cannot read the models and routes from the store"));
     RETURN_IF_ERROR(node_.view.HearLineup(*config, *lineup));
   }
-  if (node_.view.Read().store_stamp.empty())
+  if (node_.view.ReadShared().store_stamp.empty())
     RETURN_IF_ERROR(Annotate(ReadOwnStamp(catalog_, node_.view), "cannot list the store"));
   // A gateway that has been away must not answer before it knows who has come meanwhile.
   if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
@@ -105,7 +106,7 @@ absl::Status StoreReader::ReadFence() {
   // Nor before it knows the other models. But one that is answering renews its permit first.
   if (!node_.serving.permit_held()) others.Update(AwaitOtherFences(kPatienceWithOthers));
   // If this names a newer takedown list, it earns its permit once that is applied.
-  RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began));
+  RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began, ModelName::Default()));
   others.Update(AwaitOtherFences(kLeastInterval));
   others.Update(lineup.status());
   RETURN_IF_ERROR(Annotate(others, "cannot read the models from the store"));

@@ -34,7 +34,9 @@ TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
   relay_.emplace(node, [this](Takedowns list) { SetAhead(std::move(list)); });
 }
 
-TakedownLog TakedownFollower::Log() const { return TakedownLog(catalog_, node_.view.Read().cluster_id); }
+TakedownLog TakedownFollower::Log() const {
+  return TakedownLog(catalog_, node_.view.ReadShared().cluster_id);
+}
 
 Takedowns TakedownFollower::Ahead() {
   const absl::MutexLock lock(mutex_);
@@ -50,7 +52,7 @@ void TakedownFollower::SetAhead(Takedowns list) {
 void TakedownFollower::Follow(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
   for (Takedowns known; !stop.stop_requested();) {
-    const ClusterView::Snapshot heard = node_.view.Read();
+    const ClusterView::Shared heard = node_.view.ReadShared();
     const TakedownKey& wanted = heard.takedowns_wanted;
     if (!known.vouched && known.key() == heard.takedowns_bound) {
       known.vouched = true;
@@ -77,7 +79,7 @@ void TakedownFollower::Follow(const std::stop_token& stop) {
 
 // A list that is ahead of the record's may come from a copy of the store that has gone its own way. Returns
 // whether that is settled.
-bool TakedownFollower::JudgeBranch(const Takedowns& known, const ClusterView::Snapshot& heard) {
+bool TakedownFollower::JudgeBranch(const Takedowns& known, const ClusterView::Shared& heard) {
   const TakedownKey& bound = heard.takedowns_bound;
   // A copy's own versions may allow what the cluster has taken down, whatever they are built on.
   const bool own_way = heard.on_copy && bound.version > 0 && known.version > bound.version;
@@ -107,7 +109,7 @@ void TakedownFollower::Scout(const std::stop_token& stop) {
   for (Instant due; !stop.stop_requested();) {
     // A gateway may start before its cluster is founded. Until it joins, the store reader reports on the
     // store.
-    const bool joined = !node_.view.Read().cluster_id.empty();
+    const bool joined = !node_.view.ReadShared().cluster_id.empty();
     absl::Status outcome = joined ? ReadAhead() : absl::OkStatus();
     if (joined && outcome.ok() && BootClock::now() >= due) {
       store = CheckStore();
@@ -123,7 +125,7 @@ void TakedownFollower::Scout(const std::stop_token& stop) {
 }
 
 absl::Status TakedownFollower::ReadAhead() {
-  const ClusterView::Snapshot heard = node_.view.Read();
+  const ClusterView::Shared heard = node_.view.ReadShared();
   const Takedowns applied = node_.serving.Get(&Serving::Terms::takedowns);
   const TakedownKey held = Ahead().key();
   // It is about to be applied, and the next is then built on it.
@@ -145,11 +147,11 @@ absl::Status TakedownFollower::ReadAhead() {
 absl::Status TakedownFollower::CheckStore() const {
   RETURN_IF_ERROR(catalog_.ReadConfig().status());
   RETURN_IF_ERROR(ReadOwnStamp(catalog_, node_.view));
-  if (node_.view.Read().on_copy)
+  if (node_.view.ReadShared().on_copy)
     return absl::FailedPreconditionError(
         "its store is not the leading controller's, so one is a copy; check --store");
   RETURN_IF_ERROR(catalog_.ReadFence().status());
-  return Log().CheckComplete(node_.view.Read().fence.takedowns);
+  return Log().CheckComplete(node_.view.ReadShared().takedowns_wanted.version);
 }
 
 }  // namespace genpin

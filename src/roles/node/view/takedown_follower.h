@@ -29,7 +29,7 @@ class TakedownFollower {
   void SetAhead(Takedowns list);
   void Follow(const std::stop_token& stop);
   absl::StatusOr<Takedowns> Reach(const TakedownKey& wanted, const Takedowns& known);
-  bool JudgeBranch(const Takedowns& known, const ClusterView::Snapshot& heard);
+  bool JudgeBranch(const Takedowns& known, const ClusterView::Shared& heard);
   void Scout(const std::stop_token& stop);
   absl::Status ReadAhead();
   absl::Status CheckStore() const;

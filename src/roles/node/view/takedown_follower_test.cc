@@ -26,14 +26,16 @@ TEST_F(TakedownFollowerTest, WhatWasReadAheadIsAtHandWhateverBecomesOfTheStore) 
     const TakedownKey key = AppendTakedowns(node.catalog, {.added = {id}});
     *record.mutable_takedowns_offered() = TakedownRefOf(key);
     record.set_takedowns_call(id);
-    ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false), absl::OkStatus());
+    ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false, ModelName::Default()),
+              absl::OkStatus());
     ASSERT_TRUE(Eventually([&] { return KeyOf(node.status.Read().takedowns_read()) == key; }));
     ASSERT_EQ(store->Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, 1)), absl::OkStatus());
   }
 
   SetTakedownsInForce(record, KeyOf(record.takedowns_offered()));
-  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false), absl::OkStatus());
-  ASSERT_TRUE(Eventually([&] { return node.view.Read().takedowns_applied == 1; }));
+  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false, ModelName::Default()),
+            absl::OkStatus());
+  ASSERT_TRUE(Eventually([&] { return node.view.Read(ModelName::Default()).takedowns_applied == 1; }));
   EXPECT_THAT(node.serving.Get(&Serving::Terms::takedowns).ids->Sorted(), testing::ElementsAre(5));
 }
 
@@ -49,7 +51,8 @@ TEST_F(TakedownFollowerTest, AnEmptyStoreIsAFaultOnlyOnceThereIsACluster) {
   pb::Record record;
   record.set_format(kRecordFormat);
   record.mutable_config()->set_cluster_id("ours");
-  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false), absl::OkStatus());
+  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false, ModelName::Default()),
+            absl::OkStatus());
   ASSERT_TRUE(Eventually([&] { return !node.status.Read().problem().empty(); }));
   EXPECT_THAT(node.status.Read().problem(), testing::HasSubstr("holds no cluster"));
 }
@@ -62,10 +65,12 @@ TEST_F(TakedownFollowerTest, OnlyEtcdVouchesForAList) {
   const auto applied = [&] { return node.serving.Get(&Serving::Terms::takedowns); };
   pb::Record record;
   SetTakedownsInForce(record, AppendTakedowns(node.catalog, {.added = {4}}));
-  ASSERT_EQ(node.view.HearStore(record.config(), FenceOf(record), BootClock::now()), absl::OkStatus());
+  ASSERT_EQ(node.view.HearStore(record.config(), FenceOf(record), BootClock::now(), ModelName::Default()),
+            absl::OkStatus());
   ASSERT_TRUE(Eventually([&] { return applied().version == 1; }));
   EXPECT_FALSE(applied().vouched);
-  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false), absl::OkStatus());
+  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false, ModelName::Default()),
+            absl::OkStatus());
   EXPECT_TRUE(Eventually([&] { return applied().vouched; }));
 }
 

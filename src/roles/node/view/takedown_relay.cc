@@ -30,7 +30,7 @@ void TakedownRelay::Run(const std::stop_token& stop) {
   const StoreDeadline cancellation(stop);
   TakedownKey last;
   for (bool store_fails = false; !stop.stop_requested();) {
-    const ClusterView::Snapshot heard = node_.view.Read();
+    const ClusterView::Shared heard = node_.view.ReadShared();
     const TakedownKey offered = heard.takedowns_offered.value_or(TakedownKey());
     if (offered != last) {
       cache_.Drop(std::exchange(last, offered).digest);
@@ -63,7 +63,7 @@ absl::Status TakedownRelay::Share(const TakedownKey& offered) const {
   return cache_.Write(std::string_view(sealed).substr(sealed.find('\n') + 1));
 }
 
-absl::Status TakedownRelay::Fetch(const TakedownKey& offered, const ClusterView::Snapshot& heard,
+absl::Status TakedownRelay::Fetch(const TakedownKey& offered, const ClusterView::Shared& heard,
                                   const std::stop_token& stop) {
   const std::string& source = heard.takedown_sources[attempts_++ % heard.takedown_sources.size()];
   pb::CopyFileRequest request;

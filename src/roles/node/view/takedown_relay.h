@@ -22,7 +22,7 @@ class TakedownRelay {
  private:
   void Run(const std::stop_token& stop);
   absl::Status Share(const TakedownKey& offered) const;
-  absl::Status Fetch(const TakedownKey& offered, const ClusterView::Snapshot& heard,
+  absl::Status Fetch(const TakedownKey& offered, const ClusterView::Shared& heard,
                      const std::stop_token& stop);
 
   NodeContext& node_;

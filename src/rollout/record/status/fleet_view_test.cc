@@ -39,7 +39,7 @@ struct Fleet : SampleCluster {
   pb::ClusterStatus Shown() {
     state.record = record;
     state.nodes = nodes;
-    return BuildStatus(state);
+    return BuildStatus(state, ModelName::Default());
   }
 
   ClusterState state;

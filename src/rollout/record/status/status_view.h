@@ -8,7 +8,7 @@
 
 namespace genpin {
 
-pb::ClusterStatus BuildStatus(const ClusterState& state, const ModelName& model = {});
+pb::ClusterStatus BuildStatus(const ClusterState& state, const ModelName& model);
 
 // Unlike ToJson, this also writes fields that are zero or empty.
 std::string StatusJson(const pb::ClusterStatus& status);

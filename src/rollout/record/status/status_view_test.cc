@@ -21,7 +21,7 @@ class StatusView : public testing::Test, protected SampleCluster {
     state.waiting_for = "what it wrote";
     state.wait_reason = reason;
     state.nodes = nodes;
-    return BuildStatus(state);
+    return BuildStatus(state, ModelName::Default());
   }
 
   void Refuse(const std::string& gateway, const std::string& code, double per_second) {
@@ -88,7 +88,7 @@ TEST_F(StatusView, GivesTheKindOfEachWaitAndIsHeldOnlyForAnOperator) {
   EXPECT_FALSE(Shown(pb::WAIT_QUORUM).held());
   EXPECT_TRUE(Shown(pb::WAIT_OPERATOR).held());
   EXPECT_THAT(Shown(pb::WAIT_OPERATOR).held_for(), ElementsAre("copies"));
-  EXPECT_EQ(BuildStatus({{.record = record}}).wait_reason(), "controller");
+  EXPECT_EQ(BuildStatus({{.record = record}}, ModelName::Default()).wait_reason(), "controller");
 }
 
 TEST_F(StatusView, AddsUpRefusalsByCauseAndSaysWhenNothingIsAnswered) {
@@ -118,9 +118,10 @@ TEST_F(StatusView, NamesShardsThatOneZonesLossWouldTake) {
     *state.plans[name].mutable_assignment() = AddReplica(name, name[0] - '0').member().assignment();
     state.plans[name].set_zone(name.substr(1));
   }
-  EXPECT_TRUE(BuildStatus(state).problems().empty());
+  EXPECT_TRUE(BuildStatus(state, ModelName::Default()).problems().empty());
   state.plans["1b"].set_zone("a");
-  EXPECT_THAT(BuildStatus(state).problems(), testing::ElementsAre(testing::StartsWith("1 of 3 shards")));
+  EXPECT_THAT(BuildStatus(state, ModelName::Default()).problems(),
+              testing::ElementsAre(testing::StartsWith("1 of 3 shards")));
 }
 
 }  // namespace
