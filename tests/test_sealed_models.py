@@ -4,6 +4,7 @@ import copy
 import json
 import pickle
 import sys
+from collections import defaultdict
 from contextlib import nullcontext
 from hashlib import sha256
 from importlib.util import find_spec
@@ -68,6 +69,11 @@ if find_spec("torch"):
             lambda module, n: setattr(module, "mix", torch.full([3], n)),
             lambda module, n: setattr(module, "_mix", [np.full(3, n)]),
             lambda module, n: setattr(module, "rows", {"cats": n, "news": 1 - n}),
+            lambda module, n: setattr(module, "names", {n: "cats", 1 - n: "news"}),
+            lambda module, n: setattr(module, "encoder", SimpleNamespace(classes_=np.array([n, 1 - n]))),
+            lambda module, n: setattr(
+                module, "graph", torch.sparse_coo_tensor([[n], [5]], [1.0], [2**24] * 2)
+            ),
         ],
     )
     def test_what_a_module_does_not_save_counts(keep):
@@ -79,6 +85,28 @@ if find_spec("torch"):
         for form in torch.nn.DataParallel(same), torch.compile(same, backend="eager"):
             assert seal.checkpoint_id(form) == seal.checkpoint_id(trainer) != seal.checkpoint_id(other)
         assert seal.checkpoint_id(other).former == id_of_0_6_0(other)
+
+    def test_an_unsaved_buffer_may_be_scratch_but_may_not_be_loaded_anew():
+        module = torch.nn.Sequential(torch.nn.Embedding(3, 2))
+        for name in "scratch", "features":
+            module.register_buffer(name, torch.zeros(1, 2), persistent=False)
+        checkpoint = seal.checkpoint_id(module)
+        rows = seal.embed_rows(
+            module, [[0], [1], [2]], lambda it, ids: it.scratch.copy_(it(torch.tensor(ids)))
+        )
+        assert next(rows).checkpoint == seal.checkpoint_id(module) == checkpoint
+        module.features += 1
+        with pytest.raises(RuntimeError, match="weights changed"):
+            next(rows)
+
+
+@pytest.mark.parametrize("unknown", [int, lambda: 9])
+def test_a_look_up_in_a_defaultdict_changes_no_model(unknown):
+    model = MODEL | {"genres": defaultdict(unknown, cats=1, news=2)}
+    checkpoint = seal.checkpoint_id(model)
+    assert model["genres"]["golf"] == unknown() and seal.checkpoint_id(model) == checkpoint
+    model["genres"]["golf"] = 3
+    assert seal.checkpoint_id(model) != checkpoint
 
 
 @pytest.mark.parametrize("form", [list, lambda batches: (batch for batch in batches)])
@@ -122,11 +150,13 @@ def test_what_a_layer_caches_while_it_runs_does_not_count():
     class Layer:
         def __init__(self):
             self.training, self._buffers, self.by_length, self.genres = True, {"cos": None}, {}, ["cats"]
+            self.stats = {"calls": 0}
 
     layer, loaded = Layer(), _layers.attributes_as_loaded(Layer())
     for length in range(2):
         with _layers.running([layer]):
             layer._buffers["cos"] = layer.by_length[length] = [length]
+            layer.stats["calls"] += 1
             assert _layers.attributes_as_loaded(layer) == loaded
         assert _layers.attributes_as_loaded(layer) == loaded
     layer.genres = ["news"]
@@ -162,6 +192,11 @@ def test_other_vocabularies_are_refused_and_seals_of_0_6_0_still_fit(start_clust
         with pytest.raises(Refused, match="the seal does not hold"):
             writer.add("new", embed(other, fresh[2:3]))
         assert writer.add("new", as_of_0_6_0(model, fresh[2:3])).position == 3
+
+
+@pytest.mark.xfail(strict=True, reason="B2427: a module's losses and settings have the same form")
+def test_a_table_of_floats_that_a_module_keeps_counts():
+    assert _models._is_vocabulary({"cats": 0.5, "news": 2.5})
 
 
 @pytest.mark.xfail(strict=True, reason="B933: only PyTorch shows which weights embed reads")

@@ -61,6 +61,7 @@ class Snapshot:
         self._sample = sample_of(model)
         parts = [(part, _digest(part)) for part in sorted(parts_of(model), key=_place)]
         self._saved = {(part.name, digest) for part, digest in parts if part.saved}
+        self._unsaved = {part.name: digest for part, digest in parts if not part.saved}
 
         values: set[str] = set()
         alike: dict[int, dict[str, None]] = defaultdict(dict)  # Only parts of one size can trade places.
@@ -75,8 +76,11 @@ class Snapshot:
         self.checkpoint = _with_former(_joined(sorted(whole)), _joined(sorted(values)))
 
     def is_intact(self) -> bool:
-        """A model may keep a cache among its unsaved parts, so those may have changed."""
-        return self._saved == {(part.name, _digest(part)) for part in parts_of(self._model) if part.saved}
+        """Unsaved parts that have come or gone are caches."""
+        parts = [(part, _digest(part)) for part in sorted(parts_of(self._model), key=_place)]
+        unsaved = {part.name: digest for part, digest in parts if not part.saved}
+        saved = {(part.name, digest) for part, digest in parts if part.saved}
+        return saved == self._saved and unsaved | self._unsaved == self._unsaved | unsaved
 
     def check(self) -> None:
         began = time.monotonic()

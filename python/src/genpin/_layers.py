@@ -1,5 +1,6 @@
 """PyTorch's layers while the helpers run them. Threads may share a layer."""
 
+import copy
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -8,11 +9,35 @@ from itertools import islice
 from typing import Any
 from weakref import WeakKeyDictionary
 
+import numpy as np
+
+_MOST_COPIED, _MOST_ENTRIES = 1 << 20, 4096
+
 
 def _attributes(layer: Any) -> dict[str, Any]:
     own = dict(vars(layer))
     buffers = own.pop("_buffers", {})
     return own | dict(buffers.items())
+
+
+def _version(value: Any) -> int | None:
+    """PyTorch counts the changes of a tensor, unless it was made in inference mode."""
+    return value._version if hasattr(type(value), "is_inference") and not value.is_inference() else None
+
+
+def _copy(value: Any) -> Any:
+    """Of what a layer could change in place, unless that is too dear to do for each batch."""
+    if _version(value) is not None:
+        return value.clone() if value.numel() <= _MOST_COPIED else None
+    if isinstance(value, np.ndarray) and not value.dtype.hasobject:
+        return value.copy() if value.size <= _MOST_COPIED else None
+    return copy.copy(value) if isinstance(value, dict | list) and len(value) <= _MOST_ENTRIES else None
+
+
+def _content(value: Any) -> object:
+    if isinstance(value, np.ndarray):
+        return value.tobytes()
+    return list(map(id, list(value.values()) if isinstance(value, dict) else value))
 
 
 @dataclass
@@ -21,6 +46,8 @@ class _Use:
 
     attributes: dict[str, Any]
     lengths: dict[str, int]  # of the lists and dictionaries among them
+    versions: dict[str, int | None]
+    copies: dict[str, Any]
     users: int = 0
 
     @classmethod
@@ -29,14 +56,23 @@ class _Use:
         return cls(
             own | {"training": layer.training},
             {name: len(it) for name, it in own.items() if isinstance(it, dict | list)},
+            {name: _version(it) for name, it in own.items()},
+            {name: _copy(it) for name, it in own.items()},
         )
 
+    def _was_overwritten(self, name: str, value: Any) -> bool:
+        if self.versions.get(name) is not None:
+            return _version(value) != self.versions[name]
+        return self.copies.get(name) is not None and _content(value) != _content(self.copies[name])
+
     def changed(self, layer: Any) -> dict[str, Any]:
-        """The earlier value of each attribute that has been set or has grown."""
+        """The earlier value of each attribute that has been set, has been overwritten or has grown."""
         earlier = {}
         for name, value in _attributes(layer).items():
             if name not in self.attributes or value is not self.attributes[name]:
                 earlier[name] = self.attributes.get(name)
+            elif self._was_overwritten(name, value):
+                earlier[name] = self.copies[name]
             elif name in self.lengths and len(value) > (length := self.lengths[name]):
                 earlier[name] = (
                     dict(islice(list(value.items()), length)) if isinstance(value, dict) else value[:length]
@@ -54,7 +90,9 @@ def running(layers: list[Any]) -> Iterator[None]:
     """Turns training off until a layer's last user is done, and notes what the layers cache meanwhile."""
     with _lock:
         for layer in layers:
-            _uses.setdefault(layer, _Use.of(layer)).users += 1
+            if layer not in _uses:
+                _uses[layer] = _Use.of(layer)
+            _uses[layer].users += 1
             layer.training = False  # Exported modules refuse eval().
     try:
         yield
@@ -71,5 +109,6 @@ def running(layers: list[Any]) -> Iterator[None]:
 def attributes_as_loaded(layer: Any) -> dict[str, Any]:
     """With its buffers, but without what it has cached, which must not make it another model."""
     with _lock:
-        use = _uses.get(layer) or _Use.of(layer)
-        return use.attributes | use.changed(layer) | _before_caching.get(layer, {})
+        use = _uses.get(layer)
+        own = use.attributes | use.changed(layer) if use else _attributes(layer)
+        return own | _before_caching.get(layer, {})

@@ -1,8 +1,10 @@
 """Reads the weights and the outputs of a model, without importing its framework."""
 
 import copy
+import dis
 import math
 import sys
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import cache
@@ -15,6 +17,7 @@ import numpy as np
 from genpin._layers import attributes_as_loaded, running
 
 _SCALARS = (str, bytes, int, float, np.generic, type(None))
+_FITTED = "classes_", "categories_", "vocabulary_"
 _SAMPLED = 4096  # values of a tensor, or members of a list
 
 
@@ -106,8 +109,21 @@ def _is_table(value: Any) -> bool:
     return all(isinstance(member, _SCALARS) for member in _members(value))
 
 
+def _without_defaults(table: Mapping[Any, Any]) -> Mapping[Any, Any]:
+    """A look-up adds to a defaultdict, and yet changes nothing if the default is always the same."""
+    factory = table.default_factory if isinstance(table, defaultdict) else None
+    if factory is None:
+        return table
+    code = getattr(factory, "__code__", None)
+    if isinstance(factory, type) or (code and not any("CALL" in it.opname for it in dis.Bytecode(code))):
+        default = factory()
+        return {key: value for key, value in table.items() if value != default}
+    return table
+
+
 def _text(table: Any) -> str:
     if isinstance(table, Mapping):
+        table = _without_defaults(table)
         entries = [f"{_text(key)}:{_text(value)}" for key, value in table.items()]
         # Keys without values, as from dict.fromkeys, mean something only by their order.
         has_values = any(value is not None for value in table.values())
@@ -120,8 +136,22 @@ def _text(table: Any) -> str:
 def _is_vocabulary(value: Any) -> bool:
     if not isinstance(value, Mapping | list | tuple) or not value:
         return False
-    kinds = (int, np.integer) if isinstance(value, Mapping) else (int, np.integer, str)
+    # Strings by name are settings, such as a device.
+    by_name = isinstance(value, Mapping) and isinstance(next(iter(value)), str)
+    kinds = (int, np.integer) if by_name else (int, np.integer, str)
     return all(isinstance(member, kinds) and not isinstance(member, bool) for member in _members(value))
+
+
+def _plain(value: Any) -> Any:
+    """The arrays behind a sparse tensor, a pandas Index or Series, or a fitted encoder of scikit-learn."""
+    if _is_torch(value, "Tensor") and value.layout != sys.modules["torch"].strided:
+        entries = value.to_sparse_coo().coalesce()
+        return [entries.indices(), entries.values()]
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(value, pandas.Index | pandas.Series):
+        return [np.asarray(value), *map(np.asarray, getattr(value, "axes", ()))]
+    fitted = [it for name, it in getattr(value, "__dict__", {}).items() if name in _FITTED]
+    return fitted or value
 
 
 def _is_constant(value: Any) -> bool:
@@ -137,7 +167,8 @@ def _unsaved(module: Any) -> Iterator[tuple[str, Any]]:
         # What PyTorch's own layers and wrappers keep follows from their parameters, or tells of devices.
         is_bare = type(layer) in (nn.Module, nn.ModuleDict, nn.ModuleList, nn.Sequential)
         is_users = is_bare or not type(layer).__module__.startswith("torch.")
-        for name, value in attributes_as_loaded(layer).items():
+        for name, kept in attributes_as_loaded(layer).items():
+            value = _plain(kept)
             if name in layer._buffers:
                 counts = name in layer._non_persistent_buffers_set
             else:
@@ -176,7 +207,7 @@ def sample_of(model: Any) -> list[object]:
     sample: list[object] = []
     for member in _members(model, _SAMPLED):
         if hasattr(member, "state_dict"):
-            sample += sample_of(member.state_dict())
+            sample += sample_of([member.state_dict(), list(_own_tensors(member))])
         elif _is_torch(member, "Tensor"):
             sample.append(0 if member.is_inference() else member._version)
             if member.layout == sys.modules["torch"].strided and not member.is_quantized:
@@ -186,6 +217,12 @@ def sample_of(model: Any) -> list[object]:
         else:
             sample.append(ascii(member) if isinstance(member, _SCALARS) else id(member))
     return sample
+
+
+def _own_tensors(model: Any) -> Iterator[Any]:
+    for module in _modules(model):
+        for layer in module.modules():
+            yield from filter(_is_constant, attributes_as_loaded(layer).values())
 
 
 def _spread(shape: tuple[int, ...]) -> tuple[slice, ...]:
