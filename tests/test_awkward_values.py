@@ -15,7 +15,7 @@ from arms import model
 from pyarrow import feather
 from towers import DIM
 
-from genpin import AsyncClient, Client, Condition, Refused, Request, Writer, seal
+from genpin import AsyncClient, Client, Condition, Refused, Request, Writer, hash_id, seal
 from genpin._attribute_values import encode_attributes
 from harness.cluster import local_cluster
 from harness.program import wait_until
@@ -130,6 +130,11 @@ def test_a_cell_has_one_meaning(cluster, tmp_path, name, typed, text, meaning):
         assert passing & items == (items if meaning else set())
 
 
+def test_the_text_of_a_list_is_never_one_of_its_members(cluster, tmp_path):
+    cell = pa.array(['["US", "DE"]'])
+    assert [add(cluster, tmp_path, way, "words", cell) for way in (pq.write_table, "writer")] == [None, None]
+
+
 def test_an_unsigned_integer_never_wraps_into_a_float(cluster, tmp_path):
     cell = pa.array([2**64 - 1], pa.uint64())
     assert [add(cluster, tmp_path, way, "real", cell) for way in (pq.write_table, "writer")] == [None, None]
@@ -156,11 +161,14 @@ def test_a_condition_has_one_meaning(cluster, tmp_path):
 class Series(list):
     """As much of pandas's as the writer reads. It is its own index's only level."""
 
-    nlevels, dtype = 1, np.dtype(int)
+    nlevels = 1
 
     def __init__(self, values, index=None, name=None):
         super().__init__(values)
-        self.index, self.name = index, name
+        self.index, self.name, self.dtype = index, name, np.asarray(values).dtype
+
+    def equals(self, other):
+        return self == other
 
     def get_level_values(self, _):
         return self
@@ -172,6 +180,22 @@ def test_a_column_whose_index_has_the_ids_must_have_their_order(name):
     assert encode_attributes(ages, np.array([8, 7]))["age"][0].ints == [18]
     with pytest.raises(ValueError, match="index of ids"):
         encode_attributes(ages, np.array([7, 8]))
+
+
+@pytest.mark.parametrize(
+    ("labels", "ids"), [(["8", "7"], [8, 7]), (["b", "a"], [hash_id("b"), hash_id("a")])]
+)
+def test_an_index_may_have_the_ids_as_text(labels, ids):
+    ages = {"age": Series([18, 6], Series(labels, name="video_id"))}
+    assert encode_attributes(ages, ids)["age"][0].ints == [18]
+    with pytest.raises(ValueError, match="index of ids"):
+        encode_attributes(ages, ids[::-1])
+
+
+def test_the_row_numbers_of_a_sorted_frame_are_no_ids():
+    ids, ages = (Series(column, Series([1, 0])) for column in ([0, 1], [18, 6]))
+    assert encode_attributes({"age": ages}, ids)["age"][0].ints == [18]
+    assert encode_attributes({"age": ages, "item_id": ids}, [0, 1])["age"][0].ints == [18]
 
 
 def test_vectors_whose_index_has_the_ids_must_have_their_order():

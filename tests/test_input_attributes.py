@@ -150,7 +150,7 @@ def test_a_footer_is_not_read_again_for_each_row_group(tmp_path):
 
 def test_ordinary_text_is_not_doubted(tmp_path):
     (tmp_path / "a.csv").write_text(
-        "item_id,title,views,rating\n0,May the 4th,43831,none\n77,Mars 2020,51136,PG"
+        "item_id,title,views,rating\n0,May the 4th,43831,none\n77,Mars 2020,51136,PG\n-1,may.99,3,G"
     )
     assert stored(tmp_path, build(tmp_path, tmp_path / "a.csv"), [77]) == {
         "title": ("STRING", [text("Mars 2020")]),
@@ -276,6 +276,8 @@ def test_csv_has_the_types_that_its_cells_leave_no_doubt_of(tmp_path):
         (b"item_id,creator_id\n0,4.81516e+11\n", "may have lost digits"),
         (b"item_id;a\n0;12.000\n77;5\n", "a fraction or thousands"),
         (b"item_id,releaseDate\n0,43831\n77,\n-1,51136.5\n", "count of days"),
+        (b"item_id,valid_to\n0,43831\n77,0\n-1,51136\n", "count of days"),
+        (b"item_id,a\n0,ann\n77,bo\n-1,1999\n", 'line 4: "1999" in column a is a number among texts'),
         *(
             (b'item_id,a\n0,"%b"\n' % cell, "should be a number or a time")
             for cell in (b"01-Jan-2020", b"Monday, March 2nd, 2020", b"1/5/27 9:30 PM", b"0 days 00:00:20")

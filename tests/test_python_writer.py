@@ -126,6 +126,15 @@ def test_a_writer_connects_anew_once_its_name_has_moved(controllers, monkeypatch
         wait_until(lambda: connections() > 2, "new connections", 30)
 
 
+def test_a_writer_tries_each_address_of_a_name_by_itself(controllers, monkeypatch):
+    cut_off, sound = controllers
+    cut_off.on_add = lambda context: context.abort(grpc.StatusCode.UNAVAILABLE, "no etcd")
+    monkeypatch.setattr("genpin._names._look_up", lambda *_: frozenset([cut_off.address, sound.address]))
+    with Writer(cut_off.address.replace("127.0.0.1", "localhost"), timeout=20) as writer:
+        writer.upload([7], embed)
+    assert len(sound.added) == 1
+
+
 def test_a_large_call_is_split_and_goes_on_at_another_controller(controllers, writer):
     first, second = controllers
     first.on_add = lambda context: first.added and context.abort(grpc.StatusCode.UNAVAILABLE, "scripted")

@@ -19,3 +19,9 @@ def test_a_changed_byte_in_feather_is_noticed(tmp_path):
 def test_integers_with_gaps_are_integers_under_any_name(tmp_path):
     table = pa.table({"item_id": IDS, "creator": [5.0, None, 6.0, 5.0]})
     assert stored(tmp_path, build(tmp_path, table))["creator"][0] == "INT64"
+
+
+@shows("B2433: only a column's name tells a spreadsheet's dates from counts")
+def test_serial_dates_are_refused_under_any_name(tmp_path):
+    (tmp_path / "a.csv").write_text("item_id,premiere\n0,47484\n77,43831\n")
+    assert build(tmp_path, tmp_path / "a.csv").returncode == 1

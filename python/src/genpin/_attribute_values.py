@@ -6,8 +6,10 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from genpin._labels import NAME_OF_IDS, check_labels
+from genpin._rows import as_ids
 from genpin._values import attribute_value, in_order, int64s
 from genpin.v1 import items_pb2 as pb
 
@@ -83,12 +85,14 @@ def _by_name(table: Any) -> Any:
     return table.reset_index(others) if others and len(levels) > 1 else table
 
 
-def encode_attributes(attributes: Attributes | None, ids: np.ndarray) -> dict[str, list[pb.AttributeValue]]:
+def encode_attributes(
+    attributes: Attributes | None, item_ids: ArrayLike
+) -> dict[str, list[pb.AttributeValue]]:
     if attributes is None:
         return {}
-    encoded = {}
-    for name, column in _by_name(attributes).items():
-        check_labels(f"the attribute {name}", column, ids)
+    encoded, ids, columns = {}, as_ids(item_ids), _by_name(attributes)
+    for name, column in columns.items():
+        check_labels(f"the attribute {name}", column, ids, columns.get("item_id", item_ids))
         try:
             cells, exact_below = _cells(column), _exact_below(column)
             if name != "item_id":

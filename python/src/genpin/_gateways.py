@@ -77,13 +77,20 @@ def split_addresses(addresses: str | Sequence[str], role: str) -> list[str]:
     return targets
 
 
-def open_channel(api: Any, target: str, pems: list[bytes], options: dict[str, Any]) -> Any:
+def open_channel(
+    api: Any, target: str, address: str | None, pems: list[bytes], options: dict[str, Any]
+) -> Any:
+    """To one address of the name `target`, or to all."""
+    if address:
+        # The environment's rules for proxies go by name, so only its own channel follows them.
+        options = options | {"grpc.default_authority": target, "grpc.enable_http_proxy": 0}
+        options |= {"grpc.ssl_target_name_override": target} if pems else {}
     if api is grpc:
         _adapt_to_gevent()
     every = list((CHANNEL_OPTIONS | options).items())
     if pems:
-        return api.secure_channel(target, grpc.ssl_channel_credentials(*pems), every)
-    return api.insecure_channel(target, every)
+        return api.secure_channel(address or target, grpc.ssl_channel_credentials(*pems), every)
+    return api.insecure_channel(address or target, every)
 
 
 class Gateway:
@@ -94,13 +101,9 @@ class Gateway:
         it serves until the first look-up, and finds a new gateway when all that are known have gone.
         """
         options: dict[str, Any] = {}
-        if address:
-            # The environment's rules for proxies go by name, so only the reserve follows them.
-            options |= {"grpc.default_authority": target, "grpc.enable_http_proxy": 0}
-            options |= {"grpc.ssl_target_name_override": target} if pems else {}
         if reserve:
             options["grpc.client_idle_timeout_ms"] = 5000  # which also forgets its addresses
-        self.channel = open_channel(api, address or target, pems, options)
+        self.channel = open_channel(api, target, address, pems, options)
         self.unary = self.channel.unary_unary(
             "/genpin.v1.Candidates/GetCandidates",
             pb.CandidatesRequest.SerializeToString,

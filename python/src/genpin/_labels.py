@@ -5,23 +5,35 @@ from typing import Any
 
 import numpy as np
 
-from genpin._values import int64s
+from genpin._string_ids import hash_id
+from genpin._values import as_list, int64s
 
 # As for a file's column.
 NAME_OF_IDS = re.compile(r"(item|video)[-_ ]?ids?", re.IGNORECASE)
 
 
-def check_labels(what: str, table: Any, item_ids: np.ndarray) -> None:
-    """The index of pandas may say which item each row is, by its name or by holding the ids."""
+def _ids_in(level: Any, ids: set[int]) -> list[Any] | None:
+    """None if these labels cannot be ids. Text can if some of it stands for one of `ids`."""
+    if level.dtype.kind in "iuf":
+        return as_list(level) if level.dtype.kind == "f" else int64s(level)
+    texts = list(map(str, level))
+    decimal = all(re.fullmatch(r"-?\d+", text) for text in texts)
+    readings = [int64s(map(int, texts)) if decimal else [], list(map(hash_id, texts))]
+    return next((labels for labels in readings if not ids.isdisjoint(labels)), None)
+
+
+def check_labels(what: str, table: Any, item_ids: np.ndarray, id_column: Any = None) -> None:
+    """The index of pandas may say which item each row is, by its name or by holding the ids.
+
+    An unnamed one that the `id_column` shares only numbers the rows of their frame.
+    """
     index = getattr(table, "index", None)
     if index is None or not hasattr(index, "nlevels"):
         return
-    ids = item_ids.tolist()
+    ids, is_shared = item_ids.tolist(), index.equals(getattr(id_column, "index", None))
     for level in map(index.get_level_values, range(index.nlevels)):
-        labels = int64s(level) if level.dtype.kind in "iu" else level.tolist()
-        only_counts = level.name is None and labels == list(range(len(labels)))
-        names_items = NAME_OF_IDS.fullmatch(str(level.name)) and (
-            level.name == "item_id" or level.dtype.kind in "iuf"
-        )
-        if labels != ids and (names_items or (set(labels) == set(ids) and not only_counts)):
+        labels = _ids_in(level, set(ids))
+        only_counts = level.name is None and (is_shared or labels == list(range(len(level))))
+        names_items = level.name == "item_id" or (labels and NAME_OF_IDS.fullmatch(str(level.name)))
+        if labels != ids and (names_items or (labels and set(labels) == set(ids) and not only_counts)):
             raise ValueError(f"{what} has an index of ids, which must be the ids given, in their order")

@@ -112,7 +112,7 @@ class Writer:
         self._addresses = split_addresses(controllers, "controller")
         self._tls = None if tls_dir is None else TlsFiles(Path(tls_dir))
         self._timeout, self._unsealed, self._names = timeout, unsealed, Names(self._addresses)
-        self._lock, self._channels = threading.Lock(), dict[str, Any]()
+        self._lock, self._channels = threading.Lock(), dict[tuple[str, str | None], Any]()
         self._turn, self._refreshed, self._closed = 0, 0.0, False
         self._named = self._names.addresses  # as of when the channels were opened
         self._position: int | None = None  # of the last reply
@@ -185,13 +185,13 @@ class Writer:
     ) -> LogState:
         """The same, though nothing proves that the vectors are that run's."""
         ids = as_ids(item_ids)
-        check_labels("the frame of vectors", vectors, ids)
-        return self._add(training_run, ids, as_array(vectors), None, attributes)
+        check_labels("the frame of vectors", vectors, ids, item_ids)
+        return self._add(training_run, item_ids, as_array(vectors), None, attributes)
 
     def set_attributes(self, item_ids: ArrayLike, attributes: Attributes) -> LogState:
         """Returns once no response goes by an old value, after about 7 s. None clears a value."""
         ids = as_ids(item_ids)
-        cells = encode_attributes(attributes, ids)
+        cells = encode_attributes(attributes, item_ids)
 
         def request_for(rows: slice) -> pb.SetAttributesRequest:
             return pb.SetAttributesRequest(item_ids=ids[rows].tolist(), attributes=_columns(cells, rows))
@@ -255,16 +255,17 @@ class Writer:
     def _add(
         self,
         run: str,
-        ids: np.ndarray,
+        item_ids: ArrayLike,
         vectors: np.ndarray,
         tags: np.ndarray | None,
         attributes: Attributes | None,
     ) -> LogState:
+        ids = as_ids(item_ids)
         if vectors.dtype.kind != "f" or vectors.ndim != 2 or len(vectors) != len(ids):
             raise ValueError(
                 f"{len(ids)} ids got {vectors.dtype} of shape {vectors.shape}: give a row of floats for each"
             )
-        cells = encode_attributes(attributes, ids)
+        cells = encode_attributes(attributes, item_ids)
 
         def request_for(rows: slice) -> pb.AddItemsRequest:
             return pb.AddItemsRequest(
@@ -340,7 +341,6 @@ class Writer:
 
     def _channel(self, turn: int) -> Any:
         _forks.claim_grpc()
-        address = self._addresses[turn % len(self._addresses)]
         with self._lock:
             if self._closed:
                 raise Refused(grpc.StatusCode.CANCELLED, "the writer was closed")
@@ -351,6 +351,8 @@ class Writer:
             if (named := self._names.addresses) is not self._named:
                 # gRPC looks a name up again only when a connection ends.
                 self._named, self._channels = named, {}
-            if address not in self._channels:
-                self._channels[address] = open_channel(grpc, address, self._tls.pems if self._tls else [], {})
-            return self._channels[address]
+            # A name's calls go to its addresses in turn, so both calls of an attempt may never pass on it.
+            ways = [(name, ip) for name in self._addresses for ip in (None, *sorted(named.get(name, ())))]
+            if (way := ways[turn % len(ways)]) not in self._channels:
+                self._channels[way] = open_channel(grpc, *way, self._tls.pems if self._tls else [], {})
+            return self._channels[way]

@@ -15,6 +15,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_format.h"
+#include "base/text.h"
 #include "commands/input/ids.h"
 #include "commands/input/table.h"
 
@@ -201,6 +202,14 @@ std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, s
     lists = std::static_pointer_cast<arrow::LargeListArray>(
         Cast(members, arrow::large_list(members->type()->field(0))));
     members = lists->values();
+  }
+  if (as.list() && as.type() == pb::Attribute::STRING && members->null_count() < members->length()) {
+    const auto texts =
+        std::static_pointer_cast<arrow::LargeStringArray>(Cast(Plain(members), arrow::large_utf8()));
+    for (const std::optional<std::string_view> text : *texts) {
+      if (LooksLikeList(text.value_or("")))
+        throw std::invalid_argument("a value is the text of a list; parse that first");
+    }
   }
   const Cells decoded = Scalars(members, as.type());
   std::vector<Value> values;

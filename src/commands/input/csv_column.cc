@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "absl/functional/function_ref.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
@@ -30,6 +31,12 @@ ArrayPtr AsNumbers(const ArrayPtr& cells) {
 }
 
 ArrayPtr AsText(const ArrayPtr& cells) { return cells->ValidateFull().ok() ? cells : nullptr; }
+
+using CellTest = absl::FunctionRef<bool(std::string_view)>;
+
+auto Matches(const RE2& pattern) {
+  return [&pattern](std::string_view cell) { return RE2::FullMatch(cell, pattern); };
+}
 
 class TextColumn {
  public:
@@ -55,7 +62,10 @@ class TextColumn {
     const ArrayPtr numbers = AsNumbers(cells_);
     if (numbers == nullptr) {
       if (Find(*kList)) return Lists();
-      return Find(*kNumber) || Find(*kTimeInWords) ? Numbers(false) : Text();
+      if (Most(Matches(*kNumber)) || Most(Matches(*kTimeInWords))) return Numbers(false);
+      if (const auto row = Find(*kNumber))
+        return Bad(*row, "is a number among texts; make them all one or the other");
+      return Text();
     }
     std::optional<int64_t> code = Find(*kCode);
     if (!code && numbers->type_id() == arrow::Type::DOUBLE) code = Find(*kLong);
@@ -93,26 +103,23 @@ class TextColumn {
 
   bool HoldsSerialDates() const {
     static const LazyRE2 kDateName = {
-        R"((?i:(^|[^a-z])(date(time)?|timestamp|expir(es|y|ation)|embargo)($|[^a-z])|[-_ ](at|on|from|until)$)"
-        R"(|^(publish|releas|creat|upload|updat)(ed|e?[-_ ]?time)$)|[a-z](Date|At$))"};
+        R"((?i:(^|[^a-z])(date(time)?|timestamp|expir(es|y|ation)|embargo)($|[^a-z])|[-_ ](at|on|from|to|until)$)"
+        R"(|^(publish|releas|creat|upload|updat|start|end)(ed|e?[-_ ]?time)$)|[a-z](Date|At$))"};
     constexpr double k1970 = 25'569;
     constexpr double k2100 = 73'051;
     constexpr double kNever = 2'958'465;  // 9999-12-31
-    const auto is_day = [&](int64_t row) {
+    const auto is_day = [&](std::string_view cell) {
       double day = 0;
-      return At(row).empty() ||
-             (absl::SimpleAtod(At(row), &day) && ((day >= k1970 && day <= k2100) || day == kNever));
+      return absl::SimpleAtod(cell, &day) && ((day >= k1970 && day <= k2100) || day == kNever);
     };
-    return RE2::PartialMatch(name_, *kDateName) &&
-           std::ranges::all_of(std::views::iota(int64_t{0}, cells_->length()), is_day);
+    return RE2::PartialMatch(name_, *kDateName) && Most(is_day);
   }
 
   absl::StatusOr<ArrayPtr> Text() const {
     // NA is Namibia, and none may be a rating.
     static const LazyRE2 kNull = {
         R"((?i:\(?null\)?|#?n/a)|\\N|nan|NaN|NaT|None|<NA>|<nil>|undefined|#[A-Z/0]+[!?])"};
-    static const LazyRE2 kStrings = {R"(\[\s*(".*"|'.*')\s*\])"};
-    if (const auto row = Find(*kStrings))
+    if (const auto row = FindIf(LooksLikeList))
       return Bad(*row, "is a list, but the attribute is one string; write that alone");
     if (const auto row = Find(*kNull)) return Bad(*row, "could be text or no value; leave the cell empty");
     return Convert(AsText, "is not UTF-8; save the file as that");
@@ -126,11 +133,20 @@ class TextColumn {
     return Bad(*std::ranges::partition_point(rows, converts_up_to), problem);
   }
 
-  std::optional<int64_t> Find(const RE2& pattern) const {
+  std::optional<int64_t> Find(const RE2& pattern) const { return FindIf(Matches(pattern)); }
+
+  std::optional<int64_t> FindIf(CellTest test) const {
     for (int64_t row = 0; row < cells_->length(); ++row) {
-      if (RE2::FullMatch(At(row), pattern)) return row;
+      if (test(At(row))) return row;
     }
     return std::nullopt;
+  }
+
+  // Whether at least half of the filled cells pass.
+  bool Most(CellTest test) const {
+    int64_t passed = 0;
+    for (int64_t row = 0; row < cells_->length(); ++row) passed += test(At(row)) ? 1 : 0;
+    return 2 * passed >= cells_->length() - cells_->null_count();
   }
 
   absl::Status Bad(int64_t row, std::string_view problem) const {

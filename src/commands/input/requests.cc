@@ -45,7 +45,7 @@ std::string CauseOf(const absl::Status& parsed) {
 }
 
 absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::CandidatesRequest& request) {
-  const absl::Status parsed = ReadJson(line, UnknownFields::kIgnore, request);
+  const absl::Status parsed = ReadLoggedJson(line, request);
   if (!parsed.ok()) {
     return absl::InvalidArgumentError(absl::StrCat(
         CauseOf(parsed), "; each line or row must be one request, such as ",

@@ -41,6 +41,11 @@ TEST(ReadRequests, TakesLinesAsOrdinaryToolsWriteThem) {
   EXPECT_THAT((*requests)[1].features().at("hour").floats(), ElementsAre(3));
 }
 
+TEST(ReadRequests, TakesALoggedFilterThatAGatewayRefuses) {
+  const auto requests = Read(R"({"item_ids": [1], "filter": [{"any_of": [], "none_of": ["a"]}]})");
+  EXPECT_TRUE(requests.ok()) << requests.status();
+}
+
 TEST(ReadRequests, RefusesAnIdThatAFloatMayHaveRounded) {
   for (const char* id : {"9007199254740993.0", "1.2345678901234568e+18", "\"9007199254740993.0\""})
     EXPECT_FALSE(Read(absl::StrCat(R"({"item_ids": [7, )", id, "]}")).ok()) << id;

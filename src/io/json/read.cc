@@ -60,9 +60,8 @@ absl::Status CheckNothingRounded(std::string_view json, const Message& message) 
   return absl::OkStatus();
 }
 
-}  // namespace
-
-absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::protobuf::Message& message) {
+absl::Status Read(std::string_view json, UnknownFields unknown, google::protobuf::Message& message,
+                  bool checks_conditions) {
   message.Clear();
   if (ReadPlainJson(json, message)) return absl::OkStatus();
   google::protobuf::json::ParseOptions options;
@@ -71,8 +70,18 @@ absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::prot
   options.allow_legacy_nonconformant_behavior = false;
   message.Clear();
   RETURN_IF_ERROR(google::protobuf::json::JsonStringToMessage(json, &message, options));
-  RETURN_IF_ERROR(CheckConditions(json, *message.GetDescriptor()));
+  if (checks_conditions) RETURN_IF_ERROR(CheckConditions(json, *message.GetDescriptor()));
   return CheckNothingRounded(json, message);
+}
+
+}  // namespace
+
+absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::protobuf::Message& message) {
+  return Read(json, unknown, message, /*checks_conditions=*/true);
+}
+
+absl::Status ReadLoggedJson(std::string_view json, google::protobuf::Message& message) {
+  return Read(json, UnknownFields::kIgnore, message, /*checks_conditions=*/false);
 }
 
 }  // namespace genpin

@@ -143,6 +143,16 @@ absl::Status WriteSchema::CheckServedAs(const pb::Attribute& column) const {
   return absl::OkStatus();
 }
 
+absl::Status WriteSchema::CheckIsNoList(std::string_view name) const {
+  for (const Schema& types : Readings()) {
+    if (const pb::Attribute* const own = KnownAttribute(types, name); own == nullptr || !own->list())
+      continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the attribute \"%s\" is a list, and a value is the text of one; parse that first", name));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status WriteSchema::CheckValues(const Attributes& given, const pb::Attribute& column,
                                       std::span<const int64_t> ids,
                                       std::vector<std::string>& warnings) const {

@@ -31,6 +31,8 @@ class WriteSchema {
   absl::Status CheckKnown(std::string_view name) const;
   // For values that would mean something else in another type.
   absl::Status CheckServedAs(const pb::Attribute& column) const;
+  // For text that looks like a list, and would be taken for one of its members.
+  absl::Status CheckIsNoList(std::string_view name) const;
   // What the log is to hold. It refuses a column that no serving generation can hold, or no other one if none
   // that serves has the attribute. `warnings` gets what other generations cannot hold.
   absl::StatusOr<Attributes> Resolve(const Attributes& given, std::span<const int64_t> ids,

@@ -41,11 +41,13 @@ absl::Status Split(std::string_view wire, int field, absl::FunctionRef<absl::Sta
 // Each cell's numbers, and the Values of its strings.
 using CellVisitor = absl::FunctionRef<absl::Status(const v1::AttributeValue&, std::vector<Value>&)>;
 
-absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVisitor visit) {
+absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVisitor visit,
+                        bool* has_list_text = nullptr) {
   v1::AttributeValue numbers;
   std::vector<Value> strings;
   const auto read_string = [&](std::string_view text) {
     strings.push_back(StringValue(text));
+    if (has_list_text != nullptr) *has_list_text |= LooksLikeList(text);
     return ValidUtf8(text) == text ? absl::OkStatus() : Malformed();
   };
   const auto read_cell = [&](std::string_view cell) {
@@ -56,21 +58,23 @@ absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVi
   return Split(wire, v1::AttributeColumn::kValuesFieldNumber, read_cell, rest);
 }
 
-absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire, bool& fixed) {
+absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire, bool& fixed, bool& has_list_text) {
   v1::AttributeColumn column;
   pb::Attribute attribute;
   bool has_strings = false;
   bool has_ints = false;
   bool has_floats = false;
-  RETURN_IF_ERROR(
-      VisitCells(wire, column, [&](const v1::AttributeValue& numbers, std::vector<Value>& strings) {
+  RETURN_IF_ERROR(VisitCells(
+      wire, column,
+      [&](const v1::AttributeValue& numbers, std::vector<Value>& strings) {
         fixed |= numbers.fixed_type();
         has_strings |= !strings.empty();
         has_ints |= !numbers.ints().empty();
         has_floats |= !numbers.floats().empty();
         if (strings.size() + numbers.ints_size() + numbers.floats_size() > 1) attribute.set_list(true);
         return absl::OkStatus();
-      }));
+      },
+      &has_list_text));
   if (has_strings && (has_ints || has_floats)) {
     return absl::InvalidArgumentError(
         absl::StrFormat("the attribute \"%s\" has both strings and numbers", column.name()));
@@ -112,7 +116,9 @@ absl::StatusOr<GivenColumns> ParseWithColumns(std::string_view wire, int field,
   Attributes& given = columns.attributes;
   const auto read_column = [&](std::string_view column) -> absl::Status {
     bool fixed = false;
-    ASSIGN_OR_RETURN(const pb::Attribute attribute, TypeOf(column, fixed));
+    bool has_list_text = false;
+    ASSIGN_OR_RETURN(const pb::Attribute attribute, TypeOf(column, fixed, has_list_text));
+    if (has_list_text) *columns.with_list_texts.Add() = attribute;
     if (fixed) *columns.fixed.Add() = attribute;
     *given.schema.Add() = attribute;
     RETURN_IF_ERROR(CheckSchema(given.schema));

@@ -26,6 +26,8 @@ absl::StatusOr<CheckedWrite> WriteOf(const Request& request, const GivenColumns&
     }
   }
   for (const pb::Attribute& column : given.fixed) RETURN_IF_ERROR(schema.CheckServedAs(column));
+  for (const pb::Attribute& column : given.with_list_texts)
+    RETURN_IF_ERROR(schema.CheckIsNoList(column.name()));
   CheckedWrite write;
   ASSIGN_OR_RETURN(const Attributes attributes, schema.Resolve(given.attributes, ids, write.warnings));
   *write.batch.mutable_ids() = request.item_ids();

@@ -1,0 +1,13 @@
+# B2426: a writer with one name for two controllers wrote nothing while one lacked etcd
+
+**Found by** a model testing the clients and input files.
+
+**How it showed.** Each write failed after 60 s.
+
+**Cause.** Since the fix of B2007, an attempt is two calls. The name's channel sent them to different controllers, so each attempt met the bad one.
+
+**Fix.** After the name, the writer tries each of its addresses by itself.
+
+**Test.** `test_a_writer_tries_each_address_of_a_name_by_itself`, which failed before.
+
+**Cost.** None.
