@@ -17,7 +17,7 @@ class Jobs:
     """A run is named by a letter, and has a vector for each of VIDEOS."""
 
     def __init__(self, cluster, directory):
-        self.cluster, self._directory = cluster, directory
+        self.cluster, self._directory, self.attribute = cluster, directory, "age"
 
     def items(self, run, ids, ages=None):
         out = Path(mkdtemp(dir=self._directory))
@@ -28,7 +28,9 @@ class Jobs:
 
     def ages(self, ids, ages):
         path = Path(mkdtemp(dir=self._directory)) / "ages.csv"
-        path.write_text("item_id,age\n" + "".join(f"{item},{age}\n" for item, age in zip(ids, ages)))
+        path.write_text(
+            f"item_id,{self.attribute}\n" + "".join(f"{item},{age}\n" for item, age in zip(ids, ages))
+        )
         return ["--attributes", path]
 
     def position(self):

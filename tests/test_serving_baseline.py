@@ -46,6 +46,16 @@ def test_an_export_that_lacks_most_uploads_is_held(jobs):
     assert jobs.held_for(*outdated) == ["small", "quality"]
 
 
+def test_the_uploads_still_count_if_the_store_has_lost_one(jobs):
+    jobs.go_live(*jobs.export("a", VIDEOS[:700]))
+    jobs.add("a", VIDEOS[700:701])
+    [segment] = (jobs.cluster.directory / "store/default/items/segments").glob("*/0*")
+    jobs.add("a", VIDEOS[701:])
+    segment.unlink()
+    outdated = jobs.export("b", VIDEOS[:700], jobs.position())
+    assert "small" in jobs.publish(*outdated, "--dry-run").get("holds", [])
+
+
 def test_an_export_may_leave_out_what_is_taken_down(jobs):
     jobs.go_live(*jobs.export("a"))
     jobs.cluster.takedown("add", VIDEOS[900:])
@@ -126,3 +136,11 @@ def test_a_bare_position_is_believed_only_where_it_loses_nothing(jobs):
         assert "drop the added item 0" in error(VIDEOS[1:], bare, changed)
         assert "undo the change of item 5's age" in error(VIDEOS, bare, AGES)
     assert not error(VIDEOS[2:], jobs.position(), AGES)
+    jobs.attribute = "Age"
+    assert "undo the change of item 5's Age" in error(VIDEOS, bare, AGES)
+
+
+def test_a_publish_that_is_repeated_with_above_is_no_retry(jobs):
+    export = *jobs.export("a"), "--if-serving", 0
+    assert jobs.go_live(*export) == jobs.go_live(*export) == 1
+    assert jobs.publish(*export, "--above", 1000)["outcome"] == "refused"

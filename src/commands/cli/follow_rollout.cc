@@ -156,7 +156,8 @@ std::optional<pb::Claim> RolloutCommand::EarlierRun(Operator& cluster, const IsO
   if (!status.ok()) return std::nullopt;
   const auto id = static_cast<uint64_t>(status->serving().number_value());
   const auto entry = std::ranges::find(status->history(), id, &pb::ClusterStatus::Generation::id);
-  if (id <= *flags_.stage.if_serving || entry == status->history().end()) return std::nullopt;
+  if (id <= std::max(*flags_.stage.if_serving, flags_.stage.above) || entry == status->history().end())
+    return std::nullopt;
   const absl::StatusOr<pb::Manifest> manifest = cluster.catalog().ReadManifest(entry->manifest());
   const absl::StatusOr<pb::Record> record = cluster.ReadRecord();
   if (!manifest.ok() || !is_ours(*entry, *manifest) || !record.ok()) return std::nullopt;

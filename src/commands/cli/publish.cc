@@ -114,9 +114,10 @@ absl::Status CheckIndexPosition(Operator& cluster, std::string_view cluster_id, 
   const absl::StatusOr<std::vector<KeptGeneration>> kept =
       ReadKeptGenerations(cluster.etcd(), cluster.catalog().store());
   // What the store has lost must not keep out a new generation. The hold for fresh-gap still applies.
-  if (IsLost(kept.status())) return CheckPosition(head, index);
-  RETURN_IF_ERROR(kept.status());
-  return CheckPosition(head, index, *kept, cluster.catalog().model());
+  if (!IsLost(kept.status())) RETURN_IF_ERROR(kept.status());
+  ASSIGN_OR_RETURN(const std::vector<TrimmedIds> records, ListTrimmedIds(ItemLog(cluster.catalog())));
+  return CheckPosition(head, index, kept.value_or(std::vector<KeptGeneration>()), cluster.catalog().model(),
+                       records);
 }
 
 // Against the generation that serves now. Prints what it finds, and begins the report anew.

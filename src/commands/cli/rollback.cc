@@ -48,7 +48,7 @@ const Command kRollback(31, [](CLI::App& app) {
       return claim;
     };
     RETURN_IF_ERROR(rollout.StageAndFollow(cluster, stage, [&](const auto& generation, const pb::Manifest&) {
-      return generation.id() > rollout.stage_options().above && GoesBackTo(cluster, *to, generation);
+      return GoesBackTo(cluster, *to, generation);
     }));
     // It comes last, so that it can neither delay nor fail the rollback.
     if (const absl::Status said = SayGap(cluster, claim); !said.ok())

@@ -10,6 +10,7 @@
 #include "rollout/items/added_batches.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
+#include "search/filter/spelling.h"
 
 namespace genpin {
 namespace {
@@ -67,7 +68,7 @@ absl::StatusOr<std::string> FindUndone(const StoreLayout& catalog, const Baselin
     if (!given.ok()) return sound.Update(given.status());
     const Attributes changed = given->Under(schema, batch.ids_size());
     for (int number = 0; number < schema.size(); ++number) {
-      if (!FindAttribute(given->schema, schema[number].name())) continue;
+      if (!FindColumn(given->schema, schema, number)) continue;
       for (int item = 0; item < batch.ids_size(); ++item) {
         const auto place = places.find(batch.ids(item));
         if (place == places.end()) continue;

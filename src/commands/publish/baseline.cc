@@ -46,8 +46,21 @@ absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& ba
                                   absl::FunctionRef<void(const pb::ItemBatch&)> visit) {
   if (!baseline.manifest.has_index()) return absl::OkStatus();
   const pb::IndexDescription& index = baseline.manifest.index();
-  return VisitBatches(ItemLog(catalog), StreamOf(baseline.head, index.training_run()), index.position(),
-                      position, [&](const pb::ItemBatch& batch, uint64_t) { visit(batch); });
+  const ItemLog log(catalog);
+  absl::Status whole = VisitBatches(log, StreamOf(baseline.head, index.training_run()), index.position(),
+                                    position, [&](const pb::ItemBatch& batch, uint64_t) { visit(batch); });
+  if (!IsLost(whole)) return whole;
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> names, log.ListStored(index.training_run()));
+  for (const SegmentName& name : names) {
+    const absl::StatusOr<pb::ItemSegment> segment = log.ReadSegment(index.training_run(), name);
+    if (IsLost(segment.status())) continue;
+    RETURN_IF_ERROR(segment.status());
+    for (const pb::ItemBatch& batch : segment->batches()) {
+      if (const uint64_t own = PositionOf(*segment, batch); index.position() < own && own <= position)
+        visit(batch);
+    }
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace genpin

@@ -23,6 +23,7 @@ absl::StatusOr<GenerationKey> ReadServingGeneration(Operator& cluster);
 absl::StatusOr<Baseline> ReadBaseline(Operator& cluster);
 
 // The additions that it serves, and that an export of this position should have seen.
+// If the store has lost some, it visits all that are left, and may repeat one.
 absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& baseline, uint64_t position,
                                   absl::FunctionRef<void(const pb::ItemBatch&)> visit);
 

@@ -7,8 +7,6 @@
 #include "base/status.h"
 #include "rollout/items/added_batches.h"
 #include "rollout/items/catalog_ids.h"
-#include "rollout/items/trimmed_ids.h"
-#include "rollout/record/store/past.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -49,13 +47,6 @@ const KeptGeneration* Counterpart(const std::vector<KeptGeneration>& kept, const
   return any;
 }
 
-absl::StatusOr<bool> HasServed(const StoreLayout& model, std::string_view run) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, model.ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(model, markers));
-  // A generation whose claim is lost too may be of any run.
-  return FirstOfRun(past, run) || FirstOfRun(past, "");
-}
-
 }  // namespace
 
 absl::Status ItemGap::Update(const pb::ItemLogHead& head, uint64_t through) {
@@ -73,38 +64,39 @@ absl::Status ItemGap::Update(const pb::ItemLogHead& head, uint64_t through) {
 }
 
 absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, uint64_t through) {
+  const bool succeeds = Succeeds(next_, from_);
+  if (succeeds && past_.empty()) {
+    const StoreLayout model(log_.catalog().store(), from_.model);
+    ASSIGN_OR_RETURN(const std::vector<Fence> markers, model.ListMarkers());
+    ASSIGN_OR_RETURN(past_, ReadPast(model, markers));
+  }
   Ids added;
-  Ids to_own_run;  // that of `from_`
+  Ids to_own_model;
   Ids served;
-  const auto note = [&](int64_t id, bool own) {
-    added.insert(id);
-    if (own) to_own_run.insert(id);
-  };
-  RETURN_IF_ERROR(VisitTrimmed(head, through, note));
+  RETURN_IF_ERROR(
+      VisitTrimmed(head, through, [&](int64_t id) { to_own_model.insert(*added.insert(id).first); }));
   for (const pb::ItemStream& stream : head.entry().streams()) {
     const std::string& run = stream.training_run();
     if (run.empty() || run == next_.index.training_run()) continue;
     const bool own = run == from_.index.training_run();
+    // A generation whose claim is lost may have been of any run.
+    const bool of_model = own || FirstOfRun(past_, run) || (from_.lost && FirstOfRun(past_, ""));
     // A lost catalog may have whatever was added to its own model.
-    if (from_.lost && !own) {
-      ASSIGN_OR_RETURN(const bool served_it,
-                       HasServed(StoreLayout(log_.catalog().store(), from_.model), run));
-      if (!served_it) continue;
-    }
+    if (succeeds && from_.lost && !of_model) continue;
     const absl::Status read =
         VisitBatches(log_, stream, counted_, through, [&](const pb::ItemBatch& batch, uint64_t position) {
-          for (const int64_t id : batch.ids()) note(id, own);
+          added.insert(batch.ids().begin(), batch.ids().end());
+          if (of_model && Counts(own)) to_own_model.insert(batch.ids().begin(), batch.ids().end());
           if (own && position > from_.index.position()) served.insert(batch.ids().begin(), batch.ids().end());
         });
     RETURN_IF_ERROR(IsLost(read) && !own ? DoWithout(own, read.message()) : read);
   }
   RETURN_IF_ERROR(KeepLacking(head, served, added));
 
-  const bool succeeds = Succeeds(next_, from_);
   if (succeeds && from_.index.position() > next_.index.position()) return added;
   Ids uploads;
-  for (const int64_t id : to_own_run) {
-    if (succeeds && added.erase(id) > 0) uploads.insert(id);
+  for (const int64_t id : to_own_model) {
+    if (added.erase(id) > 0) uploads.insert(id);
   }
   RETURN_IF_ERROR(LeaveOutCopies(head, added));
   uploads.merge(added);
@@ -150,7 +142,7 @@ absl::Status ItemGap::LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) cons
 }
 
 absl::Status ItemGap::VisitTrimmed(const pb::ItemLogHead& head, uint64_t through,
-                                   absl::FunctionRef<void(int64_t, bool)> visit) {
+                                   absl::FunctionRef<void(int64_t)> visit) {
   const std::string& run = from_.index.training_run();
   const auto is_cut = [&](const pb::ItemStream& stream) {
     return !stream.training_run().empty() && stream.trimmed() > counted_ &&
@@ -170,14 +162,18 @@ absl::Status ItemGap::VisitTrimmed(const pb::ItemLogHead& head, uint64_t through
     const bool own = record.IsOf(run);
     if (record.through <= counted_ || !Counts(own)) continue;
     const absl::Status read = record.Visit(log_, [&](int64_t id, uint64_t position) {
-      if (counted_ < position && position <= through && (from_.lost || lacking.contains(id))) visit(id, own);
+      if (counted_ < position && position <= through && (from_.lost || lacking.contains(id))) visit(id);
     });
     RETURN_IF_ERROR(IsLost(read) ? DoWithout(own, read.message()) : read);
   }
   return absl::OkStatus();
 }
 
-bool ItemGap::Counts(bool own) const { return Succeeds(next_, from_) && (own || from_.role == kServing); }
+bool ItemGap::Counts(bool own) const {
+  const auto from = std::ranges::find(past_, from_.id, &PastGeneration::id);
+  const bool rolled_back = from != past_.end() && from->undone_by != 0;
+  return Succeeds(next_, from_) && (own || from_.role == kServing || rolled_back);
+}
 
 absl::Status ItemGap::DoWithout(bool own, std::string_view why) {
   if (!unread_.empty() || !Counts(own)) return absl::OkStatus();
@@ -213,14 +209,16 @@ absl::StatusOr<std::vector<int64_t>> ItemGap::Missing(const IdSet& taken_down) c
 }
 
 absl::Status CheckPosition(const pb::ItemLogHead& head, const pb::IndexDescription& index,
-                           const std::vector<KeptGeneration>& kept, const ModelName& model) {
+                           const std::vector<KeptGeneration>& kept, const ModelName& model,
+                           const std::vector<TrimmedIds>& records) {
   if (index.position() > head.position()) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "the index was built with --position %d, but this cluster's item log ends at %d; give what `genpin "
         "items position` printed before the export's input was read",
         index.position(), head.position()));
   }
-  uint64_t trimmed = StreamOf(head, index.training_run()).trimmed();
+  uint64_t trimmed = std::max(StreamOf(head, index.training_run()).trimmed(),
+                              RecordedThrough(records, index.training_run()));
   for (const KeptGeneration& one : kept) {
     if (one.model == model) trimmed = std::max(trimmed, StreamOf(head, one.index.training_run()).trimmed());
   }

@@ -9,6 +9,8 @@
 #include "base/id_set.h"
 #include "rollout/items/item_log.h"
 #include "rollout/items/kept_runs.h"
+#include "rollout/items/trimmed_ids.h"
+#include "rollout/record/store/past.h"
 
 namespace genpin {
 
@@ -17,7 +19,8 @@ namespace genpin {
 //
 // Writers copy additions from run to run, and a late copy must not bring back what an export has dropped. So
 // an id that the log also has from before that position counts only if it may have been uploaded again: to
-// the run that `next` succeeds, or in time for an export with a later position. Not thread-safe.
+// a run of the model in which `next` succeeds `from`, or in time for an export with a later position. Not
+// thread-safe.
 class ItemGap {
  public:
   ItemGap(ItemLog log, KeptGeneration from, KeptGeneration next)
@@ -39,8 +42,9 @@ class ItemGap {
   absl::Status LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) const;
   // Visits those of the trimmed additions that `from_` has in its catalog, and `next_` lacks in its own.
   absl::Status VisitTrimmed(const pb::ItemLogHead& head, uint64_t through,
-                            absl::FunctionRef<void(int64_t id, bool own)> visit);
-  // Whether additions that are no longer in the log count: those of the run of `from_`, or of another.
+                            absl::FunctionRef<void(int64_t id)> visit);
+  // Whether users would miss additions to the run of `from_`, or to another. Only then do those count that
+  // are no longer in the log, or that repeat an earlier one.
   bool Counts(bool own) const;
   // Compares the catalogs in place of a part of the log whose ids are not known.
   absl::Status DoWithout(bool own, std::string_view why);
@@ -51,15 +55,18 @@ class ItemGap {
   const KeptGeneration next_;
   uint64_t counted_ = next_.index.position();  // of the other runs
   uint64_t filled_ = next_.index.position();   // of the next one
+  std::vector<PastGeneration> past_;           // of their model, if `next_` succeeds `from_`
   Ids missing_;
   std::string unread_;  // why a part of the log was not counted
   Ids unexplained_;     // if so, all that `next` lacks of the other catalog
 };
 
 // FAILED_PRECONDITION if an index for `model` has a position that the log has not reached, or no longer
-// reaches back to. One without a position needs the whole log.
+// reaches back to. One without a position needs the whole log. Only `records` know of the runs that the log
+// has forgotten.
 absl::Status CheckPosition(const pb::ItemLogHead& head, const pb::IndexDescription& index,
-                           const std::vector<KeptGeneration>& kept = {}, const ModelName& model = {});
+                           const std::vector<KeptGeneration>& kept = {}, const ModelName& model = {},
+                           const std::vector<TrimmedIds>& records = {});
 
 // What the run's staged generations lack, or else its serving ones, or else its rollback targets, less what
 // `record` has taken down. By default each is compared with the one that its model serves. Ascending.

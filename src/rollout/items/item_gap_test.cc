@@ -64,6 +64,17 @@ class World : public Environment {
     return one;
   }
 
+  // Puts it in the store's past.
+  KeptGeneration Served(KeptGeneration one, uint64_t rollback_of = 0) {
+    pb::Claim claim;
+    claim.mutable_generation()->set_manifest(Sha256Of(""));
+    claim.set_training_run(one.index.training_run());
+    claim.set_rollback_of(rollback_of);
+    const pb::Claim made = log_.catalog().ClaimId(claim, one.id - 1).value();
+    CHECK_OK(log_.catalog().WriteMarker({.floor = KeyOf(made.generation())}));
+    return one;
+  }
+
   Ids AddedAfter(uint64_t position, std::string_view run = "") const {
     Ids ids;
     for (const Addition& one : added_) {
@@ -212,6 +223,36 @@ TEST_F(ItemGapTest, ACopyIsNoUploadButASecondUploadIs) {
   EXPECT_THAT(Missing("d").value(), ElementsAre(1));
   kept[1] = Export("e", kServing, again, {1});
   EXPECT_THAT(Missing("d").value(), ElementsAre(1));
+}
+
+TEST_F(ItemGapTest, ASecondUploadToAnEarlierRunOfTheModelCounts) {
+  Served(Export("a", kServing, 0));
+  const uint64_t position = Add("a", {1});
+  Add("a", {1});
+  kept = {Export("c", kStaged, position), Served(Export("b", kServing, position, {1}))};
+  EXPECT_THAT(Missing("c").value(), ElementsAre(1));
+  Trim();
+  EXPECT_THAT(Missing("c").value(), ElementsAre(1));
+}
+
+TEST_F(ItemGapTest, TheGapOfARollbackHasTheRunsBetweenThatAreGone) {
+  const uint64_t first = Served(Export("a", kServing, 0)).id;
+  const KeptGeneration undone = Served(Export("c", kRollbackTarget, Add("b", {1}), {1}));
+  kept = {Served(Export("a", kServing, 0), first), undone};
+  Trim();
+  EXPECT_THAT(Missing("a", "c").value(), ElementsAre(1));
+}
+
+TEST_F(ItemGapTest, ARunThatIsForgottenIsStillTrimmed) {
+  const uint64_t position = Add("a", {1});
+  Add("b", {2});
+  Trim();
+  Trim();
+  ASSERT_EQ(StreamOf(Head(), "a").trimmed(), 0);
+  const std::vector<TrimmedIds> records = ListTrimmedIds(ItemLog(StoreLayout(store))).value();
+  EXPECT_THAT(CheckPosition(Head(), Export("a", kStaged, 0).index, {}, {}, records).message(),
+              HasSubstr("trimmed"));
+  EXPECT_TRUE(CheckPosition(Head(), Export("a", kStaged, position).index, {}, {}, records).ok());
 }
 
 TEST_F(ItemGapTest, TheGapOfARollbackOutlastsTrimming) {

@@ -138,11 +138,11 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
     const auto wanted = [&](int64_t id) { return plan.Wants(id) || notable.contains(id); };
     return ForSomeStoredRows(catalog, serving.index(), wanted, progress, visit);
   };
-  absl::StatusOr<std::vector<int64_t>> added;
+  std::vector<int64_t> added;
   const auto served_items = [&](auto visit) -> absl::Status {
     RETURN_IF_ERROR(stored_shards(visit));
-    added = VisitAddedRows(catalog, baseline, position, serving_ids, visit);
-    return IsLost(added.status()) ? absl::OkStatus() : added.status();
+    ASSIGN_OR_RETURN(added, VisitAddedRows(catalog, baseline, position, serving_ids, visit));
+    return absl::OkStatus();
   };
   const absl::StatusOr<std::unique_ptr<Tower>> stored_tower = LoadStoredTower(catalog, serving);
   absl::StatusOr<Appraisals::OfOne> stored =
@@ -153,7 +153,7 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
   const uint64_t shared = ids.SharedWith(serving_ids);
   all.change = {.added = ids.size() - shared, .removed = serving_ids.size() - shared};
   // Another job embedded these, so they say nothing of which rows training has moved.
-  for (const int64_t id : added.value_or(std::vector<int64_t>())) stored->sample.catalog.rows.erase(id);
+  for (const int64_t id : added) stored->sample.catalog.rows.erase(id);
   all.serving = *std::move(stored);
   return all;
 }

@@ -63,18 +63,22 @@ absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
   if (!gap_) {
     ASSIGN_OR_RETURN(const pb::Manifest staged, catalog.ReadManifest(record.staged().manifest()));
     staged_ = staged.index();
+    ASSIGN_OR_RETURN(trimmed_, ListTrimmedIds(log_));
     const absl::StatusOr<pb::Manifest> serving = catalog.ReadManifest(record.floor().manifest());
     ASSIGN_OR_RETURN(KeptGeneration from, FloorOf(record, serving));
+    ASSIGN_OR_RETURN(const ModelName model,
+                     ModelName::Parse(ClaimInHistory(record, record.staged()).model()));
+    from.model = model;
     const bool has_new_types = std::ranges::any_of(staged_.attributes(), [&](const pb::Attribute& attribute) {
       return !serving.ok() ||
              std::ranges::none_of(serving->index().attributes(), std::bind_front(Alike, attribute));
     });
     if (has_new_types) lost_values_.emplace(log_, staged_);
     gap_.emplace(log_, std::move(from),
-                 KeptGeneration{record.staged().id(), KeptGeneration::Role::kStaged, staged_});
+                 KeptGeneration{record.staged().id(), KeptGeneration::Role::kStaged, staged_, model});
   }
   // `publish` has checked this, but before its upload.
-  if (const absl::Status usable = CheckPosition(head, staged_); !usable.ok())
+  if (const absl::Status usable = CheckPosition(head, staged_, {}, {}, trimmed_); !usable.ok())
     return absl::StrCat("may lack added items, as ", usable.message());
   ASSIGN_OR_RETURN(const std::string lost, lost_values_ ? lost_values_->Describe(head) : "");
   ASSIGN_OR_RETURN(const std::string missing, FindMissing(record, head, *gap_));

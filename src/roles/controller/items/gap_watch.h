@@ -31,6 +31,7 @@ class GapWatch {
   const ItemLog log_;
   std::string subject_;
   std::optional<pb::ItemLogHead> head_;
+  std::vector<TrimmedIds> trimmed_;  // by when it was staged
   pb::IndexDescription staged_;
   std::optional<ItemGap> gap_;
   Takedowns takedowns_;

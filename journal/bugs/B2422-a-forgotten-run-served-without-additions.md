@@ -1,0 +1,13 @@
+# B2422: an old index of a forgotten run went live without its additions
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** It was published as a new model's first generation, hours after two runs had been trimmed.
+
+**Cause.** The log's head keeps only the run that is trimmed furthest (B2003).
+
+**Fix.** `publish` and the hold also ask the lasting records of trimmed ids.
+
+**Test.** `ARunThatIsForgottenIsStillTrimmed`, which failed before.
+
+**Cost.** A trim that was recorded and then refused counts too, so such an index needs a later position.
