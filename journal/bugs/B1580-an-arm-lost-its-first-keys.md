@@ -1,4 +1,4 @@
-# B1580: an arm that was ramped up and back lost its first keys, fixed in part (open)
+# B1580: an arm that was ramped up and back lost its first keys
 
 **Found by** the same record as B1480. It was never released.
 
@@ -12,13 +12,19 @@ The result depends only on the route's name and its changes, so two clusters tha
 | Option, none of them built | Why not |
 |---|---|
 | Each arm ranks the places by a hash | An arm that grows takes what the other likes least, which is not what it likes most. |
-| Remember whole earlier layouts | It covers a return to 10%, and not one to 15%. |
+| Only remember whole earlier layouts | It covers a return to 10%, and not one to 15%. |
 | First return every place whose giver grows | An arm that began with keys of `default` and grew from a third arm would lose its first ones. |
 
 **Tests.** Three in `lineup_test.cc`, the simulation of two models, and `test_each_arm_has_its_own_cutovers_and_keeps_its_keys`.
 
 **Cost.** About 20 bytes in the record for each stretch that has moved. Requests look their place up as before.
 
-**What remains.** If two arms are paused at 0% and resumed in another order, they may get each other's keys, as `default` gives up its newest.
+**Undoing two changes** still swapped users, since a place remembers only its last giver. Two models, testing canaries and a record, found it.
+A route now names the versions of the lineup that have it before its last change, and after the one last undone. The store keeps all versions. Setting those shares restores that route, with its own links, so undoing and redoing go to any depth.
+Up to 16 changes can also be undone in one step, if only arms that shrink then lose keys.
 
-**Still open.** `test_undoing_two_changes_of_a_route_gives_each_arm_its_users` shows what remains, and is expected to fail.
+We first meant to reuse the newest lineup with equal shares. That picks the wrong one if the same shares occur twice on the way.
+
+`RouteKeys.AnyTwoChangesCanBeUndoneAndDoneAgain` tries all 216 runs over 6 sets of shares, and `SoCanLongerRuns` 16 runs of 8. `test_undoing_two_changes_of_a_route_gives_each_arm_its_users` fails without the fix.
+
+It costs `route set` up to 17 readings of the store, twice. Changes made by 0.6.0 have no link, so only the last of them is sure to be undone exactly.

@@ -1,7 +1,5 @@
 """Open bugs of further models, and of routes."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 from arms import RARE, asking, keyed, model, picky
 from open_bug import shows
 
@@ -15,12 +13,6 @@ def publish_models(cluster, export, *names):
         cluster.run("model create", name)
     for rollout in [cluster.start_publish(export, "--model", name) for name in names]:
         rollout.generation()
-
-
-def arms_after(cluster, *steps):
-    for shares in steps:
-        cluster.route("feed", **dict(zip(["default", "deep", "wide"], shares)))
-    return [cluster.query(keyed(key, model="feed"))[1]["model"] for key in range(200)]
 
 
 @shows("B2084")
@@ -46,25 +38,3 @@ def test_a_model_that_is_staged_in_a_lull_gets_its_trial(start_cluster, tmp_path
     cluster.wait_for_status("a lull", lambda status: not status["requests_per_second"])
     cluster.publish(picky(tmp_path, 1), "--model", "wide", "--no-wait")
     wait_until(lambda: "live requests" in cluster.run("status", "--model", "wide").stdout, "the trial", 15)
-
-
-@shows("B1580")
-def test_undoing_two_changes_of_a_route_gives_each_arm_its_users(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    publish_models(cluster, model(tmp_path, 0), "deep", "wide")
-    first = arms_after(cluster, (50, 50, 0))
-    assert arms_after(cluster, (40, 40, 20), (40, 50, 10), (40, 40, 20), (50, 50, 0)) == first
-
-
-@shows("B2104")
-def test_regions_with_equal_shares_give_users_the_same_arms(start_cluster, tmp_path):
-    regions = [start_cluster(1, 1, "--gateways", 1) for _ in range(2)]
-    regions[0].index(export := model(tmp_path, 0))
-
-    def arms_of(cluster, steps):
-        publish_models(cluster, export, "deep", "wide")
-        return arms_after(cluster, *steps)
-
-    with ThreadPoolExecutor() as pool:
-        east, west = pool.map(arms_of, regions, [[(90, 5, 5), (50, 25, 25)], [(50, 25, 25)]])
-    assert east == west

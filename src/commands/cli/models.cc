@@ -4,6 +4,8 @@
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "absl/time/clock.h"
+#include "base/file.h"
+#include "base/json.h"
 #include "commands/cli/operate.h"
 #include "roles/controller/cutover/attribute_hold.h"
 #include "roles/controller/cutover/shared_nodes.h"
@@ -15,13 +17,19 @@ namespace genpin {
 namespace {
 
 absl::Status List(Operator& cluster) {
-  RETURN_IF_ERROR(cluster.ReadRecord().status());
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
   ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
   std::cout << ModelsText(status);
+  for (const pb::Route& route : record.lineup().routes()) {
+    if (IsDealtPlainly(route)) continue;
+    std::cerr << "The keys of the route " << route.name() << " (digest " << KeysDigest(route)
+              << ") depend on its earlier shares. To give another region the same, use `genpin route export` "
+                 "and `genpin route import`.\n";
+  }
   return absl::OkStatus();
 }
 
-using Change = std::function<absl::Status(pb::Lineup&, std::string_view name)>;
+using Change = std::function<absl::Status(const StoreLayout&, pb::Lineup&, std::string_view name)>;
 using Check = std::function<absl::Status(Operator&, std::string_view name)>;
 
 void DefineChange(CLI::App& command, const Change& change, const Check& check = nullptr) {
@@ -29,9 +37,16 @@ void DefineChange(CLI::App& command, const Change& change, const Check& check = 
   command.add_option("name", *name, "Small letters, digits, - and _")->required();
   OnCluster(command, [name, change, check](Operator& cluster) -> absl::Status {
     if (check) RETURN_IF_ERROR(check(cluster, *name));
-    RETURN_IF_ERROR(cluster.ChangeLineup([&](pb::Lineup& lineup) { return change(lineup, *name); }));
+    RETURN_IF_ERROR(
+        cluster.ChangeLineup([&](pb::Lineup& lineup) { return change(cluster.catalog(), lineup, *name); }));
     List(cluster).IgnoreError();  // The change has succeeded, whatever becomes of this.
     return absl::OkStatus();
+  });
+}
+
+void DefineChange(CLI::App& command, absl::Status (*change)(pb::Lineup&, std::string_view name)) {
+  DefineChange(command, [change](const StoreLayout&, pb::Lineup& lineup, std::string_view name) {
+    return change(lineup, name);
   });
 }
 
@@ -88,7 +103,7 @@ absl::Status CheckRoute(Operator& cluster, std::string_view name, const Change& 
   ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
   RETURN_IF_ERROR(state.record.status());
   pb::Lineup next = state.record->lineup();
-  RETURN_IF_ERROR(change(next, name));
+  RETURN_IF_ERROR(change(cluster.catalog(), next, name));
   const pb::Route& route = *FindRoute(next, name);
   RETURN_IF_ERROR(CheckGrowingArmsServe(state, route));
   if (!accepted.filters) RETURN_IF_ERROR(CheckMovedKeysCanFilter(cluster.catalog(), state, route));
@@ -100,6 +115,43 @@ absl::Status CheckRoute(Operator& cluster, std::string_view name, const Change& 
   if (why.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat("for the keys that it moves, this change ", why,
                                                     "; add cores, move fewer keys, or pass --accept-cost"));
+}
+
+void DefineRouteChange(CLI::App& command, const Change& change) {
+  const auto accepted = std::make_shared<Accepted>();
+  command.add_flag("--accept-cost", accepted->cost,
+                   "Go on even if the nodes may not carry the peak with these shares");
+  // This lets arms differ in their attributes. It is off because the moved keys' requests would be refused,
+  // or go unfiltered. Turn it on if callers filter by arm. See journal/bugs/B1821.
+  command.add_flag("--accept-filters", accepted->filters,
+                   "Go on even if keys move to a model that lacks a required filter, or an attribute in use");
+  DefineChange(command, change, [change, accepted](Operator& cluster, std::string_view name) {
+    return CheckRoute(cluster, name, change, *accepted);
+  });
+}
+
+// As EarlierRoute. A loss must not keep users on a bad arm.
+absl::StatusOr<pb::Route> ReadRoute(const StoreLayout& catalog, uint64_t version, std::string_view name) {
+  pb::Lineup lineup;
+  const absl::Status read = catalog.Unseal(StoreLayout::NumberedKey(StoreLayout::kLineups, version), lineup);
+  if (!IsLost(read)) RETURN_IF_ERROR(read);
+  const pb::Route* const route = read.ok() ? FindRoute(lineup, name) : nullptr;
+  return route == nullptr ? pb::Route() : *route;
+}
+
+absl::Status Export(Operator& cluster, const std::string& name) {
+  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  ASSIGN_OR_RETURN(const pb::Lineup stored, cluster.catalog().ReadLineup());
+  const pb::Route* const found =
+      FindRoute(stored.version() < record.lineup().version() ? record.lineup() : stored, name);
+  if (found == nullptr)
+    return absl::NotFoundError(absl::StrCat("there is no route ", name, "; see `genpin model list`"));
+  pb::Route route = *found;
+  route.clear_undo_to();
+  route.clear_redo_to();
+  std::cout << ToJson(route);
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<RouteArm>> ParseArms(const std::vector<std::string>& words) {
@@ -127,21 +179,35 @@ const Command kRoute(36, [](CLI::App& app) {
   CLI::App& route = *app.add_subcommand("route", "Divide routing keys among models")->require_subcommand(1);
   CLI::App& set = *route.add_subcommand("set", "Create a route, or change its shares");
   const auto words = std::make_shared<std::vector<std::string>>();
-  const Change change = [words](pb::Lineup& lineup, std::string_view name) -> absl::Status {
+  const Change change = [words](const StoreLayout& catalog, pb::Lineup& lineup,
+                                std::string_view name) -> absl::Status {
     ASSIGN_OR_RETURN(const std::vector<RouteArm> arms, ParseArms(*words));
-    return SetRoute(lineup, name, arms);
+    return SetRoute(lineup, name, arms, [&](uint64_t version) { return ReadRoute(catalog, version, name); });
   };
-  const auto accepted = std::make_shared<Accepted>();
-  set.add_flag("--accept-cost", accepted->cost,
-               "Go on even if the nodes may not carry the peak with these shares");
-  // This lets arms differ in their attributes. It is off because the moved keys' requests would be refused,
-  // or go unfiltered. Turn it on if callers filter by arm. See journal/bugs/B1821.
-  set.add_flag("--accept-filters", accepted->filters,
-               "Go on even if keys move to a model that lacks a required filter, or an attribute in use");
-  DefineChange(set, change, [change, accepted](Operator& cluster, std::string_view name) {
-    return CheckRoute(cluster, name, change, *accepted);
-  });
+  DefineRouteChange(set, change);
   set.add_option("arms", *words, "Shares that add up to 100, as default=95 exp=5")->required();
+
+  CLI::App& printing = *route.add_subcommand("export", "Print which keys each arm has, for `route import`");
+  const auto exported = std::make_shared<std::string>();
+  printing.add_option("name", *exported, "The route")->required();
+  OnCluster(printing, [exported](Operator& cluster) { return Export(cluster, *exported); });
+
+  CLI::App& copying =
+      *route.add_subcommand("import", "Give every key the arm that it has in another cluster");
+  const auto file = std::make_shared<std::string>();
+  // It may be a pipe, so it is read once.
+  const auto text = std::make_shared<std::string>();
+  DefineRouteChange(
+      copying, [file, text](const StoreLayout&, pb::Lineup& lineup, std::string_view name) -> absl::Status {
+        if (text->empty()) {
+          ASSIGN_OR_RETURN(*text, ReadFile(*file));
+        }
+        pb::Route copied;
+        RETURN_IF_ERROR(Annotate(FromJson(*text, copied), *file + " is not from `genpin route export`"));
+        return CopyRoute(lineup, name, std::move(copied));
+      });
+  copying.add_option("file", *file, "What `route export` printed")->required();
+
   DefineChange(*route.add_subcommand("delete", "Delete a route; requests that name it are then refused"),
                DeleteRoute);
 });

@@ -25,8 +25,15 @@ namespace genpin {
 // Transactions, each of which reads all keys, and nothing else.
 class TestEtcd final : public Etcd {
  public:
+  static constexpr size_t kMostRequestBytes = 1536 << 10;
+
   absl::StatusOr<Result> Run(const Transaction& transaction, Duration /*timeout*/) override {
     if (!transaction.writes.empty()) std::exchange(before_next_write, [] {})();
+    size_t bytes = 0;
+    for (const auto& entries : {transaction.expect, transaction.writes}) {
+      for (const Entry& entry : entries) bytes += entry.value.value_or("").size();
+    }
+    if (bytes > kMostRequestBytes) return absl::InvalidArgumentError("request is too large");
     Result result{.applied = true, .values = values};
     for (const Entry& expected : transaction.expect)
       result.applied &= result.Find(expected.key) == expected.value;

@@ -11,10 +11,8 @@ namespace {
 
 constexpr std::chrono::seconds kPatienceWithLeader{20};
 
-// All routes lie in the record, and etcd refuses to swap one of over 750 kB. The drained names have a third.
-constexpr size_t kMostBytes = 448 << 10;
-// The rest is for changes that cut the keys no finer, so that users can still be moved off an arm.
-constexpr size_t kMostBytesToDivide = 320 << 10;
+// A gateway without etcd reads the stored lineup for each permit.
+constexpr size_t kMostStoredBytes = 4 << 20;
 
 int CountStretches(const pb::Lineup& lineup) {
   int stretches = 0;
@@ -23,8 +21,10 @@ int CountStretches(const pb::Lineup& lineup) {
 }
 
 absl::Status CheckFitsRecord(const pb::Lineup& last, const pb::Lineup& next) {
-  const size_t most = CountStretches(next) > CountStretches(last) ? kMostBytesToDivide : kMostBytes;
-  if (next.ByteSizeLong() <= std::max(most, last.ByteSizeLong())) return absl::OkStatus();
+  const size_t most = CountStretches(next) > CountStretches(last) ? kRoomyLineupBytes : kMostLineupBytes;
+  if (ForRecord(next).ByteSizeLong() <= std::max(most, ForRecord(last).ByteSizeLong()) &&
+      next.ByteSizeLong() <= std::max(kMostStoredBytes, last.ByteSizeLong()))
+    return absl::OkStatus();
   return absl::ResourceExhaustedError(
       "nothing was changed: so many changes have cut the routes' keys too finely for etcd to hold. Make room "
       "with `genpin route delete`; a route that is then set again deals its keys anew");
@@ -56,11 +56,7 @@ absl::Status Operator::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)>
   const auto in_force = [&](const pb::Record& record) -> absl::StatusOr<bool> {
     if (record.lineup().version() < lineup.version()) {
       in_both.reset();
-      const auto copy = [&](pb::Record& next) {
-        if (next.lineup().version() < lineup.version()) *next.mutable_lineup() = lineup;
-        return absl::OkStatus();
-      };
-      RETURN_IF_ERROR(Update(copy).status());
+      RETURN_IF_ERROR(Update([&](pb::Record& next) { return RecordLineup(lineup, next); }).status());
       return false;
     }
     if (!in_both) in_both = environment_->Now();

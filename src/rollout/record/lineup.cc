@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 #include <utility>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "base/sha256.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -20,9 +20,8 @@ absl::Status CheckName(std::string_view name) {
   return ModelName::Parse(name).status();
 }
 
-absl::StatusOr<std::map<std::string, uint32_t>> PlacesFor(const pb::Lineup& lineup,
-                                                          std::span<const RouteArm> arms) {
-  std::map<std::string, uint32_t> places;
+absl::StatusOr<Shares> PlacesFor(const pb::Lineup& lineup, std::span<const RouteArm> arms) {
+  Shares places;
   double total = 0;
   for (const RouteArm& arm : arms) {
     RETURN_IF_ERROR(CheckHasModel(lineup, arm.model));
@@ -40,69 +39,33 @@ absl::StatusOr<std::map<std::string, uint32_t>> PlacesFor(const pb::Lineup& line
       absl::StrCat("the shares add up to ", 100 * total / kRoutePlaces, " percent, and not to 100"));
 }
 
-struct Place {
-  uint32_t number = 0;
-  std::string model;  // empty if it has none
-  std::string giver;  // empty if it has only had one
-};
-
-// Those that have been longest with their model come first. `route` is null for a new one.
-std::vector<Place> BySeniority(const pb::Route* route) {
-  std::vector<Place> places(kRoutePlaces);
-  for (uint32_t number = 0; number < kRoutePlaces; ++number)
-    places[number] = {number, route == nullptr ? "" : ModelAt(*route, number)};
-  if (route == nullptr) return places;
-  std::vector<size_t> turn(kRoutePlaces);
-  for (size_t turns = 0; const pb::Route::Handover& handover : route->handovers()) {
-    const int step = handover.first() < handover.last() ? 1 : -1;
-    for (uint32_t number = handover.first(); number < kRoutePlaces && number != handover.last() + step;
-         number += step) {
-      turn[number] = ++turns;
-      places[number].giver = handover.giver();
-    }
-  }
-  std::ranges::stable_sort(places, {}, [&](const Place& place) { return turn[place.number]; });
-  return places;
+absl::Status CheckMayBeRoute(const pb::Lineup& lineup, std::string_view name) {
+  RETURN_IF_ERROR(CheckName(name));
+  if (CheckHasModel(lineup, name).ok())
+    return absl::AlreadyExistsError(absl::StrCat(name, " is a model; give the route another name"));
+  if (FindRoute(lineup, name) != nullptr || lineup.routes_size() < kMostRoutes) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("a cluster has at most ", kMostRoutes, " routes; delete one first"));
 }
 
-// Each arm is a stack: it gives up its newest places, and those return to their givers if they grow.
-void Redeal(std::vector<Place>& places, std::map<std::string, uint32_t> owed) {
-  const auto take = [&](const std::string& model) {
-    const auto found = owed.find(model);
-    if (found == owed.end() || found->second == 0) return false;
-    --found->second;
-    return true;
+bool IsWhole(const pb::Route& route) {
+  uint32_t end = 0;
+  for (const pb::Route::Stretch& stretch : route.stretches()) {
+    if (std::exchange(end, stretch.end()) >= stretch.end()) return false;
+  }
+  const auto in_range = [](const pb::Route::Handover& one) {
+    return std::max(one.first(), one.last()) < kRoutePlaces;
   };
-  std::vector<Place> freed;
-  for (Place& place : std::exchange(places, {})) (take(place.model) ? places : freed).push_back(place);
-  std::ranges::reverse(freed);
-  for (Place& place : freed) place = {place.number, take(place.giver) ? place.giver : "", place.model};
-  for (Place& place : freed) {
-    for (const std::string& model : std::views::keys(owed)) {
-      if (place.model.empty() && take(model)) place.model = model;
-    }
-    places.push_back(place);
-  }
+  return end == kRoutePlaces && PlacesOf(route).contains(route.largest()) &&
+         std::ranges::all_of(route.handovers(), in_range);
 }
 
-// The inverse of BySeniority.
-void Describe(std::vector<Place> places, pb::Route& route) {
-  for (pb::Route::Handover* last = nullptr; const Place& place : places) {
-    if (place.giver.empty()) continue;
-    if (last == nullptr || last->giver() != place.giver ||
-        std::abs(int64_t{last->last()} - place.number) != 1) {
-      last = route.add_handovers();
-      last->set_first(place.number);
-      last->set_giver(place.giver);
-    }
-    last->set_last(place.number);
-  }
-  std::ranges::sort(places, {}, &Place::number);
-  for (const Place& place : places) {
-    if (place.number == 0 || place.model != route.stretches().rbegin()->model())
-      route.add_stretches()->set_model(place.model);
-    route.mutable_stretches()->rbegin()->set_end(place.number + 1);
-  }
+absl::Status PutRoute(pb::Lineup& lineup, std::string_view name, pb::Route route) {
+  RETURN_IF_ERROR(DeleteRoute(lineup, name));
+  route.set_name(name);
+  *lineup.add_routes() = std::move(route);
+  std::ranges::sort(*lineup.mutable_routes(), {}, &pb::Route::name);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -132,13 +95,37 @@ const std::string& ModelAt(const pb::Route& route, uint32_t place) {
   return stretch == route.stretches().end() ? route.largest() : stretch->model();
 }
 
-std::map<std::string, uint32_t> PlacesOf(const pb::Route& route) {
-  std::map<std::string, uint32_t> places;
+Shares PlacesOf(const pb::Route& route) {
+  Shares places;
   for (uint32_t begin = 0; const pb::Route::Stretch& stretch : route.stretches()) {
     places[stretch.model()] += stretch.end() - begin;
     begin = stretch.end();
   }
   return places;
+}
+
+std::string KeysDigest(const pb::Route& route) {
+  std::string keys;
+  for (const pb::Route::Stretch& stretch : route.stretches())
+    absl::StrAppend(&keys, stretch.model(), "<", stretch.end(), " ");
+  return Sha256Of(keys).substr(0, 12);
+}
+
+pb::Lineup ForRecord(pb::Lineup lineup) {
+  if (lineup.ByteSizeLong() <= kRoomyLineupBytes) return lineup;
+  for (pb::Route& route : *lineup.mutable_routes()) route.clear_handovers();
+  return lineup;
+}
+
+absl::Status RecordLineup(const pb::Lineup& stored, pb::Record& record) {
+  if (stored.version() <= record.lineup().version()) return absl::OkStatus();
+  pb::Lineup lineup = ForRecord(stored);
+  if (lineup.ByteSizeLong() > std::max(kMostLineupBytes, record.lineup().ByteSizeLong())) {
+    return absl::ResourceExhaustedError(
+        "the stored routes are too large for etcd; make room with `genpin route delete`");
+  }
+  *record.mutable_lineup() = std::move(lineup);
+  return absl::OkStatus();
 }
 
 absl::Status AddModel(pb::Lineup& lineup, std::string_view name) {
@@ -170,25 +157,37 @@ absl::Status DeleteModel(pb::Lineup& lineup, std::string_view name) {
   return absl::OkStatus();
 }
 
-absl::Status SetRoute(pb::Lineup& lineup, std::string_view name, std::span<const RouteArm> arms) {
-  RETURN_IF_ERROR(CheckName(name));
-  if (CheckHasModel(lineup, name).ok())
-    return absl::AlreadyExistsError(absl::StrCat(name, " is a model; give the route another name"));
-  ASSIGN_OR_RETURN(auto owed, PlacesFor(lineup, arms));
+absl::Status SetRoute(pb::Lineup& lineup, std::string_view name, std::span<const RouteArm> arms,
+                      EarlierRoute earlier) {
+  RETURN_IF_ERROR(CheckMayBeRoute(lineup, name));
+  ASSIGN_OR_RETURN(const Shares shares, PlacesFor(lineup, arms));
   const pb::Route* const before = FindRoute(lineup, name);
-  if (before == nullptr && lineup.routes_size() >= kMostRoutes)
-    return absl::FailedPreconditionError(
-        absl::StrCat("a cluster has at most ", kMostRoutes, " routes; delete one first"));
-  std::vector<Place> places = BySeniority(before);
-  Redeal(places, std::move(owed));
-  pb::Route route;
-  route.set_name(name);
+  pb::Route route = DealKeys(before, shares);
+  if (before != nullptr && PlacesOf(route) == PlacesOf(*before)) {
+    route = *before;
+  } else if (before != nullptr) {
+    route.set_undo_to(lineup.version());
+    RETURN_IF_ERROR(RestoreKeys(*before, lineup.version(), earlier, route));
+  }
   route.set_largest(std::ranges::max(arms, {}, &RouteArm::percent).model);
-  Describe(std::move(places), route);
-  RETURN_IF_ERROR(DeleteRoute(lineup, name));
-  *lineup.add_routes() = std::move(route);
-  std::ranges::sort(*lineup.mutable_routes(), {}, &pb::Route::name);
-  return absl::OkStatus();
+  return PutRoute(lineup, name, std::move(route));
+}
+
+absl::Status CopyRoute(pb::Lineup& lineup, std::string_view name, pb::Route route) {
+  RETURN_IF_ERROR(CheckMayBeRoute(lineup, name));
+  if (!IsWhole(route))
+    return absl::InvalidArgumentError("the file holds no whole route; make it with `genpin route export`");
+  // The name goes into each key's place.
+  if (route.name() != name)
+    return absl::InvalidArgumentError(
+        absl::StrCat("the file holds the route ", route.name(), ", and not ", name));
+  for (const pb::Route::Stretch& stretch : route.stretches())
+    RETURN_IF_ERROR(CheckHasModel(lineup, stretch.model()));
+  const pb::Route* const before = FindRoute(lineup, name);
+  const bool repeated = before != nullptr && KeysDigest(*before) == KeysDigest(route);
+  route.set_undo_to(repeated ? before->undo_to() : lineup.version());
+  route.set_redo_to(repeated ? before->redo_to() : 0);
+  return PutRoute(lineup, name, std::move(route));
 }
 
 absl::Status DeleteRoute(pb::Lineup& lineup, std::string_view name) {

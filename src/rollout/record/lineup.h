@@ -6,7 +6,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -15,12 +14,17 @@
 #include "absl/status/statusor.h"
 #include "genpin/internal/control.pb.h"
 #include "rollout/record/model_name.h"
+#include "rollout/record/route_keys.h"
 
 namespace genpin {
 
 // With `default`. Each costs every permit a reading.
 inline constexpr int kMostModels = 8;
 inline constexpr uint32_t kRoutePlaces = 10'000;
+// Of the record. etcd refuses to swap one of over 750 kB, and the drained names have a third.
+inline constexpr size_t kMostLineupBytes = 448 << 10;
+// The rest is for changes that cut the keys no finer, so that users can still be moved off an arm.
+inline constexpr size_t kRoomyLineupBytes = 320 << 10;
 
 struct RouteArm {
   std::string model;
@@ -34,16 +38,25 @@ absl::Status CheckHasModel(const pb::Lineup& lineup, std::string_view name);
 const pb::Route* FindRoute(const pb::Lineup& lineup, std::string_view name);
 // `place` is under kRoutePlaces.
 const std::string& ModelAt(const pb::Route& route, uint32_t place);
-// How many places each model has.
-std::map<std::string, uint32_t> PlacesOf(const pb::Route& route);
+Shares PlacesOf(const pb::Route& route);
+// Equal for routes that give each place the same arm.
+std::string KeysDigest(const pb::Route& route);
+
+// A large lineup leaves its handovers in the store, since only changes need them.
+pb::Lineup ForRecord(pb::Lineup lineup);
+// Copies a newer lineup into the record, unless the record could then not be swapped.
+absl::Status RecordLineup(const pb::Lineup& stored, pb::Record& record);
 
 // These change nothing if they fail, or if they have been done before. A name is never used again, since the
 // store keeps its floor.
 absl::Status AddModel(pb::Lineup& lineup, std::string_view name);
 absl::Status DeleteModel(pb::Lineup& lineup, std::string_view name);
-// Only arms that shrink lose keys, whatever becomes of the others, and they lose their newest. Setting the
-// last shares again gives every key its arm back.
-absl::Status SetRoute(pb::Lineup& lineup, std::string_view name, std::span<const RouteArm> arms);
+// Only arms that shrink lose keys. Undoing changes, the last first, gives every key its arm back.
+absl::Status SetRoute(
+    pb::Lineup& lineup, std::string_view name, std::span<const RouteArm> arms,
+    EarlierRoute earlier = [](uint64_t) { return pb::Route(); });
+// Gives every key the arm that it has in `route`, which is another cluster's.
+absl::Status CopyRoute(pb::Lineup& lineup, std::string_view name, pb::Route route);
 absl::Status DeleteRoute(pb::Lineup& lineup, std::string_view name);
 
 }  // namespace genpin

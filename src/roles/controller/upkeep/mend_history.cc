@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/rollback_targets.h"
 #include "rollout/record/store/stored_history.h"
@@ -54,6 +55,13 @@ absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb:
 }
 
 absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
+  // 0.6.0 let the record grow until etcd took no swap but one that shrinks it.
+  if (ForRecord(seen.lineup()).ByteSizeLong() < seen.lineup().ByteSizeLong()) {
+    RETURN_IF_ERROR(Amend(etcd, keys::kRecord, seen, [](pb::Record& record) {
+      *record.mutable_lineup() = ForRecord(record.lineup());
+      return true;
+    }));
+  }
   const absl::StatusOr<pb::Lineup> lineup = catalog.ReadLineup();
   if (!IsLost(lineup.status())) RETURN_IF_ERROR(lineup.status());
   if (lineup.ok() && lineup->version() == seen.lineup().version()) return absl::OkStatus();
@@ -63,11 +71,13 @@ absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record
     return lineup.status();
   }
   RETURN_IF_ERROR(catalog.store().Sync(StoreLayout::NumberedKey(StoreLayout::kLineups, lineup->version())));
-  return Amend(etcd, keys::kRecord, seen, [&](pb::Record& record) {
-    if (lineup->version() > record.lineup().version()) *record.mutable_lineup() = *lineup;
+  absl::Status recorded;
+  const absl::Status amended = Amend(etcd, keys::kRecord, seen, [&](pb::Record& record) {
     record.set_format(kRecordFormat);
-    return true;
+    recorded = RecordLineup(*lineup, record);
+    return recorded.ok();
   });
+  return recorded.ok() ? amended : recorded;
 }
 
 absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
