@@ -4,12 +4,11 @@ import os
 import shutil
 import stat
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness import program
+from harness import faults, program
 
 EVERYTHING = {"item_ids": [], "count": 1000}
 NOT_FOUND = "nothing was changed: the leading controller has not found it"
@@ -145,9 +144,7 @@ def test_a_gateway_without_the_store_gets_takedowns_from_a_peer_and_else_refuses
         assert "will refuse" not in small.run("takedown add", "--file", tmp_path / "ids").stderr
         assert_down(small, item)
 
-    # Now the peer cannot put a version in its cache.
-    shutil.rmtree(files := Path(well.data_dir) / "files")
-    files.touch()
+    faults.hide_from_peers(small, well, *small.nodes("replica"))
     item = best(small)
     assert f"until it can read the change: {cut_off.name}" in small.run("takedown add", "--", item).stderr
     assert item not in served(well) and cut_off.query(EVERYTHING)[0] == 503

@@ -82,4 +82,15 @@ IdChanges IdSet::Since(const IdSet& earlier) const {
   return changes;
 }
 
+std::vector<int64_t> IdSet::Cursor::Take(size_t most) {
+  std::vector<int64_t> ids;
+  for (; ids.size() < most && in_base_ != set_.base_->end(); ++in_base_) {
+    if (!set_.flipped_.contains(*in_base_)) ids.push_back(*in_base_);
+  }
+  for (; ids.size() < most && in_flipped_ != set_.flipped_.end(); ++in_flipped_) {
+    if (!set_.base_->contains(*in_flipped_)) ids.push_back(*in_flipped_);
+  }
+  return ids;
+}
+
 }  // namespace genpin

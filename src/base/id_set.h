@@ -19,6 +19,8 @@ struct IdChanges {
 // of its memory.
 class IdSet {
  public:
+  class Cursor;
+
   explicit IdSet(std::span<const int64_t> ids = {}) : base_(std::make_shared<Ids>(ids.begin(), ids.end())) {}
 
   bool contains(int64_t id) const {
@@ -44,6 +46,21 @@ class IdSet {
   std::shared_ptr<const Ids> base_;
   Ids flipped_;  // the ids about which `base_` is wrong
   size_t size_ = base_->size();
+};
+
+// Goes through a set a part at a time, in no order. The set must outlive it.
+class IdSet::Cursor {
+ public:
+  explicit Cursor(const IdSet& set)
+      : set_(set), in_base_(set.base_->begin()), in_flipped_(set.flipped_.begin()) {}
+
+  // Fewer than `most` only at the end.
+  std::vector<int64_t> Take(size_t most);
+
+ private:
+  const IdSet& set_;
+  Ids::const_iterator in_base_;
+  Ids::const_iterator in_flipped_;
 };
 
 }  // namespace genpin

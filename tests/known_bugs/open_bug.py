@@ -5,8 +5,6 @@ A fix moves the test to the others on its subject, or replaces it with one at a 
 
 import pytest
 
-from harness.program import wait_until
-
 
 def shows(bug, race=False):
     return pytest.mark.xfail(strict=not race, reason=bug)
@@ -18,15 +16,3 @@ def through_link(cluster, nodes, link):
     nodes = [cluster.relaunch(node, {"--store": link}) for node in nodes]
     cluster.wait_until_ready()
     return nodes
-
-
-def serves(gateway, item):
-    """Whether a user who has viewed the item gets it, or None if the request is refused."""
-    code, answer = gateway.query({"item_ids": [item]})
-    return str(item) in answer["itemIds"] if code == 200 else None
-
-
-def wait_until_down(gateways, item, timeout):
-    wait_until(
-        lambda: all(serves(one, item) is False for one in gateways), f"answers without {item}", timeout
-    )

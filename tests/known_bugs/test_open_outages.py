@@ -5,45 +5,11 @@ import signal
 import time
 from contextlib import suppress
 
-import pyarrow as pa
-import pyarrow.parquet as pq
 from arms import bucket_behind, model, wait_for_generations
-from open_bug import shows, through_link, wait_until_down
+from open_bug import shows
 
 from harness.cable import Cable
 from harness.program import wait_until
-
-
-@shows("B1824", race=True)
-def test_takedowns_stop_no_gateway_of_a_zone_without_the_store(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 8, "--store", "s3")
-    cluster.publish(model(tmp_path, 0))
-    with Cable() as cable:
-        bucket_behind(cable, cluster, cluster.nodes("gateway")[:4])
-        cable.cut()
-        for item in range(1, 9):
-            cluster.takedown("add", [item])
-            wait_until_down(cluster.nodes("gateway"), item, 10)
-
-
-@shows("B1820")
-def test_filters_are_answered_in_part_if_the_reader_of_a_change_dies(start_cluster, attributed, tmp_path):
-    cluster = start_cluster(2, 2, "--gateways", 1)
-    cluster.publish(attributed[0])
-    cluster.refresh()
-    behind, level = cluster.nodes("replica", 0)
-    pq.write_table(pa.table({"item_id": [7], "creator": [-7]}), tmp_path / "change.parquet")
-    with Cable() as cable:
-        etcd = ",".join(cable.lead_to(member.grpc) for member in cluster.nodes("etcd"))
-        behind = cluster.relaunch(behind, {"--etcd": etcd})
-        behind.wait_until_ready()
-        through_link(cluster, [behind], tmp_path / "link")
-        cable.cut()
-        (tmp_path / "link").unlink()
-        cluster.run("items set", "--attributes", tmp_path / "change.parquet")
-        cluster.kill(*cluster.nodes("controller"), level)  # No controller places the shard again.
-        code, answer = cluster.query({"filter": [{"attribute": "creator", "none_of_ints": [-7]}]})
-        assert code == 200 and answer["partial"], answer
 
 
 @shows("B2094")

@@ -27,6 +27,15 @@ def put_behind(cable: Cable, cluster: Cluster, node: Node, store: Path | None = 
     return cluster.relaunch(node, flags)
 
 
+def hide_from_peers(cluster: Cluster, *nodes: Node) -> None:
+    """Starts the nodes again, with their peer ports at another address than they advertise."""
+    for node in nodes:
+        command = node.command()
+        port = command[command.index("--peer-listen") + 1].rpartition(":")[2]
+        cluster.relaunch(node, {"--peer-listen": f"127.0.0.2:{port}"})
+    cluster.wait_until_ready()
+
+
 @contextmanager
 def stragglers(cluster: Cluster, replicas: list[Node]) -> Iterator[None]:
     """Starts the replicas again behind proxies (tools/straggler), so that `delay_replies` works on them."""

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 
 #include "io/tls/asio.h"
 #include "roles/node/membership/join_check.h"
@@ -39,6 +40,8 @@ struct NodeContext {
   JoinCheck join_check;
   ClusterView view;
   OwnStatus status;
+  // A gateway's next takedown list, if it has read one, or else the one that it applies.
+  std::atomic<std::shared_ptr<const Takedowns>> takedowns_read = std::make_shared<const Takedowns>();
   std::atomic<double> answers_a_second = 0;
   std::atomic<uint64_t> complaints = 0;                   // from peers that got a damaged file from this node
   std::atomic<Instant> reload_expected = Instant::min();  // of a floor that was lost, by then

@@ -18,7 +18,9 @@
 #include "roles/node/loading/keeper.h"
 #include "roles/node/membership/heartbeat.h"
 #include "roles/node/view/store_reader.h"
+#include "roles/node/view/takedown_copy.h"
 #include "rollout/record/fleet/assignment.h"
+#include "rollout/record/peer_methods.h"
 #include "search/format/section_file.h"
 
 namespace genpin {
@@ -98,6 +100,10 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
                                                  *parts->store, metrics);
   NodeContext& node = *parts->context;
 
+  rpc::Methods methods(options.peer_methods.begin(), options.peer_methods.end());
+  methods[kCopyTakedownsMethod] = ServeTakedowns([&node] {
+    return std::vector{node.serving.Get(&Serving::Terms::takedowns), *node.takedowns_read.load()};
+  });
   ASSIGN_OR_RETURN(parts->peer_server, ServePeers(
                                            options.peer_listen, options.security, parts->cache,
                                            [&node] { return node.status.Read(); },
@@ -105,7 +111,7 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
                                              ++node.complaints;
                                              node.wakeups.keeper.Notify();
                                            },
-                                           {options.peer_methods.begin(), options.peer_methods.end()}));
+                                           std::move(methods)));
   peer_address.port = parts->peer_server->port();
   node.status.SetPeerAddress(peer_address.ToString());
 

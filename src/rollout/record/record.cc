@@ -128,7 +128,6 @@ void SetTakedownsInForce(pb::Record& record, const TakedownKey& takedowns) {
   record.set_takedowns(takedowns.version);
   *record.mutable_takedowns_bound() = TakedownRefOf(takedowns);
   record.clear_takedowns_offered();
-  record.clear_takedown_sources();
 }
 
 Fence FenceOf(const pb::Record& record) {

@@ -22,9 +22,6 @@ constexpr Duration kBatchInterval = 1s;
 // A version that gateways have not read by then may have been lost, and is looked for or written again.
 constexpr Duration kRecheckInterval = 3s;
 constexpr Duration kIdleLookInterval = 1min;
-// A gateway that has not read it by then is told which others have.
-constexpr Duration kPatienceWithStore = 1s;
-constexpr size_t kMostSources = 3;
 // How long a few gateways may hold up a takedown. By then, one that has died is no longer listed.
 constexpr Duration kPatienceWithFew = 8s;
 // By then, another controller that holds a lost list has stored it again.
@@ -39,22 +36,20 @@ constexpr size_t kMostInReceipt = 16;
 
 struct Readers {
   size_t done = 0;
-  std::vector<std::string> sources;  // the peer addresses of a few of those
-  std::vector<std::string> behind;   // each with its reason
-  size_t would_stop = 0;             // of those; the others lack the list in force, and have stopped already
+  std::vector<std::string> behind;  // each with its reason
+  size_t would_stop = 0;            // of those; the others lack the list in force, and have stopped already
 };
 
 Readers CountReaders(const ClusterState& state, const TakedownKey& offered) {
   Readers readers;
   for (const auto& [name, node] : state.nodes) {
     if (!IsGateway(node) || !BelongsTo(node, state.record->config()) || node.member().draining()) continue;
-    const TakedownKey read = KeyOf(node.takedowns_read());
-    // One of 0.5.0 reads all that is stored, and reports the last.
-    if (read == offered || read.version > offered.version) {
-      if (++readers.done <= kMostSources) readers.sources.push_back(node.member().peer_address());
+    if (HasRead(node, offered)) {
+      ++readers.done;
       continue;
     }
-    if (std::max(read.version, node.takedowns()) >= state.record->takedowns()) ++readers.would_stop;
+    if (std::max(node.takedowns_read().version(), node.takedowns()) >= state.record->takedowns())
+      ++readers.would_stop;
     readers.behind.push_back(absl::StrCat(
         name, ": ",
         node.problem().empty() ? "has not found it in its store; check --store" : node.problem()));
@@ -78,6 +73,13 @@ absl::Status TakedownWriter::Advance(const ClusterState& state) {
     pb::Record record = *state.record;
     record.set_format(kRecordFormat);
     return Rewrite(state, record);
+  }
+  if (const auto& sources = sources_.Choose(state, environment_.Now());
+      !std::ranges::equal(sources, state.record->takedown_sources())) {
+    pb::Record record = *state.record;
+    record.mutable_takedown_sources()->Assign(sources.begin(), sources.end());
+    RETURN_IF_ERROR(Rewrite(state, record));
+    return outcome_;
   }
   if (outcome_.ok() || environment_.Now() >= next_append_) outcome_ = Step(state);
   return outcome_;
@@ -143,7 +145,6 @@ absl::Status TakedownWriter::Append(const ClusterState& state) {
 absl::Status TakedownWriter::Offer(const ClusterState& state) {
   pb::Record record = *state.record;
   record.clear_takedowns_offered();
-  record.clear_takedown_sources();
   if (entry_) *record.mutable_takedowns_offered() = TakedownRefOf(entry_->position);
   record.set_takedowns_call(environment_.Random());
   RETURN_IF_ERROR(ShowObstacle(state, ""));
@@ -153,7 +154,10 @@ absl::Status TakedownWriter::Offer(const ClusterState& state) {
 absl::Status TakedownWriter::PutInForce(const ClusterState& state) {
   const TakedownKey key = entry_->position;
   const Instant now = environment_.Now();
-  if (std::exchange(awaited_, key) != key) awaited_since_ = now;
+  if (std::exchange(awaited_, key) != key) {
+    awaited_since_ = now;
+    passed_on_since_.reset();
+  }
   const Duration waited = now - awaited_since_;
   // Only a controller can store a lost list again. But if the list is lost already, this version can never be
   // read, and must not stay in the way of the `replace` that mends it.
@@ -165,13 +169,9 @@ absl::Status TakedownWriter::PutInForce(const ClusterState& state) {
   pb::Record record = *state.record;
   // With no reader at all, it may be this controller that has the wrong store.
   const bool too_few = readers.would_stop > readers.done || (list.ok() && readers.done == 0 && behind > 0);
-  const bool waits = too_few || (readers.would_stop > 0 && waited < kPatienceWithFew);
-  if (waits && waited >= kPatienceWithStore &&
-      !std::ranges::equal(record.takedown_sources(), readers.sources)) {
-    record.mutable_takedown_sources()->Assign(readers.sources.begin(), readers.sources.end());
-    return Rewrite(state, record);
-  }
-  if (waits && waited < kPatienceWithFew) return absl::OkStatus();
+  if (!passed_on_since_ && readers.done > 0) passed_on_since_ = now;
+  const bool under_way = readers.would_stop > 0 && now - passed_on_since_.value_or(now) < kPatienceWithFew;
+  if (too_few ? waited < kPatienceWithFew : under_way) return absl::OkStatus();
   readers.behind.resize(std::min(behind, too_few ? kMostInObstacle : kMostInReceipt));
   if (too_few) {
     return ShowObstacle(state, absl::StrCat("the gateways, since ", behind, " of ", behind + readers.done,

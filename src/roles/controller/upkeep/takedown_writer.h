@@ -6,6 +6,7 @@
 #include <string>
 
 #include "roles/controller/upkeep/takedown_keeper.h"
+#include "roles/controller/upkeep/takedown_sources.h"
 #include "rollout/log/log.h"
 #include "rollout/record/cluster_state.h"
 
@@ -38,6 +39,8 @@ class TakedownWriter {
   std::optional<LogWriter::Entry> entry_;
   TakedownKey awaited_;  // the last version that gateways were given time to read
   Instant awaited_since_;
+  std::optional<Instant> passed_on_since_;  // when gateways could begin to copy it from one another
+  TakedownSources sources_;
   absl::Status outcome_;
   Instant next_append_ = Instant::min();
   Instant next_look_ = Instant::min();  // at the store, while nothing is queued

@@ -74,7 +74,7 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
   RETURN_IF_ERROR(Join(record.config(), "etcd"));
   if (model.is_default()) {
     record_heard_ = began;
-    upgraded_ |= record.format() >= kRecordFormat;
+    if (record.format() >= kRecordFormat && !std::exchange(upgraded_, true)) wakeups_.takedown_relay.Notify();
     recorded_id_ = PublicId(record);
     if (std::exchange(leaders_stamp_, record.store_stamp()) != record.store_stamp())
       wakeups_.takedown_follower.Notify();
@@ -371,8 +371,10 @@ void ClusterView::LearnTakedowns(const pb::Record& record) {
   takedowns_acknowledged_ = std::max(takedowns_acknowledged_, record.acknowledged_takedowns());
   std::optional<TakedownKey> offered;
   if (record.format() >= kRecordFormat) offered = KeyOf(record.takedowns_offered());
-  if (takedowns_call_ != record.takedowns_call() || takedowns_offered_ != offered)
+  if (takedowns_call_ != record.takedowns_call() || takedowns_offered_ != offered) {
     wakeups_.takedown_scout.Notify();
+    wakeups_.takedown_relay.Notify();
+  }
   takedowns_call_ = record.takedowns_call();
   takedowns_offered_ = std::move(offered);
   if (!std::ranges::equal(takedown_sources_, record.takedown_sources())) wakeups_.takedown_relay.Notify();
@@ -380,6 +382,7 @@ void ClusterView::LearnTakedowns(const pb::Record& record) {
   const TakedownKey bound = KeyOf(record.takedowns_bound());
   if (bound.version < takedowns_bound_.version || bound == takedowns_bound_) return;
   takedowns_bound_ = bound;
+  wakeups_.takedown_relay.Notify();
   wakeups_.takedown_follower.Notify();
 }
 

@@ -17,9 +17,12 @@ bool Permit::Finish(const Renewal& renewal, Instant now) {
   if (renewal.store) read.Raise(*renewal.store);
   Learn(read);
 
-  // After a gap in the permit, etcd may have been wiped or restored unseen. Only the store can tell.
+  // After a gap in the readings, etcd may have been wiped or restored unseen. Only the store can tell.
   const bool counts = renewal.store || (renewal.etcd && (Held(now) || now < unbroken_until_));
-  if (!counts || applied_ < read.takedowns) return false;
+  if (!counts) return false;
+  // A wait for the takedown list is no such gap. But etcd may have gone back since it named that list.
+  unbroken_until_ = std::max(unbroken_until_, renewal.began + life_);
+  if (applied_ < (renewal.store || Held(now) ? read : highest_).takedowns) return false;
   expiry_ = std::max(expiry_, renewal.began + life_);
   return true;
 }

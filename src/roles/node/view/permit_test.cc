@@ -91,5 +91,16 @@ TEST_F(PermitTest, WaitsForTheTakedownsThatItsRoundRead) {
   EXPECT_EQ(permit_.expiry(), At(6000));
 }
 
+TEST_F(PermitTest, WaitingForATakedownListIsNoGapIfEtcdAnswersThroughout) {
+  StartOn(3);
+  for (int ms = 1000; ms <= 60000; ms += 1000)
+    EXPECT_FALSE(permit_.Finish({.began = At(ms), .etcd = Floor(3, 7)}, At(ms + 1)));
+  // A restored etcd must not let it serve without the list.
+  EXPECT_FALSE(permit_.Finish({.began = At(61000), .etcd = Floor(3)}, At(61001)));
+  permit_.Applied(7);
+  EXPECT_FALSE(Permit(permit_).Finish({.began = At(66000), .etcd = Floor(3, 7)}, At(66001)));
+  EXPECT_TRUE(permit_.Finish({.began = At(62000), .etcd = Floor(3, 7)}, At(62001)));
+}
+
 }  // namespace
 }  // namespace genpin

@@ -84,7 +84,8 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
   if (!model.is_default() && !terms_.others.contains(model))
     return absl::NotFoundError(absl::StrCat("the model ", model.text(), " has been deleted"));
   const ModelTerms& own = model.is_default() ? terms_ : terms_.others.at(model);
-  const auto& [version, ids, subsets, digest, restored, item_position, its_lease, vouched] = terms_.takedowns;
+  const auto& [version, ids, subsets, digest, restored, item_position, its_lease, vouched, recent] =
+      terms_.takedowns;
   // The takedowns are behind the fence of `default`.
   const Instant expiry = std::min(own.permit_expiry, terms_.permit_expiry);
   Pin pin{FindLocked(own.floor.id, 0),

@@ -1,11 +1,15 @@
 #include "roles/node/view/takedown_follower.h"
 
+#include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "absl/log/log.h"
+#include "absl/random/random.h"
 #include "base/pause.h"
 #include "base/status.h"
 #include "io/store/deadline.h"
+#include "roles/node/view/takedown_copy.h"
 
 namespace genpin {
 namespace {
@@ -18,6 +22,10 @@ constexpr Duration kRetryInterval = 500ms;
 // A gateway may not need the store for days. This finds a fault before a takedown or a restart does.
 constexpr Duration kCheckInterval = 15s;
 constexpr Duration kRecheckInterval = 2s;
+// Before peers are asked. The leader waits 8 s.
+constexpr Duration kPatienceWithStore = 1s;
+constexpr Duration kRelayInterval = 200ms;
+constexpr int kSecondsBetweenWarnings = 10;
 
 }  // namespace
 
@@ -31,55 +39,87 @@ TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
     : node_(node), catalog_(catalog), follower_([this](const std::stop_token& stop) { Follow(stop); }) {
   if (!node.gateway()) return;
   scout_ = std::jthread([this](const std::stop_token& stop) { Scout(stop); });
-  relay_.emplace(node, [this](Takedowns list) { SetAhead(std::move(list)); });
+  relay_ = std::jthread([this](const std::stop_token& stop) { Relay(stop); });
 }
 
 TakedownLog TakedownFollower::Log() const {
   return TakedownLog(catalog_, node_.view.ReadShared().cluster_id);
 }
 
-Takedowns TakedownFollower::Ahead() {
-  const absl::MutexLock lock(mutex_);
-  return ahead_;
+void TakedownFollower::Apply(Takedowns list, const ClusterView::Shared& heard) {
+  LOG_IF(INFO, list.key() != Applied().key())
+      << "applied takedown list " << list.version << ", of " << list.ids->size() << " items";
+  list.vouched = list.key() == heard.takedowns_bound;
+  node_.view.ApplyTakedowns(list);
+  if (node_.gateway()) SetAhead(std::move(list));
+  node_.wakeups.takedown_scout.Notify();
+  node_.wakeups.takedown_follower.Notify();
+}
+
+void TakedownFollower::ApplyIfRead(const TakedownKey& in_force, const ClusterView::Shared& heard) {
+  if (Applied().Lacks(in_force) && Ahead().key() == in_force) Apply(Ahead(), heard);
 }
 
 void TakedownFollower::SetAhead(Takedowns list) {
+  const TakedownKey key = list.key();
+  node_.takedowns_read = std::make_shared<const Takedowns>(std::move(list));
+  node_.status.SetTakedownsRead(key);
+}
+
+ClusterView::Shared TakedownFollower::Settle() {
   const absl::MutexLock lock(mutex_);
-  std::swap(ahead_, list);
-  node_.status.SetTakedownsRead(ahead_.key());
+  ClusterView::Shared heard = node_.view.ReadShared();
+  ApplyIfRead(heard.takedowns_wanted, heard);
+  if (!Applied().vouched && Applied().key() == heard.takedowns_bound) Apply(Applied(), heard);
+  if (heard.upgraded && !Applied().Lacks(heard.takedowns_wanted)) started_ = true;
+  // The offer may have been withdrawn.
+  if (heard.takedowns_offered && Ahead().key() != heard.takedowns_offered &&
+      Ahead().version > heard.takedowns_wanted.version)
+    SetAhead(Applied());
+  return heard;
+}
+
+absl::Status TakedownFollower::Obtain(const TakedownKey& key, bool in_force, StepReader read) {
+  const TakedownKey known = Applied().key();
+  if (!Lacks(key)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<TakedownStep> steps, read(known));
+  const absl::MutexLock lock(mutex_);
+  const ClusterView::Shared heard = node_.view.ReadShared();
+  if (Applied().key() != known || !Lacks(key)) return absl::OkStatus();
+  if (in_force || key == heard.takedowns_wanted) {
+    Apply(Applied().After(steps), heard);
+  } else if (key == heard.takedowns_offered.value_or(key)) {
+    SetAhead(Applied().After(steps));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status TakedownFollower::ReadFromStore(const TakedownKey& key, bool in_force) {
+  return Obtain(key, in_force, [&](const TakedownKey& known) { return Log().ReadStepsFromAny(key, known); });
 }
 
 void TakedownFollower::Follow(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
-  for (Takedowns known; !stop.stop_requested();) {
-    const ClusterView::Shared heard = node_.view.ReadShared();
+  while (!stop.stop_requested()) {
+    const ClusterView::Shared heard = Settle();
     const TakedownKey& wanted = heard.takedowns_wanted;
-    if (!known.vouched && known.key() == heard.takedowns_bound) {
-      known.vouched = true;
-      node_.view.ApplyTakedowns(known);
-    }
-    if (!known.Lacks(wanted)) {
-      node_.wakeups.takedown_follower.Wait(stop, JudgeBranch(known, heard) ? 1h : kRecheckInterval);
+    if (!Applied().Lacks(wanted)) {
+      node_.wakeups.takedown_follower.Wait(stop, JudgeBranch() ? 1h : kRecheckInterval);
       continue;
     }
-    const absl::StatusOr<Takedowns> list = Reach(wanted, known);
-    if (list.ok()) {
-      known = *list;
-      known.vouched = known.key() == heard.takedowns_bound;
-      node_.view.ApplyTakedowns(known);
-      node_.wakeups.takedown_scout.Notify();
-      LOG(INFO) << "applied takedown list " << known.version << ", of " << known.ids->size() << " items";
-    }
-    node_.status.SetProblem(
-        OwnStatus::Concern::kTakedowns,
-        Annotate(list.status(), absl::StrCat("cannot read takedown list ", wanted.version)));
-    Pause(stop, list.ok() ? kLeastInterval : kRetryInterval);
+    const absl::Status status = Reach(wanted);
+    node_.status.SetProblem(OwnStatus::Concern::kTakedowns,
+                            Annotate(status, absl::StrCat("cannot read takedown list ", wanted.version)));
+    Pause(stop, status.ok() ? kLeastInterval : kRetryInterval);
   }
 }
 
 // A list that is ahead of the record's may come from a copy of the store that has gone its own way. Returns
 // whether that is settled.
-bool TakedownFollower::JudgeBranch(const Takedowns& known, const ClusterView::Shared& heard) {
+bool TakedownFollower::JudgeBranch() {
+  // In this order, so that a list that is applied just now does not seem to be ahead.
+  const TakedownKey known = Applied().key();
+  const ClusterView::Shared heard = node_.view.ReadShared();
   const TakedownKey& bound = heard.takedowns_bound;
   // A copy's own versions may allow what the cluster has taken down, whatever they are built on.
   const bool own_way = heard.on_copy && bound.version > 0 && known.version > bound.version;
@@ -95,12 +135,13 @@ bool TakedownFollower::JudgeBranch(const Takedowns& known, const ClusterView::Sh
   return true;
 }
 
-absl::StatusOr<Takedowns> TakedownFollower::Reach(const TakedownKey& wanted, const Takedowns& known) {
-  const TakedownLog log = Log();
+absl::Status TakedownFollower::Reach(const TakedownKey& wanted) {
   // A marker names only a number.
-  ASSIGN_OR_RETURN(const TakedownKey key, log.Identify(wanted));
-  if (Takedowns list = Ahead(); list.key() == key) return list;
-  return log.Read(key, known);
+  ASSIGN_OR_RETURN(const TakedownKey key, Log().Identify(wanted));
+  RETURN_IF_ERROR(ReadFromStore(key, /*in_force=*/true));
+  const absl::MutexLock lock(mutex_);
+  ApplyIfRead(key, node_.view.ReadShared());
+  return absl::OkStatus();
 }
 
 void TakedownFollower::Scout(const std::stop_token& stop) {
@@ -125,23 +166,18 @@ void TakedownFollower::Scout(const std::stop_token& stop) {
 }
 
 absl::Status TakedownFollower::ReadAhead() {
-  const ClusterView::Shared heard = node_.view.ReadShared();
-  const Takedowns applied = node_.serving.Get(&Serving::Terms::takedowns);
-  const TakedownKey held = Ahead().key();
-  // It is about to be applied, and the next is then built on it.
-  if (held == heard.takedowns_wanted && applied.Lacks(held)) return absl::OkStatus();
+  const ClusterView::Shared heard = Settle();
   TakedownKey next = heard.takedowns_offered.value_or(TakedownKey());
   if (!heard.takedowns_offered) {
     ASSIGN_OR_RETURN(const uint64_t newest, Log().Newest());
-    ASSIGN_OR_RETURN(next, Log().KeyAt(newest > applied.version ? newest : 0));
+    ASSIGN_OR_RETURN(next, Log().KeyAt(newest > Applied().version ? newest : 0));
+    const absl::MutexLock lock(mutex_);
+    if (next != Ahead().key() && Ahead().version > node_.view.ReadShared().takedowns_wanted.version)
+      SetAhead(Applied());
   }
-  if (next == held && applied.Lacks(next)) return absl::OkStatus();
-  if (held != applied.key()) SetAhead(applied);
   // The follower reads what is in force.
-  if (next.version <= std::max(applied.version, heard.takedowns_wanted.version)) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const Takedowns list, Log().Read(next, applied));
-  SetAhead(list);
-  return absl::OkStatus();
+  if (next.version <= std::max(Applied().version, heard.takedowns_wanted.version)) return absl::OkStatus();
+  return ReadFromStore(next, /*in_force=*/false);
 }
 
 absl::Status TakedownFollower::CheckStore() const {
@@ -152,6 +188,34 @@ absl::Status TakedownFollower::CheckStore() const {
         "its store is not the leading controller's, so one is a copy; check --store");
   RETURN_IF_ERROR(catalog_.ReadFence().status());
   return Log().CheckComplete(node_.view.ReadShared().takedowns_wanted.version);
+}
+
+void TakedownFollower::Relay(const std::stop_token& stop) {
+  absl::InsecureBitGen random;
+  for (std::optional<Instant> lacking_since; !stop.stop_requested();) {
+    ClusterView::Shared heard = Settle();
+    // Only a digest says which list is the cluster's.
+    const bool in_force = !heard.takedowns_wanted.digest.empty() && Lacks(heard.takedowns_wanted);
+    const TakedownKey key =
+        in_force ? heard.takedowns_wanted : heard.takedowns_offered.value_or(TakedownKey());
+    if (!in_force && (key.version <= Applied().version || !Lacks(key))) {
+      lacking_since.reset();
+      node_.wakeups.takedown_relay.Wait(stop, 1h);
+      continue;
+    }
+    if (!lacking_since) lacking_since = BootClock::now();
+    if (started_ && BootClock::now() - *lacking_since >= kPatienceWithStore &&
+        !heard.takedown_sources.empty()) {
+      std::ranges::shuffle(heard.takedown_sources, random);
+      const absl::Status status = Obtain(key, in_force, [&](const TakedownKey& known) {
+        return CopyTakedowns(heard.takedown_sources, node_.tls, key, known, stop);
+      });
+      if (status.ok()) continue;
+      LOG_EVERY_N_SEC(INFO, kSecondsBetweenWarnings)
+          << "cannot copy takedown list " << key.version << " from another node yet: " << status.message();
+    }
+    node_.wakeups.takedown_relay.Wait(stop, kRelayInterval);
+  }
 }
 
 }  // namespace genpin

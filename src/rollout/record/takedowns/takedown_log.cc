@@ -76,6 +76,25 @@ std::shared_ptr<const Restored> RestoredAfter(const Takedowns& list, std::span<c
   return restored.ids.empty() ? nullptr : std::make_shared<const Restored>(std::move(restored));
 }
 
+std::shared_ptr<const std::vector<RecentStep>> RecentAfter(const Takedowns& list,
+                                                           std::span<const TakedownStep> steps) {
+  std::vector<RecentStep> newest_first;
+  size_t ids = 0;
+  const auto fits = [&](const TakedownStep& step) {
+    ids += step.changes.added.size() + step.changes.removed.size();
+    return ids <= RecentStep::kMostIds && newest_first.size() < RecentStep::kMost;
+  };
+  for (size_t i = steps.size(); i-- > 0 && fits(steps[i]);)
+    newest_first.push_back(
+        {i == 0 ? list.key() : steps[i - 1].key, std::make_shared<TakedownStep>(steps[i])});
+  if (list.recent) {
+    for (const RecentStep& earlier : *list.recent | std::views::reverse) {
+      if (fits(*earlier.step)) newest_first.push_back(earlier);
+    }
+  }
+  return std::make_shared<std::vector<RecentStep>>(newest_first.rbegin(), newest_first.rend());
+}
+
 }  // namespace
 
 absl::Status CheckTakedownCount(std::string_view what, size_t ids) {
@@ -108,18 +127,6 @@ TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry) {
           entry.has_lease_until() ? std::optional(TakedownLease{entry.lease_until()}) : std::nullopt};
 }
 
-absl::StatusOr<TakedownStep> ParseTakedownStep(std::string message, const TakedownKey& key,
-                                               const TakedownKey& known) {
-  pb::TakedownEntry entry;
-  if (Sha256Of(message) != key.digest || !entry.ParseFromString(std::exchange(message, {})))
-    return absl::DataLossError("the entry does not match its digest");
-  RETURN_IF_ERROR(CheckEntryFormat("the entry", entry));
-  const TakedownKey base{BaseOf(entry, key.version), entry.parent()};
-  if (entry.format() != kWholeTakedownList && (base.version != known.version || base.Contradicts(known)))
-    return absl::DataLossError(absl::StrCat("this node lacks takedown list ", base.version));
-  return TakedownStepOf(key, entry);
-}
-
 uint64_t TakedownMemory(size_t ids) {
   // A table is at most 7/8 full, and has a byte beside each id.
   return 2 * std::bit_ceil(ids + (ids / 7)) * (sizeof(int64_t) + 1);
@@ -148,7 +155,20 @@ Takedowns Takedowns::After(std::span<const TakedownStep> steps) const {
           last.digest,
           RestoredAfter(*this, steps),
           steps.back().item_position,
-          steps.back().lease.value_or(TakedownLease())};
+          steps.back().lease.value_or(TakedownLease()),
+          /*vouched=*/true,
+          RecentAfter(*this, steps)};
+}
+
+std::vector<std::shared_ptr<const TakedownStep>> Takedowns::StepsBetween(const TakedownKey& from,
+                                                                         const TakedownKey& to) const {
+  if (!recent) return {};
+  std::vector<std::shared_ptr<const TakedownStep>> steps;
+  for (auto one = std::ranges::find(*recent, from, &RecentStep::base); one != recent->end(); ++one) {
+    steps.push_back(one->step);
+    if (one->step->key == to) return steps;
+  }
+  return {};
 }
 
 struct TakedownLog::Listing {
@@ -392,13 +412,21 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownK
   return steps;
 }
 
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadStepsFromAny(const TakedownKey& wanted,
+                                                                        const TakedownKey& known) const {
+  if (!known.Contradicts(wanted)) {
+    absl::StatusOr<std::vector<TakedownStep>> steps = ReadSteps(wanted, known);
+    // `known` may be of a branch that the store has lost. Only a digest shows which branch is the cluster's.
+    if (known.version == 0 || wanted.digest.empty() || !absl::IsDataLoss(steps.status())) return steps;
+  }
+  ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, ReadSteps(wanted, {}));
+  if (!steps.empty()) steps.front().whole = true;
+  return steps;
+}
+
 absl::StatusOr<Takedowns> TakedownLog::Read(const TakedownKey& wanted, const Takedowns& known) const {
-  if (known.key().Contradicts(wanted)) return Read(wanted);
-  const absl::StatusOr<std::vector<TakedownStep>> steps = ReadSteps(wanted, known.key());
-  if (steps.ok()) return known.After(*steps);
-  // `known` may be of a branch that the store has lost. Only a digest shows which branch is the cluster's.
-  if (known.version == 0 || wanted.digest.empty() || !absl::IsDataLoss(steps.status())) return steps.status();
-  return Read(wanted);
+  ASSIGN_OR_RETURN(const std::vector<TakedownStep> steps, ReadStepsFromAny(wanted, known.key()));
+  return known.After(steps);
 }
 
 absl::Status TakedownLog::WriteHead(const TakedownKey& key) const {

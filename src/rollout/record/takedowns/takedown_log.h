@@ -30,8 +30,6 @@ namespace genpin {
 
 // The most ids that the list may come to hold, and that one change may name.
 inline constexpr size_t kMostTakedowns = 5'000'000;
-// Twice what the longest change takes.
-inline constexpr size_t kMostTakedownEntryBytes = 2 * kMostTakedowns * sizeof(int64_t);
 // No more versions than about these are kept for copies of the store, since every command lists them all.
 inline constexpr uint64_t kMostVersionsForCopies = 2000;
 
@@ -58,10 +56,16 @@ struct TakedownStep {
 };
 
 TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry);
-// For an entry's message that has not come from the store. DATA_LOSS unless it has the digest of `key`, and
-// applies to `known`.
-absl::StatusOr<TakedownStep> ParseTakedownStep(std::string message, const TakedownKey& key,
-                                               const TakedownKey& known);
+
+// A step that led to a list, with the version that it was applied to.
+struct RecentStep {
+  // A list keeps no more than these.
+  static constexpr size_t kMost = 64;
+  static constexpr size_t kMostIds = 100'000;
+
+  TakedownKey base;
+  std::shared_ptr<const TakedownStep> step;
+};
 
 // The ids that were lately taken off a list. With these, an earlier version's mask serves for the list.
 struct Restored {
@@ -85,6 +89,7 @@ struct Takedowns {
   // False on a node until etcd has named it. It may come from a copy of the store, and then is no subset of a
   // later version.
   bool vouched = true;
+  std::shared_ptr<const std::vector<RecentStep>> recent;  // oldest first; may be null
 
   TakedownKey key() const { return {version, digest}; }
   pb::TakedownTerms Terms() const;
@@ -94,6 +99,9 @@ struct Takedowns {
     return wanted.version > version || wanted.Contradicts(key());
   }
   Takedowns After(std::span<const TakedownStep> steps) const;
+  // Empty unless all of them are recent.
+  std::vector<std::shared_ptr<const TakedownStep>> StepsBetween(const TakedownKey& from,
+                                                                const TakedownKey& to) const;
 };
 
 // Thread-safe, and cheap to copy.
@@ -116,6 +124,9 @@ class TakedownLog {
   // The steps from `known` to `wanted`, or to a later version that has been in force.
   absl::StatusOr<std::vector<TakedownStep>> ReadSteps(const TakedownKey& wanted,
                                                       const TakedownKey& known) const;
+  // The same, but if `known` is of another branch, they begin with a whole list.
+  absl::StatusOr<std::vector<TakedownStep>> ReadStepsFromAny(const TakedownKey& wanted,
+                                                             const TakedownKey& known) const;
   // The list that those steps lead to.
   absl::StatusOr<Takedowns> Read(const TakedownKey& wanted, const Takedowns& known = {}) const;
 

@@ -188,16 +188,6 @@ TEST_F(TakedownLogTest, AVersionThatWasPassedOverIsNotBuiltOn) {
   }
 }
 
-TEST_F(TakedownLogTest, APeersEntryMustHaveItsDigestAndFollowTheListAtHand) {
-  const TakedownKey first = Append({.added = {1}});
-  const TakedownKey second = Append({.added = {2}});
-  const std::string message = store.Get(Key(2))->substr(second.digest.size() + 1);
-  EXPECT_THAT(ParseTakedownStep(message, second, first)->changes.added, ElementsAre(2));
-  EXPECT_FALSE(ParseTakedownStep(message, {2, first.digest}, first).ok());
-  EXPECT_FALSE(ParseTakedownStep(message, second, {}).ok());
-  EXPECT_FALSE(ParseTakedownStep(message, second, {1, second.digest}).ok());
-}
-
 TEST_F(TakedownLogTest, AnotherClustersEntryIsRefused) {
   pb::TakedownEntry entry = TakedownEntryOf(kTakedownChange, {.added = {1}});
   entry.set_cluster("theirs");
