@@ -1,8 +1,10 @@
 """The Go and Java examples get their balancing, retries and deadlines from gRPC's service config."""
 
+import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -36,13 +38,16 @@ def has_unread_input(gateway):
     return any(line.split()[1] != "0" for line in sockets.splitlines())
 
 
-@pytest.mark.parametrize(
+in_each_language = pytest.mark.parametrize(
     "language",
     [
         pytest.param(language, marks=pytest.mark.skipif(not shutil.which(plugin), reason=f"needs {plugin}"))
         for language, plugin in PLUGINS.items()
     ],
 )
+
+
+@in_each_language
 @isolated
 def test_an_example_outlasts_a_killed_gateway(language, request, start_cluster, tmp_path):
     subprocess.run([ROOT / "examples/grpc/build", language, tmp_path], check=True)
@@ -80,3 +85,35 @@ def test_an_example_outlasts_a_killed_gateway(language, request, start_cluster, 
 
         cluster.pause(gateways[1])
         assert re.match("refused: .*deadline.?exceeded", ask(1)[0].lower())
+
+
+@in_each_language
+@isolated
+def test_an_example_keeps_dialling_and_asking_without_a_name_server(
+    language, request, start_cluster, tmp_path
+):
+    subprocess.run([ROOT / "examples/grpc/build", language, tmp_path], check=True)
+    network, cluster = Network(tmp_path), start_cluster(1, 1)
+    cluster.publish(request.getfixturevalue("attributed")[0], "--exact")
+    gateway = start_gateway(cluster, "127.0.1.1")
+    wait_until(gateway.ready, "the gateway")
+    network.names["gateways.test"] = [gateway.name, "127.0.1.2"]
+    no_cache = os.environ | {"JAVA_TOOL_OPTIONS": "-Dsun.net.inetaddr.ttl=0"}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with (
+        socket.create_server(("127.0.1.2", 7400)) as absent,
+        subprocess.Popen([tmp_path / "feed", "gateways:7400"], env=no_cache, **pipes) as feed,
+    ):
+
+        def answered():
+            print("12 34", file=feed.stdin, flush=True)
+            assert (line := feed.stdout.readline())
+            return not line.startswith("refused")
+
+        wait_until(answered, "an answer")
+        network.silent |= {"gateways.test", "gateways"}
+        # gRPC's own pause would pass this at the ninth dial. All of them outlast a look-up every 30 s.
+        absent.settimeout(30)
+        for _ in range(45):
+            absent.accept()[0].close()
+        wait_until(answered, "an answer without the name server", 60)

@@ -8,4 +8,4 @@
 
 **Fix.** Both examples dial again after a second.
 
-**Test.** The pause takes over a minute to grow, so this was checked by hand. `tests/test_grpc_examples.py` builds and runs both.
+**Test.** `test_an_example_keeps_dialling_and_asking_without_a_name_server` counts the dials. It failed with the earlier example.

@@ -8,4 +8,4 @@
 
 **Fix.** It refreshes the resolver, as the Go example does, and keeps its connections.
 
-**Test.** It takes over a minute to show, so this was checked by hand. `tests/test_grpc_examples.py` builds and runs the example.
+**Test.** `test_an_example_keeps_dialling_and_asking_without_a_name_server`, which turns the JVM's cache of names off. It failed with the earlier example.
