@@ -122,6 +122,7 @@ def test_tasks_of_uneven_size_may_have_written_nothing(tmp_path):
     [
         ("_temporary/0/task/day=2/b", "unfinished"),
         ("_delta_log/0.json", "table's log"),
+        ("day=2/.hoodie_partition_metadata", "table's log"),
         ("_temporary/0/task/day=3/b", None),
     ],
 )

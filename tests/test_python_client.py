@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import random
 import subprocess
 import sys
@@ -16,7 +17,7 @@ import pytest
 from grpc import StatusCode
 from scripted_gateway import ScriptedGateway
 
-from genpin import AsyncClient, Client, Refused, Request, _exchange, _gateways
+from genpin import AsyncClient, Client, Refused, Request, _client, _exchange, _gateways
 from genpin.v1 import candidates_pb2 as pb
 from harness.program import ROOT, wait_until
 
@@ -195,6 +196,29 @@ def test_the_first_gateway_may_still_answer_once_a_second_is_asked(gateway, conn
     finally:
         joined.set()
         done.set()
+
+
+def test_no_attempt_begins_once_every_request_is_answered(gateway, monkeypatch):
+    with Client([gateway().address, gateway().address]) as client:
+        exchange = _exchange.Exchange(client._gateways, [_exchange.prepare(Request([1]))], 600)
+        with exchange:
+            exchange.hear((exchange.due_attempt(), pb.CandidatesResponse()))
+            monkeypatch.setattr(_exchange, "PATIENCE", 0)
+            assert exchange.due_attempt() is None
+
+
+def test_a_list_that_runs_out_of_time_keeps_its_timely_answers(gateway, monkeypatch):
+    def answer_one_in_time(_):
+        yield pb.CandidatesResponse(tag=0)
+        monkeypatch.setattr(_exchange, "now", lambda: math.inf)
+        yield pb.CandidatesResponse(tag=1)
+
+    with Client(gateway().address) as client:
+        exchange = _exchange.Exchange(
+            client._gateways, [_exchange.prepare(Request([n])) for n in range(2)], 600
+        )
+        _client._carry_out(exchange, answer_one_in_time)
+    assert [isinstance(each, Refused) for each in exchange.outcomes] == [False, True]
 
 
 def test_a_list_tells_how_fast_its_gateway_is(gateway, connect, monkeypatch):

@@ -59,6 +59,7 @@ def test_the_uploads_still_count_if_the_store_has_lost_one(jobs):
 def test_an_export_may_leave_out_what_is_taken_down(jobs):
     jobs.go_live(*jobs.export("a"))
     jobs.cluster.takedown("add", VIDEOS[900:])
+    assert "small" in jobs.publish(*jobs.export("a", VIDEOS[600:]), "--dry-run").get("holds", [])
     jobs.go_live(*jobs.export("a", VIDEOS[:900]))
 
 

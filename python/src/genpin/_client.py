@@ -21,24 +21,25 @@ def _unary(attempt: Attempt) -> Any:
 def _carry_out(exchange: Exchange, call: Callable[[Attempt], Any]) -> None:
     news = queue.SimpleQueue[News]()
 
-    def make(attempt: Attempt) -> None:
+    def make(attempt: Attempt, tell: Callable[[News], None]) -> None:
         try:
             for message in call(attempt):
-                news.put((attempt, message))
-            news.put((attempt, None))
+                tell((attempt, message))
+            tell((attempt, None))
         except Exception as error:
-            news.put((attempt, error))
+            tell((attempt, error))
 
     def start(attempt: Attempt) -> None:
         if attempt.may_be_joined or attempt.joins_another:
             with suppress(RuntimeError):  # There is no thread to be had.
-                return threading.Thread(target=make, args=[attempt]).start()
-        return make(attempt)
+                return threading.Thread(target=make, args=[attempt, news.put]).start()
+        return make(attempt, exchange.hear)
 
     with exchange:
         while not exchange.is_over():
             if attempt := exchange.due_attempt():
                 start(attempt)
+                continue
             with suppress(queue.Empty):
                 exchange.hear(news.get(timeout=exchange.patience()))
 

@@ -184,7 +184,7 @@ class Exchange:
         return self.outcomes[0]
 
     def _may_try(self) -> bool:
-        return len(self._tried) < MAX_ATTEMPTS and now() < self._deadline
+        return bool(self._pending) and len(self._tried) < MAX_ATTEMPTS and now() < self._deadline
 
     def _receive(self, attempt: Attempt, response: pb.CandidatesResponse) -> None:
         request = self._pending.get(response.tag)

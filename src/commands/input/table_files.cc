@@ -75,7 +75,7 @@ bool IsMarkedWhole(const Path& directory) {
 }
 
 absl::Status CheckIsNoTableLog(const Path& path) {
-  static const LazyRE2 kTableLog = {R"(_delta_log|\.hoodie|_spark_metadata)"};
+  static const LazyRE2 kTableLog = {R"(_delta_log|\.hoodie(_partition_metadata.*)?|_spark_metadata)"};
   if (!RE2::FullMatch(path.filename().string(), *kTableLog)) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrCat(
       path.string(),

@@ -79,6 +79,7 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   compared.set_generation(baseline.generation.id);
   compared.set_manifest(baseline.generation.manifest);
   if (appraisals.serving) compared.set_items(appraisals.serving->sample.catalog.items);
+  compared.set_taken_down(manifest.index().items() - fresh.catalog.items);
   // A weak pair that is meant to be so is no yardstick for later ones.
   if (!pair.affinity.is_weak()) {
     *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());

@@ -159,8 +159,9 @@ void AddOtherRequests(const Profile& other, double per_second, const Profile& ow
 std::string LosesCatalog(const Profiles& profiles) {
   const uint64_t counted = profiles.staged.judgement.baseline().items();
   const uint64_t serving = counted > 0 ? counted : profiles.serving.items;
-  if (2 * profiles.staged.items >= serving) return "";
-  return absl::StrFormat("has %d items, under half of the serving one's %d", profiles.staged.items, serving);
+  const uint64_t staged = profiles.staged.items - profiles.staged.judgement.baseline().taken_down();
+  if (2 * staged >= serving) return "";
+  return absl::StrFormat("has %d items, under half of the serving one's %d", staged, serving);
 }
 
 std::string LooksUnwritten(const Profiles& profiles) {
