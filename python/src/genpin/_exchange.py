@@ -120,6 +120,7 @@ class Exchange:
         self._open: list[Attempt] = []
         self._reason = ""  # the last that a gateway gave
         self._pending = {tag: each for tag, each in enumerate(requests) if not isinstance(each, Refused)}
+        self._shed: dict[int, pb.CandidatesRequest] = {}  # Not sent again, but an open attempt may answer.
         for tag, message in self._pending.items():
             message.tag = tag
         unanswered = Refused(grpc.StatusCode.DEADLINE_EXCEEDED, f"no answer within {timeout} s")
@@ -140,7 +141,7 @@ class Exchange:
         self._borrowed.close()
 
     def is_over(self) -> bool:
-        if self._pending:
+        if self._pending or self._shed:
             return not self._open and not self._may_try()
         return not any(attempt.has_answered for attempt in self._open)  # Those end without being cancelled.
 
@@ -187,12 +188,14 @@ class Exchange:
         return bool(self._pending) and len(self._tried) < MAX_ATTEMPTS and now() < self._deadline
 
     def _receive(self, attempt: Attempt, response: pb.CandidatesResponse) -> None:
-        request = self._pending.get(response.tag)
+        waiting = self._shed if response.tag in self._shed else self._pending
+        request = waiting.get(response.tag)
         if request is not None and (refusal := ignored_field(request, response)):
             self._refuse(attempt, [response.tag], refusal)
+            self._shed.pop(response.tag, None)
         answer = decode(response)
         # gRPC checked the deadline too, but this process may have been paused since.
-        if now() <= self._deadline and self._pending.pop(response.tag, None) is not None:
+        if now() <= self._deadline and waiting.pop(response.tag, None) is not None:
             self.outcomes[response.tag] = answer
             self.currencies[response.tag] = _currency_of(response, self._began)
             attempt.gateway.proved_sound()
@@ -214,4 +217,6 @@ class Exchange:
             if not (is_gateways_fault(refusal) and isinstance(earlier, Refused) and earlier.reason):
                 self.outcomes[tag] = refusal
             if refusal.code not in GATEWAY_FAULTS:
-                del self._pending[tag]
+                request = self._pending.pop(tag)
+                if refusal.code == grpc.StatusCode.RESOURCE_EXHAUSTED and attempt.joins_another:
+                    self._shed[tag] = request
