@@ -1,4 +1,4 @@
-# B2015: a restored cluster confirmed additions and changes, and ignored them
+# B2015: a restored cluster confirmed additions and changes, and ignored them, fixed but for some stores of 0.6.0 (open)
 
 **Found by** a model testing the operator's tools.
 
@@ -9,9 +9,11 @@
 **Fix.** The leader takes no change before the log has reached the highest position in any stored manifest. It skips there with two empty entries.
 Readers and other writers look only at the next number, so the first entry has that number, and announces the second. Padding every position could have taken 108,000 entries.
 
-If 0.6.0 has confirmed changes since the last `recover`, and the log is still behind, the leader appends them again, in order.
-Once 0.6.0 has taken the log past the generation's position, or after a further loss of etcd, nothing tells them from what the export left out on purpose. They must then be repeated.
+What 0.6.0 has confirmed since the restore, the leader appends again, in order and once. The restore is the first recovery whose file is younger than the generation's manifest.
+In a copy that has not kept the files' times, such as a bucket, that cannot be told. Changes then come back only if the log is still behind, and only those since the last `recover`.
+Any others look just like what the export left out on purpose, and must be repeated.
 
-**Tests.** `test_a_restored_log_goes_on_after_all_that_refers_to_it`, the last two of `item_repair_test.cc`, and `item_loss_simulation_test.cc`.
+**Tests.** `test_a_restored_log_goes_on_after_all_that_refers_to_it`, the last four of `item_repair_test.cc`, and `item_loss_simulation_test.cc`.
+`test_what_a_restored_cluster_of_0_6_0_confirmed_and_ignored_comes_back` failed while only a log that was behind was mended. `tests/known_bugs/test_open_store_copies.py` shows what remains.
 
-**Cost.** A leader reads each stored manifest once.
+**Cost.** A leader reads each stored manifest once. While it repeats over 8 MB of changed attributes, an earlier value can show for some seconds.

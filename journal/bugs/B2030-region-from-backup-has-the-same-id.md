@@ -12,4 +12,4 @@
 
 **Cost**. A restored cluster has a new id, and so has one whose etcd is lost before a leader of 0.7.0 has run. A caller's `min_position` is then refused once. A clone of the whole disk keeps the stamp, and so the id.
 
-**What failed**. A new id at every `recover` is simpler, but would refuse sound callers after each loss of etcd.
+**What failed**. A new id at every `recover` is simpler, but would refuse sound callers after each loss of etcd. A clone of the disk beside an empty etcd is, byte for byte, the original after a loss of etcd, so `recover` cannot tell them apart. `tests/known_bugs/test_open_store_copies.py` shows it.

@@ -14,4 +14,4 @@ scans. To spare the original the load too, `recover` into an empty etcd and `clu
 **Test.** `ScanServiceTest.HidesNothingForAnotherListOfTheSameVersion`, which fails if the checksum is ignored.
 
 **Cost.** A CRC of 64 bytes for each group of requests. Frames stay version 3, and a node of an earlier release still goes by the number. A replica that lacks etcd and is behind on
-takedowns leaves nothing out, which can cost further rounds. A gateway that starts on the copy before `recover` passes over its roster, which has the original's stamp ([B303](B303-gateway-on-copy-serves-takedown.md)), unless 0.6.0 wrote it.
+takedowns leaves nothing out, which can cost further rounds. A gateway that starts on the copy before `recover` passes over its roster, which has the original's stamp ([B303](B303-gateway-on-copy-serves-takedown.md)), unless 0.6.0 wrote it. Such a roster has nothing that tells a copy, and passing over it would stop gateways that restart without etcd during the upgrade. `tests/known_bugs/test_open_store_copies.py` shows it.

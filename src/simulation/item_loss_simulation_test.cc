@@ -9,6 +9,7 @@
 
 #include "absl/log/check.h"
 #include "base/sha256.h"
+#include "rollout/items/hole_finder.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/item_packer.h"
@@ -57,8 +58,11 @@ class LossRun final : public Environment {
     now_ += duration;
     writer_->Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }).IgnoreError();
     const pb::ItemLogHead head = ItemLog::ReadHint(*etcd_).value();
-    for (const pb::ItemStream& stream : head.entry().streams())
-      committed_.insert(LastSegmentOf(stream).end());
+    for (const pb::ItemStream& stream : head.entry().streams()) {
+      const SegmentName last = LastSegmentOf(stream);
+      committed_.insert(last.end());
+      chains_[stream.training_run()][last.position] = last;
+    }
   }
 
  private:
@@ -159,13 +163,19 @@ class LossRun final : public Environment {
     Elect();
   }
 
-  void WipeEtcd() {
+  void EmptyEtcd() {
     Etcd::Transaction wipe;
     for (const auto& [key, value] : world_.Execute({.reads = {"/"}}).values) wipe.writes.push_back({key});
-    // A store that lacks its newest entries then counts as set back, so the operator does what `status` says.
-    if (!CheckStoreReaches(log_, ItemLog::ReadHint(*etcd_).value()).ok()) Repair();
     Note("etcd is wiped");
     world_.Execute(wipe);
+  }
+
+  void WipeEtcd() {
+    const bool reached = CheckStoreReaches(log_, ItemLog::ReadHint(*etcd_).value()).ok();
+    EmptyEtcd();
+    if (reached) return;
+    Note("the newest entries are lost with etcd");
+    StartFromTheStore();
   }
 
   // Upkeep and rollouts.
@@ -288,28 +298,63 @@ class LossRun final : public Environment {
   }
 
   void Restore() {
-    WipeEtcd();
+    EmptyEtcd();
     for (const std::string& part : std::exchange(copied_, {})) Mirror(copy_, store_, part);
+    StartFromTheStore();
+  }
+
+  // The last position that must survive. After the entries' `end`, each segment must be whole, and be
+  // followed or have no twin.
+  uint64_t LastOwed(const std::string& run, uint64_t end) {
+    const std::vector<SegmentName> stored = log_.ListStored(run).value();
+    const auto count_followers = [&](const Joint& joint, uint64_t from) {
+      return std::ranges::count_if(stored, [&](const SegmentName& name) {
+        return !name.is_pack() && name.start() == joint && name.position >= from;
+      });
+    };
+    for (const auto& [position, name] : chains_[run]) {
+      if (position <= end) continue;
+      const bool whole =
+          Sha256Of(store_.Stored(ItemLog::SegmentPrefix(run) + name.ToString()).value_or("")) == name.digest;
+      if (!whole || (count_followers(name.start(), position) > 1 && count_followers(name.end(), 0) == 0))
+        break;
+      end = position;
+      Note("a segment outlasts its entry");
+    }
+    return end;
+  }
+
+  // What `recover` tells the operator to repeat is due no longer.
+  void StartFromTheStore() {
     const uint64_t end = log_.FindEnd().value();
     while (!log_.catalog().ReadManifest(served_.back().manifest).ok()) served_.pop_back();
     Note(serving().index.position() > end ? "a restored log is behind" : "a restore",
          absl::StrCat("at ", end));
-    std::erase_if(committed_, [&](const Joint& joint) { return joint.position > end; });
+    std::map<std::string, uint64_t> owed;
+    for (auto& [run, chain] : chains_) {
+      owed[run] = LastOwed(run, end);
+      for (auto lost = chain.upper_bound(owed[run]); lost != chain.end(); lost = chain.erase(lost))
+        committed_.erase(lost->second.end());
+    }
+    const auto is_lost = [&](const Write& write) { return write.position > owed[write.run]; };
     Ids kept = served_.back().ids;
     for (const Write& write : confirmed_) {
       const bool applies = write.run.empty() || (write.run == serving().index.training_run() &&
                                                  write.position > serving().index.position());
-      if (applies && write.position <= end) kept.insert(write.number);
-      if (write.position > end) sent_.erase(write.number);
+      if (applies && !is_lost(write)) kept.insert(write.number);
+      if (is_lost(write)) sent_.erase(write.number);
     }
-    std::erase_if(confirmed_, [&](const Write& write) { return write.position > end; });
+    std::erase_if(confirmed_, is_lost);
     for (const Write& write : confirmed_) sent_.insert(write.number);
     std::erase_if(due_, [&](int64_t number) { return !kept.contains(number); });
     exports_.clear();
     backups_.clear();
     paused_.reset();
+    copied_.clear();
     trimmer_ = std::make_unique<ItemTrimmer>(*etcd_, log_.catalog(), *this, 6h);
     Elect();
+    if (!log_.ReadHead(*etcd_).ok()) Repair();
+    for (int step = 0; step < 5; ++step) Sleep({});
   }
 
   // The operator.
@@ -339,6 +384,10 @@ class LossRun final : public Environment {
       ASSIGN_OR_RETURN(const StreamRepair repair,
                        Insist([&] { return RepairStream(*etcd_, log_, *this, stream, OnLoss::kGiveUp); }));
       for (const pb::ItemHole& hole : repair.given_up) GiveUp(stream.training_run(), hole);
+      for (const uint64_t position : repair.doubted) {
+        if (!HasIntact(stream.training_run(), position - 1, position))
+          GiveUp(stream.training_run(), HoleBetween({position - 1}, position));
+      }
     }
     return absl::OkStatus();
   }
@@ -420,6 +469,7 @@ class LossRun final : public Environment {
   std::vector<Write> confirmed_;
   Ids due_;
   std::set<Joint> committed_;
+  std::map<std::string, std::map<uint64_t, SegmentName>> chains_;  // the same by run and position
   bool lacks_entries_ = false;  // and so may not know which segments were committed
   LossOutcome outcome_;
 };
@@ -432,7 +482,8 @@ TEST(ItemLossSimulationTest, ReadersGetWhatWasConfirmedLessWhatARepairHasPrinted
     for (const auto& [what, count] : outcome.seen) seen[what] += count;
   }
   for (const char* what : {"a repair gives up", "a restored log is behind", "a gap is filled",
-                           "a late change is refused", "a controller leads from a copy"})
+                           "a late change is refused", "a controller leads from a copy",
+                           "a segment outlasts its entry", "the newest entries are lost with etcd"})
     EXPECT_GT(seen[what], 0) << what;
 }
 

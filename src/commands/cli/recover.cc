@@ -2,9 +2,25 @@
 
 #include "commands/cli/operate.h"
 #include "commands/items/repair_items.h"
+#include "rollout/items/item_log.h"
 
 namespace genpin {
 namespace {
+
+// Call it before a leader can take up the segments.
+absl::Status TellOfLostEntries(Operator& cluster) {
+  const ItemLog log(cluster.catalog());
+  ASSIGN_OR_RETURN(const uint64_t last_segment, log.FindLastSegment());
+  ASSIGN_OR_RETURN(const uint64_t end, log.FindEnd());
+  if (last_segment <= end) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ReadHint(cluster.etcd()));
+  if (last_segment <= head.position() + 1) return absl::OkStatus();  // It is being written.
+  std::cerr
+      << "The item log's entries end at position " << end << ", and its segments at " << last_segment
+      << ". Those that follow without a gap will be served. Repeat the additions and changes after position "
+      << end << ", since some may be lost.\n";
+  return absl::OkStatus();
+}
 
 const Command kRecover(41, [](CLI::App& app) {
   CLI::App& command =
@@ -12,6 +28,7 @@ const Command kRecover(41, [](CLI::App& app) {
   const CLI::Option* adopt = command.add_flag(
       "--adopt-store", "This store is the one that all nodes use, though it is behind: bring it up to etcd");
   OnCluster(command, [adopt](Operator& cluster) -> absl::Status {
+    TellOfLostEntries(cluster).IgnoreError();  // Recover reports an outage.
     ASSIGN_OR_RETURN(const Recovery recovery, cluster.Recover(!adopt->empty()));
     std::cout << "Recovered generation " << recovery.record.floor().id() << " and takedown list "
               << recovery.record.takedowns() << ". Rollouts can go on.\n";

@@ -24,6 +24,12 @@ void Describe(const StreamRepair& repair, const std::string& run, PrintLine prin
   if (!repair.given_up.empty())
     print(absl::StrFormat("Gave up the %s at these positions: %s. Repeat them.", what,
                           HolesText(repair.given_up)));
+  for (const uint64_t position : repair.doubted) {
+    print(absl::StrFormat(
+        "Also repeat those of position %d. Its entry is gone, so the segment that is read there "
+        "may not be the one that was confirmed.",
+        position));
+  }
   if (!repair.earlier.empty())
     print(absl::StrFormat("An earlier repair has given up the %s at: %s.", what, HolesText(repair.earlier)));
   if (repair.regained) print(absl::StrFormat("Some %s that were given up are back.", what));

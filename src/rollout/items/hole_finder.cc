@@ -111,7 +111,7 @@ absl::Status HoleFinder::ReadSuccessor(const Joint& at) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<Joint> HoleFinder::GoByStored(const Joint& at, Footing footing) const {
+absl::StatusOr<Joint> HoleFinder::GoByStored(const Joint& at, Footing footing) {
   const auto raise = [&](const Joint& joint) {
     if (joint.position > footing.through) footing = {joint, joint.position};
   };
@@ -130,6 +130,9 @@ absl::StatusOr<Joint> HoleFinder::GoByStored(const Joint& at, Footing footing) c
   if (between.empty()) return footing.joint;
   ASSIGN_OR_RETURN(const SegmentName last,
                    EndOfOnlyChain(ItemLog::SegmentPrefix(stream_.training_run()), std::move(between)));
+  const auto [first, end] = stored_.equal_range(last.end());
+  if (std::none_of(first, end, [](const auto& one) { return one.second.is_pack(); }))
+    guesses_.insert(last.end());
   return last.end();
 }
 

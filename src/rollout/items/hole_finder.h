@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "rollout/items/item_log.h"
@@ -27,6 +28,8 @@ class HoleFinder {
 
   // The next joint below `end` at which a stored object ends, or a known hole begins or ends.
   absl::StatusOr<Joint> FindStart(const Joint& end);
+  // Whether it took this for a start only because a segment ends there, which may never have been committed.
+  bool IsGuess(const Joint& start) const { return guesses_.contains(start); }
 
  private:
   // The stream has nothing after `joint`, up to the position `through`.
@@ -41,7 +44,7 @@ class HoleFinder {
   // Notes the names in the nearest whole entry on either side. Returns what the earlier one shows.
   absl::StatusOr<Footing> ReadEntriesAround(uint64_t position);
   absl::Status ReadSuccessor(const Joint& at);
-  absl::StatusOr<Joint> GoByStored(const Joint& at, Footing footing) const;
+  absl::StatusOr<Joint> GoByStored(const Joint& at, Footing footing);
 
   const ItemLog& log_;
   const pb::ItemStream& stream_;
@@ -49,6 +52,7 @@ class HoleFinder {
   std::vector<uint64_t> entries_;             // their positions
   std::multimap<Joint, SegmentName> stored_;  // by their ends
   std::map<Joint, Joint> starts_;             // of all segments that it has heard of, by their ends
+  std::set<Joint> guesses_;
 };
 
 }  // namespace genpin

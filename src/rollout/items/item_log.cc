@@ -159,14 +159,19 @@ absl::StatusOr<pb::ItemLogHead> ItemLog::ReadEntry(uint64_t position) const {
   return head;
 }
 
-absl::StatusOr<uint64_t> ItemLog::FindEnd() const {
-  ASSIGN_OR_RETURN(std::vector<uint64_t> positions, catalog_.ListNumbers(kEntries));
-  if (!positions.empty()) return positions.back();
+absl::StatusOr<uint64_t> ItemLog::FindLastSegment() const {
   ASSIGN_OR_RETURN(const auto streams, ListAllStored());
   uint64_t highest = 0;
   for (const auto& [prefix, names] : streams) {
     for (const SegmentName& name : names) highest = std::max(highest, name.position);
   }
+  return highest;
+}
+
+absl::StatusOr<uint64_t> ItemLog::FindEnd() const {
+  ASSIGN_OR_RETURN(std::vector<uint64_t> positions, catalog_.ListNumbers(kEntries));
+  if (!positions.empty()) return positions.back();
+  ASSIGN_OR_RETURN(const uint64_t highest, FindLastSegment());
   // A segment is stored before its entry, and the log may have begun just now.
   if (highest <= 1) return 0;
   ASSIGN_OR_RETURN(positions, catalog_.ListNumbers(kEntries));

@@ -113,6 +113,8 @@ class ItemLog {
   const StoreLayout& catalog() const { return catalog_; }
 
   absl::StatusOr<pb::ItemLogHead> ReadEntry(uint64_t position) const;
+  // The highest position of any stored segment, committed or not.
+  absl::StatusOr<uint64_t> FindLastSegment() const;
   // The position of the newest entry, whole or not. If all are lost, that of the newest segment.
   absl::StatusOr<uint64_t> FindEnd() const;
   // `known`, or the store's newest if that is later, as it is after etcd was restored. Lists the entries.

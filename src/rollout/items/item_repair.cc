@@ -67,6 +67,7 @@ class Surveyor {
   }
 
   const std::vector<SegmentName>& damaged() const { return damaged_; }
+  const HoleFinder& finder() const { return finder_; }
 
  private:
   absl::StatusOr<Survey> Look(const Names& shunned) {
@@ -174,6 +175,9 @@ absl::StatusOr<StreamRepair> RepairStream(Etcd& etcd, const ItemLog& log, Enviro
 
   const pb::ItemRepairs& before = stream.repairs();
   StreamRepair repair{.given_up = Joined(survey.fresh), .earlier = Joined(survey.earlier)};
+  for (const pb::ItemHole& hole : repair.given_up) {
+    if (surveyor.finder().IsGuess(StartOf(hole))) repair.doubted.push_back(hole.after());
+  }
   repair.regained = std::cmp_greater(survey.shunned.size(), before.shunned_size()) ||
                     CountPositions(survey.earlier, stream.trimmed()) <
                         CountPositions({before.holes().begin(), before.holes().end()}, stream.trimmed());

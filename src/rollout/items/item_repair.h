@@ -15,6 +15,8 @@ struct StreamRepair {
   bool regained = false;               // readers get something that they did not
   std::vector<pb::ItemHole> given_up;  // by this repair; ascending
   std::vector<pb::ItemHole> earlier;   // by earlier ones, and still lost
+  // Positions just below `given_up` whose stored segment may not be the one that was confirmed.
+  std::vector<uint64_t> doubted;
 };
 
 enum class OnLoss : uint8_t { kGiveUp, kFail };

@@ -108,12 +108,30 @@ class ItemRepairTest : public testing::Test, public Environment {
     }
     CHECK_OK(Sweep());
   }
+  // Adds these, and then makes it as if another cluster had, whose positions this one uses again, as 0.6.0
+  // did.
+  void AddUncommitted(Range range) {
+    const pb::ItemLogHead head = log.ReadHead(etcd).value();
+    Add(range);
+    LoseEntries({head.position() + 1, log.FindEnd().value()});
+    std::map<std::string, std::string> segments;
+    for (uint64_t position = log.FindLastSegment().value(); position > head.position(); --position) {
+      const std::string key = Key(position);
+      segments[key] = store.Stored(key).value();
+      CHECK_OK(store.Delete(key));
+    }
+    LoseEtcd();
+    for (const auto& [key, content] : segments) CHECK_OK(store.Create(key, content));
+  }
+  void LoseEtcd() {
+    etcd.Restore(0);
+    Elect();
+    for (int step = 0; step < 4; ++step) Sleep({});
+  }
   // The store has a lost cluster's segments at 2 to 21. This one's at 11 to 13 are lost.
   void LoseSomeBesideALostClustersLog() {
     Add({1, 1});
-    Add({802, 821});
-    LoseEntries({2, 21});
-    etcd.Restore(0);
+    AddUncommitted({802, 821});
     Add({2, 13});
     const std::vector<SegmentName> own = RecentSegmentsOf(Stream());
     for (const SegmentName& name : std::span(own).last(3))
@@ -238,6 +256,19 @@ TEST_F(ItemRepairTest, WithoutEntriesItDoesNotChooseBetweenTwoChains) {
   EXPECT_THAT(TryToRepair().status().message(), HasSubstr("whether this cluster wrote"));
 }
 
+TEST_F(ItemRepairTest, ASegmentThatMayPassForItsLostTwinIsNamed) {
+  Add({1, 4});
+  AddUncommitted({805, 805});
+  Add({5, 5});
+  CHECK_OK(store.Delete(ItemLog::SegmentPrefix("a") + LastSegmentOf(Stream()).ToString()));
+  Add({6, 30});
+  Lose({6, 7});
+  LoseEntries({1, 29});
+  const StreamRepair repair = TryToRepair().value();
+  EXPECT_EQ(repair.given_up.at(0).after(), 5);
+  EXPECT_THAT(repair.doubted, ElementsAre(5));
+}
+
 TEST_F(ItemRepairTest, WhatAnEarlierReleaseGaveUpWronglyComesBack) {
   WriteThreePacks();
   CHECK_OK(store.Delete(PackKey(76)));
@@ -285,6 +316,35 @@ TEST_F(ItemRepairTest, ALogThatLacksEntriesDoesNotBeginAgain) {
   }
 }
 
+TEST_F(ItemRepairTest, SegmentsOutlastTheNewestEntriesAndEtcd) {
+  Add({1, 10});
+  CHECK_OK(Append(NumberedChange("", 11)));
+  LoseEntries({5, 11});
+  LoseEtcd();
+  EXPECT_EQ(Append(NumberedChange("a", 11)).value(), 12);
+  EXPECT_EQ(Read().value(), Numbers({{1, 11}}));
+  EXPECT_THAT(NumbersIn(log, StreamOf(log.ReadHead(etcd).value(), "")).value(), ElementsAre(11));
+}
+
+TEST_F(ItemRepairTest, TheyAlsoDoIfTheLastEntryThatIsLeftIsDamaged) {
+  Add({1, 10});
+  LoseEntries({5, 10});
+  Overwrite(EntryKey(4));
+  LoseEtcd();
+  CHECK_OK(MendEnd(log, {}));
+  Add({11, 11});
+  EXPECT_EQ(Read().value(), Numbers({{1, 11}}));
+}
+
+TEST_F(ItemRepairTest, ABackupWithSomeLaterSegmentsNeedsNoRepairAndUsesNoPositionAgain) {
+  Add({1, 10});
+  LoseEntries({5, 10});
+  Lose({7, 7});
+  LoseEtcd();
+  EXPECT_EQ(Append(NumberedChange("a", 11)).value(), 11);
+  EXPECT_EQ(Read().value(), Numbers({{1, 6}, {11, 11}}));
+}
+
 TEST_F(ItemRepairTest, NothingIsConfirmedIntoAStoreThatLacksTheHeadOrHasAnother) {
   Add({1, 5});
   for (const bool has_another : {false, true}) {
@@ -319,6 +379,40 @@ TEST_F(ItemRepairTest, WhatAnEarlierReleaseConfirmedBehindAGenerationIsAppendedA
   RestoreGenerationBuiltAt(50);
   Add({41, 41});
   EXPECT_EQ(NumbersIn(log, Stream(), 50).value(), Numbers({{3, 41}}));
+}
+
+class ItemRepeatTest : public ItemRepairTest {
+ protected:
+  // 0.6.0 takes a restored log past the generation's position, and loses etcd on the way.
+  void PassGeneration() {
+    Add({1, 2});
+    pb::IndexDescription index = StoreCatalog(store, {});
+    index.set_position(10);
+    StoreManifest(catalog, index);
+    CHECK_OK(catalog.ClaimId({}));
+    store.time += absl::Hours(1);
+    for (const Range& range : {Range{3, 6}, {7, 12}}) {
+      CHECK_OK(NoteRecovery(catalog, Random()));
+      Add(range);
+    }
+  }
+};
+
+TEST_F(ItemRepeatTest, WhatAGenerationIgnoredIsAppendedAgainOnceThoughTheLogHasPassedIt) {
+  PassGeneration();
+  for (const int64_t number : {13, 14}) {
+    Elect();
+    Add({number, number});
+  }
+  EXPECT_EQ(NumbersIn(log, Stream(), 10).value(), Numbers({{11, 12}, {3, 14}}));
+}
+
+TEST_F(ItemRepeatTest, TheTimesOfACopyAreNoReasonToAppendAnything) {
+  store.time += absl::Hours(1);
+  PassGeneration();
+  Elect();
+  Add({13, 13});
+  EXPECT_EQ(Read().value(), Numbers({{1, 13}}));
 }
 
 }  // namespace

@@ -11,7 +11,9 @@
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/hole_finder.h"
 #include "rollout/items/log_end.h"
+#include "rollout/items/log_tail.h"
 #include "rollout/items/segment_chain.h"
+#include "rollout/record/keys.h"
 #include "rollout/record/store/recoveries.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
@@ -192,12 +194,13 @@ absl::StatusOr<bool> ItemWriter::Prepare(uint64_t staged) {
   ASSIGN_OR_RETURN(head_, ItemLog::ParseHead(source_.value));
   ASSIGN_OR_RETURN(uint64_t next, std::exchange(expected_, std::nullopt) == head_.position() ? 0 : CatchUp());
   if (built_as_of_ != staged) {
-    ASSIGN_OR_RETURN(built_, ReadHighestBuiltPosition(log_.catalog(), manifests_));
+    ASSIGN_OR_RETURN(built_, ReadBuiltPosition(log_.catalog(), manifests_));
     built_as_of_ = staged;
   }
   if (next == 0) {
-    const bool behind = head_.position() < std::max({head_.entry().resumes_at(), built_, fence_});
-    ASSIGN_OR_RETURN(next, behind ? SkipAhead() : Repeat());
+    const bool behind =
+        head_.position() < std::max({head_.entry().resumes_at(), built_.position, fence_, tail_});
+    ASSIGN_OR_RETURN(next, behind || NeedsRepeats() ? SkipAhead() : Repeat());
   }
   if (next == 0) {
     expected_ = head_.position();
@@ -221,33 +224,48 @@ absl::StatusOr<uint64_t> ItemWriter::CatchUp() {
   // The entries after a head that has gone back may be deleted or lost, and their numbers must not be used
   // again.
   const bool recent = 0 < confirmed_ && confirmed_ <= head_.position();
-  ASSIGN_OR_RETURN(const pb::ItemLogHead newest, recent ? log_.Confirm(head_) : log_.ReadNewest(head_));
-  if (!recent) {
-    const absl::StatusOr<pb::TakedownTerms> terms = TakedownLog(log_.catalog()).NewestTerms({UINT64_MAX});
-    if (absl::IsUnavailable(terms.status())) return terms.status();
-    fence_ = terms.ok() ? terms->item_position() : 0;
-    built_as_of_.reset();
-  }
+  ASSIGN_OR_RETURN(const pb::ItemLogHead newest, recent ? log_.Confirm(head_) : Survey());
   confirmed_ = newest.position();
   // An entry that only lacks its commit goes the usual way, so that its clients get their receipts.
   return confirmed_ > head_.position() + 1 ? confirmed_ : 0;
 }
 
-// Readers and other writers look only at the next number, so the entry there announces the gap.
+absl::StatusOr<pb::ItemLogHead> ItemWriter::Survey() {
+  ASSIGN_OR_RETURN(const uint64_t last_segment, log_.FindLastSegment());
+  ASSIGN_OR_RETURN(pb::ItemLogHead newest, log_.ReadNewest(head_));
+  ASSIGN_OR_RETURN(const Etcd::Result tickets,
+                   etcd_.Run({.reads = {absl::StrCat(ItemLog::kQueueKey, keys::kTickets)}}, kEtcdTimeout));
+  // As after a leader has died before its entry. Its changes then go the usual way.
+  const bool still_queued = last_segment == head_.position() + 1 && !tickets.values.empty();
+  const uint64_t used = std::max(confirmed_, still_queued ? 0 : last_segment);
+  tail_ = used > newest.position() ? used : 0;
+  const absl::StatusOr<pb::TakedownTerms> terms = TakedownLog(log_.catalog()).NewestTerms({UINT64_MAX});
+  if (absl::IsUnavailable(terms.status())) return terms.status();
+  fence_ = terms.ok() ? terms->item_position() : 0;
+  built_as_of_.reset();
+  return newest;
+}
+
 absl::StatusOr<uint64_t> ItemWriter::SkipAhead() const {
   pb::ItemLogEntry entry = head_.entry();
   const uint64_t position = std::max(entry.resumes_at(), head_.position() + 1);
-  if (entry.resumes_at() == 0 && head_.position() < built_) RETURN_IF_ERROR(PlanRepeats(entry));
-  const uint64_t goal = std::max(built_, fence_);
-  entry.set_resumes_at(goal > position ? goal : 0);
+  if (NeedsRepeats()) RETURN_IF_ERROR(PlanRepeats(entry));
+  RETURN_IF_ERROR(
+      TakeUpTail(log_, head_.position(), position, std::max({built_.position, fence_, tail_}), entry));
   RETURN_IF_ERROR(StoreEntry(log_, position, head_, entry));
   return position;
 }
 
+bool ItemWriter::NeedsRepeats() const {
+  return (built_.restored_at || head_.position() < built_.position) &&
+         head_.entry().repeated_for() < built_.position;
+}
+
 absl::Status ItemWriter::PlanRepeats(pb::ItemLogEntry& entry) const {
+  entry.set_repeated_for(built_.position);
   ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(log_.catalog()));
-  if (recoveries.empty()) return absl::OkStatus();
-  const uint64_t restored = std::max(recoveries.back().position, adopted_);
+  if (recoveries.empty() || entry.resumes_at() > 0) return absl::OkStatus();
+  const uint64_t restored = std::max(built_.restored_at.value_or(recoveries.back().position), adopted_);
   for (pb::ItemStream& stream : *entry.mutable_streams()) {
     if (LastSegmentOf(stream).position <= restored) continue;
     stream.set_repeat_after(restored);

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "absl/status/status.h"
+#include "rollout/items/built_position.h"
 #include "rollout/items/item_log.h"
 #include "rollout/items/recent_writes.h"
 
@@ -25,8 +26,8 @@ class ItemWriter {
   // is the id of the staged generation, or 0. Returns whether it found anything to do.
   absl::StatusOr<bool> Step(uint64_t staged, Admission admit, const std::vector<std::string>& relays = {});
   // The part of Step that takes no change. A restored log may end before the position that a generation was
-  // built with, or that the takedown list names. It then skips ahead. What 0.6.0 has confirmed since the
-  // restore, and that generation ignores, it appends again.
+  // built with, that the takedown list names, or that a segment has. It then skips ahead. What 0.6.0 has
+  // confirmed since the restore, and that generation ignores, it appends again.
   absl::StatusOr<bool> Prepare(uint64_t staged);
   // For an Admission: the head that its change is to follow.
   const pb::ItemLogHead& head() const { return head_; }
@@ -37,6 +38,9 @@ class ItemWriter {
   absl::StatusOr<uint64_t> CatchUp();
   absl::StatusOr<uint64_t> SkipAhead() const;
   absl::StatusOr<uint64_t> Repeat();
+  // For CatchUp, when the log may have been restored or have lost entries.
+  absl::StatusOr<pb::ItemLogHead> Survey();
+  bool NeedsRepeats() const;
   absl::Status PlanRepeats(pb::ItemLogEntry& entry) const;
 
   Etcd& etcd_;
@@ -49,7 +53,8 @@ class ItemWriter {
   uint64_t confirmed_ = 0;            // the highest position that it knows to have been the log's end
   uint64_t adopted_ = 0;              // up to here it has found the segments of a backup without entries
   uint64_t fence_ = 0;
-  uint64_t built_ = 0;
+  uint64_t tail_ = 0;  // the highest position that was used beyond the last entry; see log_tail.h
+  BuiltPosition built_;
   std::optional<uint64_t> built_as_of_;  // the generation that was staged when that was read
   std::map<std::string, uint64_t> manifests_;
 };

@@ -7,6 +7,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "rollout/items/hole_finder.h"
+#include "rollout/items/log_tail.h"
 
 namespace genpin {
 namespace {
@@ -27,31 +28,10 @@ absl::StatusOr<pb::ItemLogHead> ReadNewestWhole(const ItemLog& log, std::span<co
   return known;
 }
 
-// Only a segment's content names its run. Nothing if none of them is whole.
-absl::StatusOr<std::optional<pb::ItemStream>> IdentifyStream(const ItemLog& log, const std::string& prefix,
-                                                             std::span<const SegmentName> names) {
-  for (const SegmentName& name : names) {
-    const absl::StatusOr<pb::ItemSegment> segment = log.ReadSegmentUnder(prefix, name);
-    if (IsLost(segment.status())) continue;
-    RETURN_IF_ERROR(segment.status());
-    for (const pb::ItemBatch& batch : segment->batches()) {
-      if (batch.ids().empty()) continue;
-      pb::ItemStream stream;
-      stream.set_training_run(segment->training_run());
-      stream.set_dim(batch.vectors_size() / batch.ids_size());
-      return stream;
-    }
-  }
-  return std::nullopt;
-}
-
 // Makes the stream under `prefix` end with the last of its segments up to `through`. `names` ascend.
 absl::Status AdoptSegments(const ItemLog& log, const std::string& prefix, std::span<const SegmentName> names,
                            uint64_t through, pb::ItemLogHead& base) {
-  auto& streams = *base.mutable_entry()->mutable_streams();
-  const auto known = std::ranges::find(
-      streams, prefix, [](const pb::ItemStream& one) { return ItemLog::SegmentPrefix(one.training_run()); });
-  const Joint end = known == streams.end() ? Joint() : LastSegmentOf(*known).end();
+  const Joint end = EndUnder(prefix, base.entry());
   std::vector<SegmentName> later;
   std::set<Joint> strays;
   for (const SegmentName& name : names) {
@@ -64,14 +44,8 @@ absl::Status AdoptSegments(const ItemLog& log, const std::string& prefix, std::s
   }
   if (later.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const SegmentName last, EndOfOnlyChain(prefix, later));
-  if (known != streams.end()) {
-    known->clear_recent();
-    known->add_recent(last.ToString());
-    return absl::OkStatus();
-  }
-  ASSIGN_OR_RETURN(const std::optional<pb::ItemStream> found, IdentifyStream(log, prefix, later));
-  if (found) (*streams.Add() = *found).add_recent(last.ToString());
-  return absl::OkStatus();
+  later.push_back(last);
+  return ExtendStream(log, prefix, later, *base.mutable_entry());
 }
 
 absl::StatusOr<MendedEnd> RebuildEnd(const ItemLog& log, const pb::ItemLogHead& head) {
@@ -81,6 +55,8 @@ absl::StatusOr<MendedEnd> RebuildEnd(const ItemLog& log, const pb::ItemLogHead& 
   if (base.position() >= end) return MendedEnd();
   ASSIGN_OR_RETURN(const auto streams, log.ListAllStored());
   for (const auto& [prefix, names] : streams) RETURN_IF_ERROR(AdoptSegments(log, prefix, names, end, base));
+  ASSIGN_OR_RETURN(const uint64_t last_segment, log.FindLastSegment());
+  RETURN_IF_ERROR(TakeUpTail(log, end, end + 1, last_segment, *base.mutable_entry()));
   RETURN_IF_ERROR(StoreEntry(log, end + 1, head, base.entry()));
   return MendedEnd{true, base.position(), end};
 }
@@ -128,26 +104,6 @@ absl::StatusOr<MendedEnd> MendEnd(const ItemLog& log, const pb::ItemLogHead& hea
   if (!IsLost(whole) && !absl::IsFailedPrecondition(whole)) return whole;
   RETURN_IF_ERROR(StoreEntry(log, newest->position() + 1, head, newest->entry()));
   return MendedEnd{.changed = true};
-}
-
-absl::StatusOr<uint64_t> ReadHighestBuiltPosition(const StoreLayout& catalog,
-                                                  std::map<std::string, uint64_t>& known) {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> manifests, catalog.store().List(StoreLayout::kManifests));
-  std::map<std::string, uint64_t> stored;
-  uint64_t highest = 0;
-  for (const StoredObject& object : manifests) {
-    const std::string digest = object.key.substr(object.key.rfind('/') + 1);
-    if (!known.contains(digest)) {
-      absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(digest);
-      if (!manifest.ok()) manifest = catalog.ReadManifest(digest);  // the reply may have been bad
-      if (absl::IsUnavailable(manifest.status())) return manifest.status();
-      if (!manifest.ok()) continue;  // no node could serve it either
-      known[digest] = manifest->index().position();
-    }
-    highest = std::max(highest, stored[digest] = known[digest]);
-  }
-  known = std::move(stored);
-  return highest;
 }
 
 }  // namespace genpin

@@ -2,9 +2,6 @@
 // has lost its newest entries.
 #pragma once
 
-#include <map>
-#include <string>
-
 #include "rollout/items/item_log.h"
 
 namespace genpin {
@@ -27,10 +24,5 @@ struct MendedEnd {
 // Gives the log a whole last entry if it lacks one: from `head`, or else from the newest whole entry and the
 // segments since. The caller vouches that this is the cluster's store.
 absl::StatusOr<MendedEnd> MendEnd(const ItemLog& log, const pb::ItemLogHead& head);
-
-// The highest position that any stored generation was built with. Its replicas ignore the log up to there,
-// and a restored log may end earlier. `known` spares later calls the reading of the same manifests.
-absl::StatusOr<uint64_t> ReadHighestBuiltPosition(const StoreLayout& catalog,
-                                                  std::map<std::string, uint64_t>& known);
 
 }  // namespace genpin

@@ -19,7 +19,7 @@ namespace genpin {
 // A store that gives bad replies, and refuses writes.
 class UnsoundStore final : public MemoryStore {
  public:
-  UnsoundStore() : MemoryStore(absl::UnixEpoch) {}
+  UnsoundStore() : MemoryStore([this] { return time; }) {}
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     const absl::MutexLock lock(mutex_);
@@ -46,6 +46,7 @@ class UnsoundStore final : public MemoryStore {
     return content;
   }
 
+  absl::Time time;
   std::optional<std::string> refused;  // a prefix
 
  private:

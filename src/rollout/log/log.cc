@@ -227,7 +227,9 @@ absl::StatusOr<std::optional<LogWriter::Entry>> LogWriter::Append(const LogPosit
   if (!next.link) return std::nullopt;
   RETURN_IF_ERROR(
       place_.catalog.store().Sync(StoreLayout::NumberedKey(place_.entries, next.position.version)));
-  return Entry{next.position, *next.link, queue->gate, queue->progress, HeadsQueue(*next.link, queue->head)};
+  // One that names no change may have taken up content whose tickets still wait.
+  const bool heads_queue = !next.link->changes().empty() && HeadsQueue(*next.link, queue->head);
+  return Entry{next.position, *next.link, queue->gate, queue->progress, heads_queue};
 }
 
 absl::StatusOr<bool> LogWriter::HasUncommitted(const LogPosition& committed) const {

@@ -57,6 +57,7 @@ class LogTest : public testing::Test, public Environment, public LogComposer {
     return change == unwanted ? absl::InvalidArgumentError("unwanted") : absl::OkStatus();
   }
   bool IsFull() const override { return false; }
+  bool KnowsStoreIsShared() const override { return shared; }
   absl::StatusOr<std::string> Finish(uint64_t /*version*/) override { return ""; }
 
   Etcd::Entry Source() { return {"committed", etcd.Run({.reads = {"committed"}})->Find("committed")}; }
@@ -107,6 +108,7 @@ class LogTest : public testing::Test, public Environment, public LogComposer {
   std::vector<std::string> notes;
   Instant now;
   uint64_t draws = 0;
+  bool shared = false;
 };
 
 TEST_F(LogTest, ABurstTakesFewEntriesInItsOrderAndNoListing) {
@@ -248,6 +250,15 @@ TEST_F(LogTest, AMissingChangeIsRefusedOnceTheStoreIsKnownToBeShared) {
   Drain();
   EXPECT_EQ(FateOf(alone), pb::LogReceipt::UNKNOWN);
   EXPECT_EQ(store.List("entries/")->size(), 1);
+
+  shared = true;
+  const std::string known = Submit("d");
+  ASSERT_EQ(client.Discard(known), absl::OkStatus());
+  EXPECT_TRUE(absl::IsNotFound(Write(writer)));
+  now += LogWriter::kPatienceWithMissing;
+  Drain();
+  EXPECT_EQ(FateOf(known), pb::LogReceipt::REFUSED);
+  EXPECT_EQ(store.List("entries/")->size(), 2);
 }
 
 TEST_F(LogTest, AWriterOnACopyDoesNotRefuseWhatAnotherHasStored) {

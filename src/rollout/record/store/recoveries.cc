@@ -31,7 +31,7 @@ absl::StatusOr<std::vector<PastRecovery>> ListRecoveries(const StoreLayout& cata
   for (const StoredObject& object : objects) {
     const std::vector<std::string> parts = absl::StrSplit(object.key, '-');
     if (uint64_t position = 0; parts.size() == 3 && absl::SimpleAtoi(parts[1], &position))
-      recoveries.emplace_back(position, parts[2]);
+      recoveries.emplace_back(position, parts[2], object.modified);
   }
   return recoveries;
 }

@@ -17,6 +17,7 @@ namespace genpin {
 struct PastRecovery {
   uint64_t position = 0;
   std::string token;  // random hex digits
+  absl::Time time;    // of its file
 };
 
 // Call before any controller can append to the log.

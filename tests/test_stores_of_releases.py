@@ -1,0 +1,84 @@
+"""Stores that releases made with their own programs open whole. stored/make_store.py says what each holds."""
+
+import json
+import time
+
+import numpy as np
+import pytest
+from stored import make_store as made
+from test_stored_formats import STORED, unpack
+from towers import ITEMS
+
+from harness.cluster import local_cluster
+from harness.export import Export
+from harness.program import ENVIRONMENT, wait_until
+
+
+def opened(directory):
+    return local_cluster(directory, 2, 1, hosts=1)
+
+
+def served(cluster, seed, **fields):
+    """All ids, whose scores must be those of this model."""
+    answer = wait_until(
+        lambda: (reply := cluster.query(made.USER | fields))[0] == 200 and reply[1], "an answer"
+    )
+    ids, vectors = np.array(answer["itemIds"], int), made.vectors_of(seed)
+    assert np.allclose(answer["scores"], vectors[ids % ITEMS] @ vectors[1], atol=1e-4)
+    return set(ids.tolist())
+
+
+def taken_down(cluster):
+    return set(map(int, cluster.run("takedown list").stdout.split()))
+
+
+@pytest.mark.parametrize("release", ["0.5.0"])
+def test_generations_and_takedowns(tmp_path, release):
+    with opened(unpack(STORED / f"store-{release}.tar.xz", tmp_path)) as cluster:
+        assert served(cluster, 0, min_generation=3) == set(made.CATALOG) - made.TAKEN_DOWN
+        assert taken_down(cluster) == made.TAKEN_DOWN
+        assert cluster.run("rollback", "--to", 2).stdout.split() == ["4"]
+        assert served(cluster, 1) == set(made.CATALOG) - made.TAKEN_DOWN
+
+
+@pytest.mark.parametrize("release", ["0.6.0"])
+def test_models_a_route_a_lease_and_a_repaired_item_log(tmp_path, monkeypatch, release):
+    with opened(unpack(STORED / f"store-{release}.tar.xz", tmp_path)) as cluster:
+        facts = json.loads((tmp_path / "facts.json").read_text())
+        lease = "genpin_takedown_lease_timestamp_seconds"
+        wait_until(lambda: cluster.nodes("gateway")[0].total(lease) == facts["lease"], "the stored lease")
+        cluster.run("takedown lease", "--until", int(time.time()) + 3600)
+        assert taken_down(cluster) == made.TAKEN_DOWN
+
+        for model, seed, added in ("default", 0, made.ADDED), ("exp", 1, [made.ADDED_TO_EXP]):
+            items = {*made.CATALOG, *added} - made.TAKEN_DOWN - {made.GIVEN_UP}
+            assert served(cluster, seed, model=model) == items
+            for rating in 0, 12, 13, 16, 18:
+                wanted = {item for item in items if made.RATINGS.get(item, 0) == rating}
+                condition = {"attribute": "rating", "any_of_ints": [rating]}
+                assert served(cluster, seed, model=model, filter=[condition]) == wanted
+        assert made.arms(cluster) == facts["arms"]
+        assert "has given up the additions to run0 at: 2." in cluster.run("items repair").stderr
+        cluster.wait_for_status("no problem", lambda status: status["kept"] == [1] and not status["problems"])
+
+        monkeypatch.delitem(ENVIRONMENT, "GENPIN_UNSEALED")
+        assert (
+            made.publish(
+                cluster, Export(tmp_path / "export"), [*made.unrated(cluster), *made.position(cluster)]
+            )
+            == 4
+        )
+        assert served(cluster, 2) == set(made.CATALOG) - made.TAKEN_DOWN
+
+
+def has_what_was_confirmed_after_the_restore(cluster):
+    made.add(cluster, 0, 6000)  # It follows whatever the leader appends again.
+    rated = {"attribute": "rating", "any_of_ints": [12]}
+    latest = {"min_position": made.position(cluster)[1].partition("@")[0]}
+    added = served(cluster, 0, **latest) - set(made.CATALOG)
+    return added == {*made.ADDED[:3], 6000} and served(cluster, 0, filter=[rated], **latest) == {100}
+
+
+def test_what_a_restored_cluster_of_0_6_0_confirmed_and_ignored_comes_back(tmp_path):
+    with opened(unpack(STORED / "restored-by-0.6.0.tar.xz", tmp_path)) as cluster:
+        assert has_what_was_confirmed_after_the_restore(cluster)
