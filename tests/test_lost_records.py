@@ -1,5 +1,8 @@
 """What etcd and the store each remember for the other."""
 
+import pytest
+
+from harness import faults
 from harness.program import wait_until
 
 
@@ -14,3 +17,27 @@ def test_the_leader_stores_again_what_a_recovery_would_go_by(start_cluster, expo
     for path in records:
         path.unlink()
     wait_until(lambda: all(path.exists() for path in records), "their return")
+
+
+@pytest.mark.parametrize("mender", ["recover", "the leader"])
+def test_a_drain_stays_undone_when_etcd_is_restored(start_cluster, mender):
+    cluster = start_cluster(1, 1, "--hosts", 3)
+    undone, lasting = (node.name for node in cluster.nodes("replica")[:2])
+
+    def with_etcd_stopped(action):
+        members = cluster.nodes("etcd")
+        cluster.kill(*members)
+        for member in members:
+            action(member)
+        cluster.restart(*members)
+        cluster.wait_for_status("etcd", lambda _: True)
+
+    cluster.run("drain", undone, lasting)
+    with_etcd_stopped(faults.save_disk)
+    if mender == "recover":
+        cluster.kill(*cluster.nodes("controller"))
+    cluster.run("drain", "--undo", undone)
+    with_etcd_stopped(faults.restore_disk)
+    if mender == "recover":
+        wait_until(lambda: cluster.run("recover", check=False).returncode == 0, "a recovery")
+    cluster.wait_for_status("the drain to end", lambda status: status["drained"] == [lasting])

@@ -9,8 +9,8 @@ from test_store_copies import copy_store, id_of
 from test_stored_formats import STORED, unpack
 from test_stores_of_releases import has_what_was_confirmed_after_the_restore, opened
 
-from harness.cluster import local_cluster
-from harness.program import wait_until
+from harness.cluster import Cluster, local_cluster
+from harness.program import genpin, wait_until
 
 
 @shows("B2015: without the files' times, what a restored cluster of 0.6.0 ignored stays ignored")
@@ -26,10 +26,15 @@ def test_a_cluster_on_a_clone_has_its_own_id(tmp_path):
     with local_cluster(tmp_path / "east", 1, 1) as east:
         east.publish(model(tmp_path, 0))
         original = id_of(east)
-    (tmp_path / "west").mkdir()
-    (east.directory / "store").rename(tmp_path / "west/store")  # It keeps all that a clone keeps.
-    with local_cluster(tmp_path / "west", 1, 1) as west:
+    west = Cluster(tmp_path / "west", 1)
+    try:  # The store itself stands in for a clone, which is the same to the last bit.
+        genpin("cluster", "up", "--dir", west.directory, "--store", east.directory / "store", check=False)
+        west.hold_ports()
+        west.restart()
+        west.run("recover")
         assert id_of(west) != original
+    finally:
+        west.down()
 
 
 @shows("B215: a gateway on a copy that 0.6.0 wrote uses the original's replicas until `recover`")

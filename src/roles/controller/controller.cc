@@ -513,6 +513,7 @@ class RunningController final : public Controller {
         if (BootClock::now() >= next_look) {
           next_look = BootClock::now() + kMendingInterval;
           status.Update(MendLineup(*etcd_, catalog_, *state.record));
+          status.Update(MendDrains(*etcd_, catalog_, state));
           status.Update(MendFormat(*etcd_, catalog_, *state.record));
           status.Update(AnnounceStamp(*etcd_, catalog_, state));
           // TakedownKeeper has that of `default`.

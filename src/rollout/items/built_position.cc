@@ -27,7 +27,7 @@ absl::StatusOr<BuiltPosition> ReadBuiltPosition(const StoreLayout& catalog,
                                                 std::map<std::string, uint64_t>& known) {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> manifests, catalog.store().List(StoreLayout::kManifests));
   std::map<std::string, uint64_t> stored;
-  std::pair<uint64_t, absl::Time> highest;
+  std::vector<std::pair<uint64_t, absl::Time>> generations;  // the position of each, and when it was stored
   for (const StoredObject& object : manifests) {
     const std::string digest = object.key.substr(object.key.rfind('/') + 1);
     if (!known.contains(digest)) {
@@ -38,17 +38,27 @@ absl::StatusOr<BuiltPosition> ReadBuiltPosition(const StoreLayout& catalog,
       known[digest] = manifest->index().position();
     }
     stored[digest] = known[digest];
-    highest = std::max(highest, {stored[digest], object.modified});
+    generations.emplace_back(stored[digest], object.modified);
   }
   known = std::move(stored);
 
+  if (generations.empty()) return BuiltPosition();
+  const auto highest = std::ranges::max(generations);
   BuiltPosition built{highest.first};
   ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(catalog));
+  const auto was_behind = [&](const PastRecovery& one) { return one.position < built.position; };
+  if (std::ranges::none_of(recoveries, was_behind)) return built;
+  ASSIGN_OR_RETURN(const bool timed, HasOriginalTimes(catalog));
   const auto next =
       std::ranges::find_if(recoveries, [&](const auto& one) { return one.time > highest.second; });
-  if (next == recoveries.end() || next->position >= built.position) return built;
-  ASSIGN_OR_RETURN(const bool certain, HasOriginalTimes(catalog));
-  if (certain) built.restored_at = next->position;
+  built.certain = timed && next != recoveries.end();
+  const PastRecovery& restore = built.certain ? *next : recoveries.back();
+  if (!was_behind(restore)) return built;
+  uint64_t absorbed = restore.position;
+  for (const auto& [position, time] : generations) {
+    if (time > restore.time) absorbed = std::max(absorbed, position);
+  }
+  built.ignored_after = absorbed;
   return built;
 }
 

@@ -13,9 +13,11 @@ namespace genpin {
 
 struct BuiltPosition {
   uint64_t position = 0;  // the highest of any stored generation
-  // Where the log ended at the first recovery after that generation was stored, if that is below `position`.
-  // Only the files' times tell, so it is unknown in a copy that has not kept them.
-  std::optional<uint64_t> restored_at;
+  // What 0.6.0 has appended after this position, that generation ignores and no later one has. Absent unless
+  // a recovery has found the log behind the generation.
+  std::optional<uint64_t> ignored_after;
+  // Whether the files' times show that the generation came first. A copy may not have kept them.
+  bool certain = false;
 };
 
 // `known` spares later calls the reading of the same manifests.

@@ -159,6 +159,15 @@ absl::StatusOr<pb::ItemLogHead> ItemLog::ReadEntry(uint64_t position) const {
   return head;
 }
 
+absl::StatusOr<pb::ItemLogHead> ItemLog::ReadOwnEntry(uint64_t position, const pb::ItemLogHead& known) const {
+  ASSIGN_OR_RETURN(pb::ItemLogHead head, ReadEntry(position));
+  const std::string& writer = head.entry().cluster_id();
+  if (writer.empty() || writer == known.entry().cluster_id()) return head;
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog_.ReadConfig());
+  if (writer == config.cluster_id()) return head;
+  return absl::DataLossError("it was written by another cluster's controller");
+}
+
 absl::StatusOr<uint64_t> ItemLog::FindLastSegment() const {
   ASSIGN_OR_RETURN(const auto streams, ListAllStored());
   uint64_t highest = 0;
@@ -181,7 +190,7 @@ absl::StatusOr<uint64_t> ItemLog::FindEnd() const {
 absl::StatusOr<pb::ItemLogHead> ItemLog::ReadNewest(pb::ItemLogHead known) const {
   ASSIGN_OR_RETURN(const uint64_t end, FindEnd());
   if (end <= known.position()) return known;
-  absl::StatusOr<pb::ItemLogHead> newest = ReadEntry(end);
+  absl::StatusOr<pb::ItemLogHead> newest = ReadOwnEntry(end, known);
   if (!IsLost(newest.status())) return newest;
   return absl::DataLossError(absl::StrCat(StoreLayout::NumberedKey(kEntries, end),
                                           ", the item log's last entry, is missing or damaged in the store; "
@@ -191,7 +200,7 @@ absl::StatusOr<pb::ItemLogHead> ItemLog::ReadNewest(pb::ItemLogHead known) const
 // Entries are deleted oldest first. So while the store has one, it has all later ones too.
 absl::StatusOr<pb::ItemLogHead> ItemLog::Confirm(pb::ItemLogHead known) const {
   if (known.position() == 0 || SkipsAhead(known)) return ReadNewest(std::move(known));
-  absl::StatusOr<pb::ItemLogHead> next = ReadEntry(known.position() + 1);
+  absl::StatusOr<pb::ItemLogHead> next = ReadOwnEntry(known.position() + 1, known);
   if (absl::IsNotFound(next.status()) &&
       catalog_.ReadChecksum(StoreLayout::NumberedKey(kEntries, known.position())).value_or("") ==
           known.digest())

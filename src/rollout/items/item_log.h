@@ -113,6 +113,8 @@ class ItemLog {
   const StoreLayout& catalog() const { return catalog_; }
 
   absl::StatusOr<pb::ItemLogHead> ReadEntry(uint64_t position) const;
+  // The same for one that need not follow `known`. Another cluster's counts as damaged.
+  absl::StatusOr<pb::ItemLogHead> ReadOwnEntry(uint64_t position, const pb::ItemLogHead& known) const;
   // The highest position of any stored segment, committed or not.
   absl::StatusOr<uint64_t> FindLastSegment() const;
   // The position of the newest entry, whole or not. If all are lost, that of the newest segment.

@@ -345,6 +345,22 @@ TEST_F(ItemRepairTest, ABackupWithSomeLaterSegmentsNeedsNoRepairAndUsesNoPositio
   EXPECT_EQ(Read().value(), Numbers({{1, 6}, {11, 11}}));
 }
 
+TEST_F(ItemRepairTest, AnEarlierClustersLateEntryIsNotTheLogsEnd) {
+  pb::ClusterConfig config;
+  config.set_format(kControlFormat);
+  config.set_cluster_id("ours");
+  CHECK_OK(catalog.CreateConfig(config));
+  Add({1, 1});
+  pb::ItemLogEntry late;
+  late.set_cluster_id("earlier");
+  CHECK_OK(StoreEntry(log, 6, {}, late));
+  EXPECT_THAT(log.ReadNewest().status().message(), HasSubstr("genpin items repair"));
+  CHECK_OK(MendEnd(log, ItemLog::ReadHint(etcd).value()));
+  Elect();
+  Add({2, 2});
+  EXPECT_EQ(Read().value(), Numbers({{1, 2}}));
+}
+
 TEST_F(ItemRepairTest, NothingIsConfirmedIntoAStoreThatLacksTheHeadOrHasAnother) {
   Add({1, 5});
   for (const bool has_another : {false, true}) {
@@ -405,6 +421,14 @@ TEST_F(ItemRepeatTest, WhatAGenerationIgnoredIsAppendedAgainOnceThoughTheLogHasP
     Add({number, number});
   }
   EXPECT_EQ(NumbersIn(log, Stream(), 10).value(), Numbers({{11, 12}, {3, 14}}));
+}
+
+TEST_F(ItemRepeatTest, WhatALaterExportHasAbsorbedIsNotAppendedAgain) {
+  PassGeneration();
+  store.time += absl::Hours(1);
+  RestoreGenerationBuiltAt(8);
+  Add({13, 13});
+  EXPECT_EQ(NumbersIn(log, Stream(), 12).value(), Numbers({{9, 13}}));
 }
 
 TEST_F(ItemRepeatTest, TheTimesOfACopyAreNoReasonToAppendAnything) {

@@ -14,7 +14,6 @@
 #include "rollout/items/log_tail.h"
 #include "rollout/items/segment_chain.h"
 #include "rollout/record/keys.h"
-#include "rollout/record/store/recoveries.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -173,6 +172,7 @@ absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
   ASSIGN_OR_RETURN(const bool lifted, Prepare(staged));
   if (lifted) return true;
   expected_.reset();
+  if (head_.entry().cluster_id().empty()) head_.mutable_entry()->set_cluster_id(cluster_id_);
   EntryComposer composer(log_, head_, staged, admit, recent_);
   ASSIGN_OR_RETURN(const std::optional<LogWriter::Entry> entry,
                    writer_.Append({head_.position(), head_.digest()}, source_, composer));
@@ -243,13 +243,14 @@ absl::StatusOr<pb::ItemLogHead> ItemWriter::Survey() {
   if (absl::IsUnavailable(terms.status())) return terms.status();
   fence_ = terms.ok() ? terms->item_position() : 0;
   built_as_of_.reset();
+  cluster_id_ = log_.catalog().ReadConfig().value_or(pb::ClusterConfig()).cluster_id();
   return newest;
 }
 
 absl::StatusOr<uint64_t> ItemWriter::SkipAhead() const {
   pb::ItemLogEntry entry = head_.entry();
   const uint64_t position = std::max(entry.resumes_at(), head_.position() + 1);
-  if (NeedsRepeats()) RETURN_IF_ERROR(PlanRepeats(entry));
+  if (NeedsRepeats()) PlanRepeats(entry);
   RETURN_IF_ERROR(
       TakeUpTail(log_, head_.position(), position, std::max({built_.position, fence_, tail_}), entry));
   RETURN_IF_ERROR(StoreEntry(log_, position, head_, entry));
@@ -257,21 +258,18 @@ absl::StatusOr<uint64_t> ItemWriter::SkipAhead() const {
 }
 
 bool ItemWriter::NeedsRepeats() const {
-  return (built_.restored_at || head_.position() < built_.position) &&
+  return built_.ignored_after && (built_.certain || head_.position() < built_.position) &&
          head_.entry().repeated_for() < built_.position;
 }
 
-absl::Status ItemWriter::PlanRepeats(pb::ItemLogEntry& entry) const {
+void ItemWriter::PlanRepeats(pb::ItemLogEntry& entry) const {
   entry.set_repeated_for(built_.position);
-  ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(log_.catalog()));
-  if (recoveries.empty() || entry.resumes_at() > 0) return absl::OkStatus();
-  const uint64_t restored = std::max(built_.restored_at.value_or(recoveries.back().position), adopted_);
+  const uint64_t after = std::max(built_.ignored_after.value_or(0), adopted_);
   for (pb::ItemStream& stream : *entry.mutable_streams()) {
-    if (LastSegmentOf(stream).position <= restored) continue;
-    stream.set_repeat_after(restored);
+    if (LastSegmentOf(stream).position <= after) continue;
+    stream.set_repeat_after(after);
     stream.set_repeat_through(LastSegmentOf(stream).position);
   }
-  return absl::OkStatus();
 }
 
 absl::StatusOr<uint64_t> ItemWriter::Repeat() {

@@ -41,7 +41,7 @@ class ItemWriter {
   // For CatchUp, when the log may have been restored or have lost entries.
   absl::StatusOr<pb::ItemLogHead> Survey();
   bool NeedsRepeats() const;
-  absl::Status PlanRepeats(pb::ItemLogEntry& entry) const;
+  void PlanRepeats(pb::ItemLogEntry& entry) const;
 
   Etcd& etcd_;
   const ItemLog log_;
@@ -54,6 +54,7 @@ class ItemWriter {
   uint64_t adopted_ = 0;              // up to here it has found the segments of a backup without entries
   uint64_t fence_ = 0;
   uint64_t tail_ = 0;  // the highest position that was used beyond the last entry; see log_tail.h
+  std::string cluster_id_;
   BuiltPosition built_;
   std::optional<uint64_t> built_as_of_;  // the generation that was staged when that was read
   std::map<std::string, uint64_t> manifests_;

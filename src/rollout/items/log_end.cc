@@ -23,7 +23,7 @@ absl::StatusOr<pb::ItemLogHead> ReadNewestWhole(const ItemLog& log, std::span<co
                                                 const pb::ItemLogHead& known) {
   for (const uint64_t position : positions | std::views::reverse) {
     if (position <= known.position()) break;
-    if (auto entry = log.ReadEntry(position); !IsLost(entry.status())) return entry;
+    if (auto entry = log.ReadOwnEntry(position, known); !IsLost(entry.status())) return entry;
   }
   return known;
 }

@@ -77,7 +77,7 @@ absl::StatusOr<std::string> ReadChange(const LogPlace& place, const std::string&
   absl::StatusOr<std::string> bytes = place.catalog.store().Get(place.changes + digest);
   if (bytes.ok() && Sha256Of(*bytes) == digest) return bytes;
   if (bytes.ok() || IsLost(bytes.status())) return absl::NotFoundError(kMissing);
-  return Annotate(bytes.status(), "the leading controller cannot read the change");
+  return Annotate(bytes.status(), LogWriter::kUnreadable);
 }
 
 // The entry that follows a version, or else the number that it would get.

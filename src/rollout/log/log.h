@@ -120,6 +120,8 @@ class LogWriter {
   absl::StatusOr<std::optional<Entry>> Append(const LogPosition& committed, const Etcd::Entry& source,
                                               LogComposer& composer);
   static constexpr std::chrono::seconds kPatienceWithMissing{15};
+  // Is in the error while such a change waits alone.
+  static constexpr std::string_view kUnreadable = "the leading controller cannot read the change";
 
   // Whether Append would find an entry although the queue is empty, as after etcd has lost it. Asks only the
   // store.

@@ -5,14 +5,17 @@
 #include "absl/algorithm/container.h"
 #include "absl/container/flat_hash_set.h"
 #include "base/status.h"
+#include "io/store/deadline.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/reach.h"
+#include "rollout/record/store/stored_drains.h"
 
 namespace genpin {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{400};
+constexpr std::chrono::seconds kStoreTimeout{3};
 
 // Every node reads the record all the time, and etcd refuses to swap one of over 750 kB. The first is some
 // 200 names, and the second some 6,000.
@@ -91,6 +94,25 @@ bool LacksSuccessor(const pb::NodeStatus& node, const ClusterState& state) {
 
 }  // namespace
 
+absl::Status Operator::ChangeDrains(absl::FunctionRef<absl::Status(pb::Record&)> change) {
+  const auto read = [&]() -> absl::StatusOr<pb::Record> {
+    const StoreDeadline deadline(kStoreTimeout);
+    RETURN_IF_ERROR(CheckNoCopy());
+    return ReadStoredDrains(catalog());
+  };
+  const absl::StatusOr<pb::Record> stored = read();
+  const auto apply = [&](pb::Record& record) {
+    if (stored.ok()) ReconcileDrains(*stored, record);
+    record.set_drains_version(record.drains_version() + 1);
+    return change(record);
+  };
+  ASSIGN_OR_RETURN(const pb::Record changed, Update(apply));
+  // A drain needs only etcd. The leader stores what this cannot.
+  const StoreDeadline deadline(kStoreTimeout);
+  if (stored.ok()) StoreDrains(catalog(), changed).IgnoreError();
+  return absl::OkStatus();
+}
+
 absl::Status Operator::Drain(const std::vector<std::string>& names) {
   RETURN_IF_ERROR(CheckNoOtherCluster());
   ASSIGN_OR_RETURN(const ClusterState state, ReadState());
@@ -101,16 +123,15 @@ absl::Status Operator::Drain(const std::vector<std::string>& names) {
     return absl::NotFoundError(absl::StrCat("no live replica has the name or the host ", name,
                                             "; `genpin status --json` lists them"));
   }
-  return Update([&](pb::Record& record) {
-           for (const std::string& name : names) {
-             if (!absl::c_linear_search(record.drained(), name)) record.add_drained(name);
-           }
-           if (ForgetStoppedNames(state.nodes, record) > kMostBytesOfNames)
-             return absl::FailedPreconditionError(
-                 "too many drained replicas are still running; stop some of them first");
-           return CheckEnoughStay(record, state.nodes);
-         })
-      .status();
+  return ChangeDrains([&](pb::Record& record) {
+    for (const std::string& name : names) {
+      if (!absl::c_linear_search(record.drained(), name)) record.add_drained(name);
+    }
+    if (ForgetStoppedNames(state.nodes, record) > kMostBytesOfNames)
+      return absl::FailedPreconditionError(
+          "too many drained replicas are still running; stop some of them first");
+    return CheckEnoughStay(record, state.nodes);
+  });
 }
 
 absl::Status Operator::Undrain(const std::vector<std::string>& names) {
@@ -120,13 +141,12 @@ absl::Status Operator::Undrain(const std::vector<std::string>& names) {
     if (!absl::c_linear_search(before.drained(), name))
       return absl::NotFoundError(absl::StrCat(name, " is not drained; `genpin status` lists what is"));
   }
-  return Update([&](pb::Record& record) {
-           auto& drained = *record.mutable_drained();
-           const auto named = [&](const std::string& name) { return absl::c_linear_search(names, name); };
-           drained.erase(std::remove_if(drained.begin(), drained.end(), named), drained.end());
-           return absl::OkStatus();
-         })
-      .status();
+  return ChangeDrains([&](pb::Record& record) {
+    auto& drained = *record.mutable_drained();
+    const auto named = [&](const std::string& name) { return absl::c_linear_search(names, name); };
+    drained.erase(std::remove_if(drained.begin(), drained.end(), named), drained.end());
+    return absl::OkStatus();
+  });
 }
 
 absl::Status Operator::AwaitDrained(const std::vector<std::string>& names,

@@ -8,6 +8,7 @@
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/recoveries.h"
+#include "rollout/record/store/stored_drains.h"
 #include "rollout/record/store/stored_history.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
@@ -197,6 +198,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   const std::string public_id = roster.ok() && roster->store_stamp() == stamp
                                     ? roster->public_id()
                                     : NewClusterId(environment_->Random());
+  ASSIGN_OR_RETURN(const pb::Record drains, ReadStoredDrains(catalog()));
   Recovery recovery;
   absl::Status noted;
   const auto rebuild = [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
@@ -217,6 +219,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     // Before a leader can take them over. If they stay, they cost no answer.
     if (!value) DeleteRosters(catalog()).IgnoreError();
     MergeHistory(history, *record);
+    ReconcileDrains(drains, *record);
     record->set_epoch(environment_->Random());
     return record;
   };

@@ -1,6 +1,7 @@
 // The Operator's part in takedowns: queue a change, and learn what the leading controller has made of it.
 #include <algorithm>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "io/store/deadline.h"
@@ -35,9 +36,15 @@ absl::Status CannotTell(absl::StatusCode code, std::string_view why) {
 }
 
 absl::Status StillPending(std::string_view waiting_for) {
+  if (absl::StrContains(waiting_for, LogWriter::kUnreadable)) {
+    return absl::DeadlineExceededError(absl::StrCat("the change is NOT in force: it waits for ", waiting_for,
+                                                    ". It is DROPPED as soon as another is queued, which it "
+                                                    "would hold up. So run this again once that is mended"));
+  }
   return absl::DeadlineExceededError(
       absl::StrCat("the change is NOT in force yet: it waits for ", waiting_for,
-                   ". It stays pending, and takes effect once that is mended. To undo it, run the opposite "
+                   ". It stays pending, and takes effect once that is mended, if the controllers can read "
+                   "it. To undo it, run the opposite "
                    "command, which is queued behind it"));
 }
 

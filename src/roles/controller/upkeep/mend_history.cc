@@ -7,6 +7,7 @@
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/rollback_targets.h"
+#include "rollout/record/store/stored_drains.h"
 #include "rollout/record/store/stored_history.h"
 
 namespace genpin {
@@ -78,6 +79,22 @@ absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record
     return recorded.ok();
   });
   return recorded.ok() ? amended : recorded;
+}
+
+absl::Status MendDrains(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state) {
+  const pb::Record& seen = *state.record;
+  ASSIGN_OR_RETURN(const pb::Record stored, ReadStoredDrains(catalog));
+  if (stored.drains_version() == seen.drains_version() &&
+      std::ranges::equal(stored.drained(), seen.drained()))
+    return absl::OkStatus();
+  RETURN_IF_ERROR(CheckCurrentStore(catalog, state));
+  pb::Record mended;
+  RETURN_IF_ERROR(Amend(etcd, keys::kRecord, seen, [&](pb::Record& record) {
+    ReconcileDrains(stored, record);
+    mended = record;
+    return true;
+  }));
+  return StoreDrains(catalog, mended);
 }
 
 absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {

@@ -18,6 +18,9 @@ absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb:
 // Gives the store the record's, if it has lost that.
 absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
+// Brings the drained names of the record and of the store together. See stored_drains.h.
+absl::Status MendDrains(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state);
+
 // Once either the record or the store says that releases before 0.6 are locked out, has the other say so too.
 absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 

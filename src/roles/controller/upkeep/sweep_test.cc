@@ -547,6 +547,24 @@ TEST_F(Sweep, NoNumberOfBrieferRunsPushesOutOneThatServedLonger) {
   EXPECT_EQ(WholeAfterSweep().size(), 3 + kModelsKept);
 }
 
+TEST_F(Sweep, RetreatsDoNotInterruptAModelsService) {
+  Serve(0);
+  for (int retreats = 0; retreats < 50; ++retreats) {
+    time += absl::Minutes(9);
+    pb::Claim again = *catalog.ReadClaim(catalog.ReadFence()->floor.id);
+    again.set_rollback_of(again.generation().id());
+    again.mutable_time()->set_seconds(absl::ToUnixSeconds(time));
+    ASSERT_TRUE(catalog.WriteMarker({KeyOf(catalog.ClaimId(again)->generation())}).ok());
+    WholeAfterSweep();
+  }
+  for (const uint64_t model : {1, 2, 3, 4, 5}) {
+    run = absl::StrCat("run-", model);
+    Serve(model);
+    ASSERT_THAT(WholeAfterSweep(), testing::Contains(0)) << model;
+    time += absl::Hours(2);
+  }
+}
+
 TEST_F(Sweep, TheHoursBesideACanaryCountForTheFloor) {
   Serve(0);
   const GenerationKey canary = Claim(1);

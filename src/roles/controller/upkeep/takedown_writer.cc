@@ -137,6 +137,8 @@ absl::Status TakedownWriter::Append(const ClusterState& state) {
   TakedownBatch batch(catalog_, state, list);
   absl::StatusOr<std::optional<LogWriter::Entry>> entry = log_.Append(in_force, state.record_entry, batch);
   if (absl::IsFailedPrecondition(entry.status())) return ShowObstacle(state, entry.status().message());
+  if (absl::IsPermissionDenied(entry.status()))
+    RETURN_IF_ERROR(ShowObstacle(state, entry.status().message()));
   ASSIGN_OR_RETURN(entry_, std::move(entry));
   next_append_ = entry_ ? environment_.Now() + kRecheckInterval : Instant::min();
   return absl::OkStatus();

@@ -355,6 +355,23 @@ TEST_F(TakedownTest, EveryWaitEnds) {
   EXPECT_EQ(std::chrono::floor<std::chrono::minutes>(now - began), 3 * 2min);
 }
 
+class StoreThatDeniesChanges final : public MemoryStore {
+ public:
+  explicit StoreThatDeniesChanges(const MemoryStore& objects) : MemoryStore(objects) {}
+
+  absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    return key.starts_with(StoreLayout::kTakedownChanges) ? absl::PermissionDeniedError("denied")
+                                                          : MemoryStore::Read(key, offset, sink);
+  }
+};
+
+TEST_F(TakedownTest, AChangeThatTheLeaderCannotReadIsNotCalledPending) {
+  StoreThatDeniesChanges denying(*store);
+  StartLeader(denying);
+  EXPECT_THAT(Change({.added = {7}}).message(),
+              HasSubstr("denied. It is DROPPED as soon as another is queued"));
+}
+
 TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNotYet) {
   pb::NodeStatus replica;
   replica.set_memory_limit(100 << 20);

@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -139,6 +140,24 @@ class Commits {
   std::map<uint64_t, absl::Time> committed_;
 };
 
+// For how long the manifest of `from.front()` had served at `end`. A canary's retreat gives it a new id and
+// no break, so the generations just before it may count too.
+absl::StatusOr<std::chrono::minutes> TimeServed(std::span<const PastGeneration> from, absl::Time end,
+                                                const Commits& commits) {
+  const std::string manifest = from.front().marked.value_or(GenerationKey()).manifest;
+  absl::Time began = end;
+  for (absl::Time retired = end; const PastGeneration& one : from) {
+    if (!one.marked) continue;
+    if (one.marked->manifest != manifest) break;
+    began = std::min(began, retired - absl::FromChrono(one.served));
+    ASSIGN_OR_RETURN(const std::optional<absl::Time> committed, commits.TimeOf(one.id));
+    if (!committed) break;
+    retired = *committed;
+    began = std::min(began, retired);
+  }
+  return absl::ToChronoMinutes(end - began);
+}
+
 // The clean-up follows each acknowledgement, so this is asked once of a generation, just after it has
 // retired.
 absl::Status FindLongService(const StoreLayout& catalog, std::vector<PastGeneration>& past) {
@@ -150,9 +169,9 @@ absl::Status FindLongService(const StoreLayout& catalog, std::vector<PastGenerat
     if (!commits) {
       ASSIGN_OR_RETURN(commits, Commits::Read(catalog));
     }
-    ASSIGN_OR_RETURN(const std::optional<absl::Time> began, commits->TimeOf(one.id));
     ASSIGN_OR_RETURN(const std::optional<absl::Time> ended, commits->TimeOf(next));
-    if (began && ended) one.served = absl::ToChronoMinutes(*ended - *began);
+    if (!ended) continue;
+    ASSIGN_OR_RETURN(one.served, TimeServed({&one, std::to_address(past.end())}, *ended, *commits));
     if (one.served >= kProvenAge) one.service = Service::kLong;
   }
   return absl::OkStatus();

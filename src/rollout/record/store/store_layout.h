@@ -21,6 +21,7 @@
 //   takedown-changes/SHA256             a change that a command has queued; see rollout/log/log.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   recoveries/NUMBER-POSITION-TOKEN    see recoveries.h
+//   backups/, drains/                   see backup_holds.h and stored_drains.h
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 //   lapsed-sweeps/, spares/             see spares.h
 //   ballast, room-check                 room for the clean-up in a store that is full, and its test for that
