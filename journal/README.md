@@ -74,6 +74,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [safe-cutover](safe-cutover.md) | When is a cutover safe, and what keeps a hold in place? |
 | [cutover-under-churn](cutover-under-churn.md) | How does a cutover commit in a fleet that never stands still? |
 | [placement-under-churn](placement-under-churn.md) | How are shards placed while machines come and go? |
+| [placement-under-tight-memory](placement-under-tight-memory.md) | What gives way when a replica is out of memory? |
 | [controller-turns](controller-turns.md) | What does a controller's turn cost at 5,000 nodes? |
 | [gateways-times-replicas](gateways-times-replicas.md) | What grew as gateways times replicas? |
 | [a-thousand-nodes](a-thousand-nodes.md) | How do 1,000 nodes roll forward, on one machine and on ten? |

@@ -1,4 +1,4 @@
-# B1082: a zone that was cut off tried every peer before the store, fixed in part (open)
+# B1082: a zone that was cut off tried every peer before the store
 
 **Found by** [a run on separate machines](../a-thousand-nodes.md), which dropped the packets between one zone's nodes and the others' in a rollout.
 
@@ -15,4 +15,6 @@ Some replicas still took 50 s, since a status forgets the failed peers with each
 
 **What failed.** On paper, confining a whole zone once two peers have failed any of its nodes. Under churn that is always so, and every rollout would read the store once for each zone.
 
-**Still open.** `Rollout.ACutoverStillLeavesAZoneThatIsCutOffBehind` shows what remains, and is expected to fail.
+**A second case.** The cutover still went on without the zone's replicas if they were slow. Now it waits while over a tenth of the gateways would lose a shard that they reach.
+`Readiness.ACutoverWaitsForTheOnlyCopyThatAGatewayReaches` failed without that, and `Rollout.ACutoverWaitsForAZoneThatIsCutOff` was the expected failure.
+If those replicas cannot load at all, the rollout needs `genpin accept --for copies`.

@@ -1,4 +1,4 @@
-# B2092: a silent store in a rollout kept a gateway from replacing its tower, fixed in part (open)
+# B2092: a silent store in a rollout kept a gateway from replacing its tower
 
 **Found by** a model testing the store and etcd.
 
@@ -14,4 +14,5 @@
 
 **What failed.** At first every step had that thread. Under ASan on a crowded machine, 1,024 shards then took over a minute to load.
 
-**What remains.** A rollback yields to a lost tower only once, since it may be what ends the losses. If it is waiting for a silent store, a second loss stops the gateway for 35 s. A model testing the fix found it, and `test_a_rollback_that_waits_for_the_store_never_delays_a_new_tower` shows it.
+**A second case.** A rollback yielded to a lost tower only once, since it may be what ends the losses. If it was waiting for a silent store, a second loss stopped the gateway for 35 s. A model testing the fix found that.
+Now only a load yields just once. A fetch resumes where it was, and so yields each time. `test_a_rollback_that_waits_for_the_store_never_delays_a_new_tower` was the expected failure.

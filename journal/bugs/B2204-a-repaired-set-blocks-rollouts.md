@@ -1,4 +1,4 @@
-# B2204: after a lost set is repaired, no rollout or rollback can end (open)
+# B2204: after a lost set is repaired, no rollout or rollback can end
 
 **Found by** a model testing the fleet.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A replica that moves lets its old shards go only once they have `--replicas` owners, which the set that it left never has again. So it has no room for a second generation.
 
-**Fix.** None yet.
+**Fix.** Once a rollout has needed such a replica for 15 s, it gives up what it holds for other sets, as far as others serve that. [Placement under tight memory](../placement-under-tight-memory.md) has the mechanism.
 
-**Test.** `Placement.TheRepairOfALostSetStillLeavesNoRoomForARollout` is expected to fail.
+**Test.** `TightMemory.AfterTheRepairOfALostSetThirdCopiesMakeWayForARollout` and the simulation. Both failed without the fix.
+
+**Cost.** Those shards then have only as many copies as their set has members.

@@ -1,4 +1,4 @@
-# B2207: two models with different shard counts overfill the replicas (open)
+# B2207: two models with different shard counts overfill the replicas
 
 **Found by** a model testing the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each shard count's layout is given the whole memory limit.
 
-**Fix.** None yet.
+**Fix.** One `MemoryAccount` covers all layouts. [Placement under tight memory](../placement-under-tight-memory.md) has the mechanism.
 
-**Test.** `Placement.ModelsWithDifferentShardCountsStillEachCountOnAllMemory` is expected to fail.
+**Test.** `TightMemory.ModelsWithDifferentShardCountsLeaveRoomForARollout` and the simulation. Both failed without the fix.
+
+**Cost.** A fleet that is overfilled so is divided into more sets at the upgrade.

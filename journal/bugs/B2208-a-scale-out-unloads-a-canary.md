@@ -1,4 +1,4 @@
-# B2208: a scale-out can unload every copy of part of a canary (open)
+# B2208: a scale-out can unload every copy of part of a canary
 
 **Found by** a model testing the fleet.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A replica that lacks memory for a further shard of the floor drops all of the staged generation, also if that is a canary, and all members of a set do so at once.
 
-**Fix.** None yet.
+**Fix.** A replica no longer unloads a canary by itself. Placement hands its copies over as it does a floor's, and takes only spare ones for a floor's sake. [Placement under tight memory](../placement-under-tight-memory.md) has the mechanism.
 
-**Test.** `KeeperTest.AFurtherShardStillTakesTheMemoryOfAWholeCanary` is expected to fail.
+**Test.** `KeeperTest.AReplicaGivesUpOnlyTheCopiesOfACanaryThatItsPlanWaives` and the simulation. Both failed without the fix.
+
+**Cost.** While there is no controller, a floor's shard that does not fit beside a canary stays unloaded.

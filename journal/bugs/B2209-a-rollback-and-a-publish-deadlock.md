@@ -1,4 +1,4 @@
-# B2209: a rollback and another model's publish wait for each other's memory (open)
+# B2209: a rollback and another model's publish wait for each other's memory
 
 **Found by** a model testing the fleet.
 
@@ -6,10 +6,11 @@
 
 **Cause.** A rollback changes the order in which staged generations load, and the one that is put back keeps what it has.
 
-**Fix.** If the first in turn lacks memory, a later one that is only partly loaded lets go, once. Both rollouts of the case then ended in 27 s.
+**Fix.** All nodes order generations by one `Rank`, and a staged one gives way to any earlier one that lacks memory and would then fit. It first stops reporting its copies as ready for 7 s.
+A cutover that had counted on them is heard of by then, and they stay. [Placement under tight memory](../placement-under-tight-memory.md) has the mechanism.
 
-**Test.** `APartlyLoadedGenerationMakesWayForAnEarlierTurn`.
+**Test.** `KeeperTest.ALoadedPublishMakesWayForAnotherModelsRollback`, `APublishThatIsCommittedAsItIsAboutToMakeWayStays` and `AStagedGenerationMakesWayForAnotherModelsCanary`. All failed without the fix.
 
-**Cost.** Those shards are loaded again, from the disk.
+**Cost.** Such a rollback takes 7 s longer, and the publish is loaded again, from the disk.
 
-**What is left.** One that is whole on a node stays, since the node cannot tell whether its cutover is under way. If each rollout is whole on different nodes, they still wait. `KeeperTest.ARollbackStillWaitsForTheMemoryOfAnotherModelsRollout` is expected to fail.
+**What failed.** At first only a generation that was partly loaded gave way, and only once. If each rollout was whole on different nodes, both still waited.

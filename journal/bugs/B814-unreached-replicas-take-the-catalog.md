@@ -1,4 +1,4 @@
-# B814: replicas out of reach were told to load the whole catalog, fixed in part (open)
+# B814: replicas out of reach were told to load the whole catalog
 
 **Found by** a model that cut a gateway off from all replicas for 90 s. Gateways short of CPU did the same at 500 nodes.
 
@@ -11,6 +11,8 @@ out of reach is never given other shards, since none would help it. The same run
 
 **Test.** `Placement.ReplicasOutOfReachKeepTheirShardsWhenTheOthersTakeOver`, `Placement.AFleetThatWasWhollyAwayReturnsToItsLayout`, and `FleetChurn` with `Firewall` and `StarvedGateway`.
 
-**Cost.** If over half are really cut off from the gateways but still in etcd, a shard with no copy among the rest is missing for 5 minutes.
+**A second case.** If over half were really cut off from the gateways but still in etcd, a shard with no copy among the rest was then missing for 5 minutes.
+Now it gets one stand-in after 30 s, by when gateways have reported on all replicas. The sets stay as they are. `Placement.AMinorityStandsInForAMajorityOutOfReach` failed without that.
+The first test above had demanded no stand-in for 5 minutes, and now demands that no replica's own shards change.
 
-**Still open.** `Placement.ShardsOfAMajorityOutOfReachAreStillMissingAfterAMinute` shows what remains, and is expected to fail.
+**Cost.** The replicas in reach may have to hold one copy of the whole catalog, as far as their memory allows.

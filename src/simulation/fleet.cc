@@ -36,17 +36,25 @@ class Fleet final : FleetWorld {
     const uint32_t gap = 5 + Below(40);
     while (second_ < kStorm && outcome_.violation.empty()) {
       if (Below(gap) == 0) Disturb();
+      if (canaries_ && Below(record.has_canary() ? 60 : 30) == 0) SteerCanary(record);
       if (old_views) PerhapsGoBack();
       Step();
     }
     Note("no more faults");
     Publish(kShardCounts[Below(3)], /*rollback_of=*/0);
+    if (record.has_canary()) SteerCanary(record);
     outcome_.could_heal = CanHold(record.floor()) && CanHold(record.staged());
     while (outcome_.could_heal && outcome_.violation.empty() && !Unhealed().empty()) {
       Step();
       if (second_ == kStorm + kTimeToHeal) Fail(Unhealed());
     }
     return outcome_;
+  }
+
+  FleetOutcome PlayWithCanaries(bool named, bool old_views) {
+    if (named) NameFirstModel();
+    canaries_ = machines_give_way_ = true;
+    return Play(old_views);
   }
 
   FleetOutcome Play(Mishap mishap) {
@@ -193,7 +201,7 @@ class Fleet final : FleetWorld {
 
   void Place() override {
     if (second_ > old_view_until_) return FleetWorld::Place();
-    placement_->Update(Records(old_view_->record), old_view_->nodes, now, plans_);
+    placement_->Update(AllRecords(old_view_->record), old_view_->nodes, now, plans_);
   }
 
   // In rows, with room for two generations and a tenth to spare.
@@ -208,7 +216,7 @@ class Fleet final : FleetWorld {
   // Empty once all is well.
   std::string Unhealed() const {
     if (record.has_staged() || record.acknowledged() < record.floor().id())
-      return "a rollout never ended, and waits for " + waiting_for_;
+      return "a rollout never ended, and waits for " + models_.front().waiting_for;
     if (Fewest(record.floor(), second_) < std::min(replicas(), Working()))
       return "a shard never regained its copies";
     if (Working() < replicas()) return "";
@@ -226,6 +234,7 @@ class Fleet final : FleetWorld {
   }
 
   uint64_t memory_ = 0;  // of each machine
+  bool canaries_ = false;
   std::deque<View> past_;
   const View* old_view_ = nullptr;
   int old_view_until_ = 0;
@@ -239,6 +248,11 @@ FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug, std::string* trace) {
 
 FleetOutcome SimulateOldViews(uint64_t seed, FleetBug bug, std::string* trace) {
   return Fleet(kShardCounts[seed % 3], 1 + (seed / 3 % 3), seed, bug, trace).Play(/*old_views=*/true);
+}
+
+FleetOutcome SimulateFleetWithCanaries(uint64_t seed, bool named, std::string* trace) {
+  return Fleet(kShardCounts[seed % 3], 1 + (seed / 3 % 3), seed, FleetBug::kNone, trace)
+      .PlayWithCanaries(named, /*old_views=*/seed % 2 == 0);
 }
 
 FleetOutcome SimulateCrampedTrade(uint64_t seed, FleetBug bug, std::string* trace) {

@@ -24,7 +24,9 @@ enum class FleetBug : uint8_t {
 struct FleetOutcome {
   std::string violation;  // empty if every check held
   int drops = 0;          // of copies that were serving
+  int spares_spent = 0;   // of those, for lack of memory, though the shard was left under --replicas
   int commits = 0;
+  int canaries = 0;
   int moves = 0;  // copies that were newly assigned after a mishap
   bool could_heal = false;
 };
@@ -50,5 +52,8 @@ FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug = FleetBug::kNone, std::s
 // Also, now and then the leader plans for some seconds from a record and statuses of any age, with the
 // present plans or those of that time. The controller is built to prevent that, and no copy may depend on it.
 FleetOutcome SimulateOldViews(uint64_t seed, FleetBug bug = FleetBug::kNone, std::string* trace = nullptr);
+// Also with canaries, and with old views for every other seed. If `named`, all happens to a model beside an
+// idle `default`.
+FleetOutcome SimulateFleetWithCanaries(uint64_t seed, bool named, std::string* trace = nullptr);
 
 }  // namespace genpin::simulation

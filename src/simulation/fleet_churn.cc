@@ -205,7 +205,8 @@ class ChurningFleet final : FleetWorld {
     const int end = second_ + seconds;
     do {
       if (second_ == end)
-        Fail(absl::StrCat(seconds, " s did not bring ", what, "; rollouts wait for ", waiting_for_));
+        Fail(absl::StrCat(seconds, " s did not bring ", what, "; rollouts wait for ",
+                          models_.front().waiting_for));
       Run(1);
     } while (outcome_.violation.empty() && !done());
   }

@@ -9,6 +9,7 @@
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/reach.h"
 
@@ -18,6 +19,7 @@ namespace {
 // In seconds.
 constexpr int kReachReport = 3;
 constexpr int kStuckLeader = 10;
+constexpr int kPlanArrives = 3;
 
 }  // namespace
 
@@ -30,8 +32,15 @@ void FleetWorld::Note(std::string_view event) {
 }
 
 void FleetWorld::Fail(std::string_view violation) {
-  if (outcome_.violation.empty() && !violation.empty())
-    outcome_.violation = absl::StrCat(violation, ", at second ", second_);
+  if (!outcome_.violation.empty() || violation.empty()) return;
+  outcome_.violation = absl::StrCat(violation, ", at second ", second_);
+  for (const auto& [name, node] : nodes) {
+    std::map<uint64_t, std::string> shards;
+    for (const pb::GenerationStatus& held : node.generations())
+      absl::StrAppend(&shards[held.generation().id()], " ", held.shard(),
+                      held.state() == pb::GenerationStatus::READY ? "" : "?");
+    Note(absl::StrCat("at the end, ", name, " has ", absl::StrJoin(shards, "; ", absl::PairFormatter(":"))));
+  }
 }
 
 FleetMachine& FleetWorld::Join(uint32_t zone, uint64_t memory) {
@@ -40,7 +49,7 @@ FleetMachine& FleetWorld::Join(uint32_t zone, uint64_t memory) {
                           .member();
   member.set_cores(1 + Below(2));
   Note(member.name() + " joins");
-  return machines_.emplace_back(member, memory);
+  return machines_.emplace_back(member, memory, sizes_, machines_give_way_);
 }
 
 void FleetWorld::Afflict(FleetMachine& machine, Trouble trouble) {
@@ -49,58 +58,135 @@ void FleetWorld::Afflict(FleetMachine& machine, Trouble trouble) {
   machine.Suffer(trouble, second_);
 }
 
-void FleetWorld::Publish(uint32_t shards, uint64_t rollback_of) {
+void FleetWorld::NameFirstModel() {
+  models_.front().name = *ModelName::Parse("named");
+  idle_default_ = record;
+}
+
+void FleetWorld::AddModel(std::string_view name) {
+  models_.push_back({*ModelName::Parse(name), other_records_.emplace_back(record)});
+}
+
+Records FleetWorld::AllRecords(const pb::Record& first) {
+  const ModelName& name = models_.front().name;
+  Records records(name.is_default() ? first : idle_default_);
+  if (!name.is_default()) {
+    named_first_ = first;
+    named_first_.clear_drained();
+    *idle_default_.mutable_drained() = first.drained();
+    records.Add(name, named_first_);
+  }
+  for (const Model& model : std::views::drop(models_, 1)) records.Add(model.name, model.record);
+  return records;
+}
+
+pb::Claim FleetWorld::NextClaim(uint32_t shards, uint64_t rollback_of) {
   const uint64_t id = shard_counts.size() + 1;
   shard_counts[id] = shards;
   pb::Claim claim;
   claim.set_rollback_of(rollback_of);
   *claim.mutable_generation() = Generation(id);
-  CHECK_OK(StageIn(record, claim, /*cost_accepted=*/true));
-  Note(absl::StrFormat("generation %d of %d shards is staged", id, shards));
+  return claim;
+}
+
+void FleetWorld::Publish(pb::Record& in, uint32_t shards, uint64_t rollback_of, uint64_t bytes) {
+  if (in.has_canary()) return;
+  const pb::Claim claim = NextClaim(shards, rollback_of);
+  sizes_[claim.generation().manifest()] = bytes;
+  CHECK_OK(StageIn(in, claim, /*cost_accepted=*/true));
+  Note(absl::StrFormat("generation %d of %d shards and %d bytes is staged over %d%s", claim.generation().id(),
+                       shards, bytes, in.floor().id(), rollback_of == 0 ? "" : ", as a rollback"));
+}
+
+void FleetWorld::SteerCanary(pb::Record& in) {
+  if (!in.has_canary()) {
+    if (!in.has_staged() || in.floor().id() == 0 || StagedIsRollback(in)) return;
+    Note(absl::StrCat("generation ", in.staged().id(), " is to be a canary"));
+    return in.mutable_staged_terms()->set_percent(10);
+  }
+  const bool promoted = Below(2) == 0 && OrderPromotion(in).ok();
+  if (!promoted) OrderRetreat(in, "the story says so");
+  Note(absl::StrCat("canary ", in.canary().generation().id(), promoted ? " is promoted" : " retreats"));
 }
 
 void FleetWorld::NewLeader() {
   Note(absl::StrCat("a new leader, with a row width of ", width_));
   placement_.emplace(width_);
-  rollout_ = {};
-  last_well_ = second_;
+  for (Model& model : models_) {
+    model.rollout = {};
+    model.last_well = second_;
+  }
 }
 
 void FleetWorld::Step() {
   now = Instant() + std::chrono::seconds(++second_);
   if (second_ > leaderless_until_) Control();
-  std::vector<uint32_t> dropped;
+  const Records records = AllRecords(record);
+  std::vector<std::pair<const FleetMachine*, FleetMachine::Key>> dropped;
   for (FleetMachine& machine : machines_) {
     const auto held = [&] { return HeldShards(machine.member().assignment(), ShardCount(record)); };
     const std::vector<uint32_t> before = held();
     const Plans none;
     const Plans& plans = machine.member().name() == unheard_ ? none : plans_;
-    absl::c_copy(machine.Step(record, plans, second_, random_), std::back_inserter(dropped));
+    for (const FleetMachine::Key& key : machine.Step(records, plans, second_, random_))
+      dropped.emplace_back(&machine, key);
     for (const uint32_t shard : held()) outcome_.moves += absl::c_binary_search(before, shard) ? 0 : 1;
   }
-  for (const uint32_t shard : dropped) {
+  for (const auto& [machine, key] : dropped) CheckDrop(*machine, key.first, key.second);
+  Report();
+}
+
+size_t FleetWorld::CopiesThatStay(const pb::Record& in, uint64_t id, uint32_t shard) const {
+  // With canaries or further models, a mere move may find no memory free.
+  if (machines_give_way_) return 1;
+  if (!in.has_staged()) return replicas();
+  // A rollout must not wait for good for the members that a set lacks.
+  const size_t members = absl::c_count_if(machines_, [&](const FleetMachine& one) {
+    return Works(one) &&
+           absl::c_binary_search(LayoutOf(one.member().assignment(), shard_counts.at(id)).shards(), shard);
+  });
+  return std::max<size_t>(members, 1);
+}
+
+void FleetWorld::CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t shard) {
+  for (const Model& model : models_) {
+    const pb::Canary& canary = model.record.canary();
+    if (id != model.record.floor().id() &&
+        (id != canary.generation().id() || canary.course() == pb::Canary::RETREAT))
+      continue;
     ++outcome_.drops;
     // An order from just before the commit was about a staged copy, which the commit must not have counted.
-    const size_t least = std::min(replicas(), second_ == committed_at_ ? commit_quorum_[shard] : SIZE_MAX);
-    if (Usable(record.floor(), shard, Unnoticed()) < least)
-      Fail(absl::StrCat("a move lowered the usable copies of shard ", shard));
+    size_t least =
+        std::min(replicas(), second_ == model.committed_at ? model.commit_quorum[shard] : SIZE_MAX);
+    const size_t left = Usable(Generation(id), shard, Unnoticed());
+    if (left < least && machine.LackedMemory(second_ - kPlanArrives)) {
+      ++outcome_.spares_spent;
+      least = std::min(least, CopiesThatStay(model.record, id, shard));
+    }
+    if (left < least) {
+      Fail(absl::StrFormat("a move lowered the usable copies of shard %d of generation %d to %d, on %s",
+                           shard, id, left, machine.member().name()));
+    }
   }
-  Report();
 }
 
 void FleetWorld::Report() {
   pb::NodeStatus& gateway = AddGateway("gateway");
   gateway.mutable_member()->set_incarnation(0);
-  for (const uint64_t id : {record.floor().id(), record.staged().id()}) {
-    if (id != 0) Set("gateway", id, pb::GenerationStatus::READY);
+  const Records records = AllRecords(record);
+  for (const pb::GenerationRef& generation : records.Wanted()) {
+    if (generation.id() != 0)
+      *Set("gateway", generation.id(), pb::GenerationStatus::READY).mutable_generation() = generation;
   }
   for (const FleetMachine& machine : machines_) {
     const std::string& name = machine.member().name();
     if (machine.running() && name != unheard_) {
-      pb::NodeStatus& node = nodes[name] = machine.Status(record);
+      pb::NodeStatus& node = nodes[name] = machine.Status(records);
       leases_[name] = second_ + kLease;
       for (pb::GenerationStatus& held : *node.mutable_generations()) {
-        if (bug_ == FleetBug::kProblemsUnseen) held.clear_problem();
+        if (bug_ != FleetBug::kProblemsUnseen) break;
+        held.clear_problem();
+        held.clear_short_of_memory();
       }
     }
     if (leases_[name] <= second_ || machine.stopped_in_good_order()) nodes.erase(name);
@@ -116,7 +202,7 @@ void FleetWorld::Report() {
   for (const FleetMachine& machine : machines_) cut_off.add_unreached(machine.member().incarnation());
 }
 
-void FleetWorld::Place() { placement_->Update(Records(record), nodes, now, plans_); }
+void FleetWorld::Place() { placement_->Update(AllRecords(record), nodes, now, plans_); }
 
 void FleetWorld::Control() {
   if (bug_ == FleetBug::kNoMemory) {
@@ -140,55 +226,75 @@ void FleetWorld::Control() {
                            layout.shard_count(), absl::StrJoin(layout.leaving(), ",")));
     }
   }
-  for (bool busy = true; busy;) {
-    rollout_.Observe(record, nodes, now);
-    busy =
-        std::visit([this](const auto& step) { return Do(step); }, NextStep(record, nodes, {}, rollout_, now));
-  }
-  if (second_ - last_well_ > kStuckLeader) NewLeader();
+  for (Model& model : models_) Roll(model);
 }
 
-bool FleetWorld::Do(const step::Wait& step) {
-  if (std::exchange(waiting_for_, step.text) != step.text) Note("waiting for " + step.text);
-  if (step.reason != pb::WAIT_PROBE) last_well_ = second_;
+void FleetWorld::Roll(Model& model) {
+  *model.record.mutable_drained() = record.drained();
+  LiveNodes narrowed = model.name.is_default() ? LiveNodes() : nodes;
+  for (auto& [name, node] : narrowed) NarrowTo(model.name, node);
+  const LiveNodes& seen = model.name.is_default() ? nodes : narrowed;
+  for (bool busy = true; busy;) {
+    model.rollout.Observe(model.record, seen, now);
+    busy = std::visit([&](const auto& step) { return this->Do(model, step); },
+                      NextStep(model.record, seen, {}, model.rollout, now));
+  }
+  if (second_ - model.last_well > kStuckLeader) NewLeader();
+}
+
+bool FleetWorld::Do(Model& model, const step::Wait& step) {
+  if (std::exchange(model.waiting_for, step.text) != step.text) Note("waiting for " + step.text);
+  if (step.reason != pb::WAIT_PROBE) model.last_well = second_;
   return false;
 }
 
-bool FleetWorld::Do(const step::Rewrite& step) {
-  const pb::Record before = std::exchange(record, step.record);
-  record.set_epoch(random_());
-  rollout_.Wrote(before, record);
-  if (record.floor().id() == before.floor().id()) return true;
-  ++outcome_.commits;
-  committed_at_ = second_;
-  commit_quorum_ = KeepingSpares(InReach(nodes, before.config()), before);
-  if (Fewest(record.floor(), Unnoticed()) == 0) Fail("a cutover left a shard no usable copy");
+bool FleetWorld::Do(Model& model, const step::Rewrite& step) {
+  const pb::Record before = std::exchange(model.record, step.record);
+  model.record.set_epoch(random_());
+  model.rollout.Wrote(before, model.record);
+  const bool opened = model.record.has_canary() && !before.has_canary();
+  if (model.record.floor().id() == before.floor().id() && !opened) return true;
+  ++(opened ? outcome_.canaries : outcome_.commits);
+  model.committed_at = second_;
+  model.commit_quorum = KeepingSpares(InReach(nodes, before.config()), before);
+  if (Fewest(before.staged(), Unnoticed()) == 0) Fail("a cutover left a shard no usable copy");
   return true;
 }
 
-bool FleetWorld::Do(const step::WriteMarker& step) {
-  rollout_.marks.push_back({step.fence, now});
+bool FleetWorld::Do(Model& model, const step::WriteMarker& step) {
+  model.rollout.marks.push_back({step.fence, now});
   return true;
 }
 
-bool FleetWorld::Do(const step::Probe& step) {
-  rollout_.staged.probe = {now, now};
+bool FleetWorld::Do(Model& model, const step::Probe& step) {
+  model.rollout.staged.probe = {now, now};
+  LiveNodes& replies = model.rollout.staged.probe->replies;
+  const Records records = AllRecords(record);
   for (const FleetMachine& machine : machines_) {
     const std::string& name = machine.member().name();
     if (machine.running() && std::ranges::count(step.nodes, name, &pb::Member::name) > 0)
-      rollout_.staged.probe->replies[name] = machine.Status(record);
+      replies[name] = machine.Status(records);
   }
-  rollout_.staged.probe->replies["gateway"] = nodes.at("gateway");
+  replies["gateway"] = nodes.at("gateway");
   return true;
 }
 
-bool FleetWorld::Do(const step::Clear& /*step*/) {
-  rollout_.staged.verdict = Verdict::kCleared;
+bool FleetWorld::Do(Model& model, const step::Clear& /*step*/) {
+  model.rollout.staged.verdict = Verdict::kCleared;
   return true;
 }
 
-bool FleetWorld::Do(const step::ReadProfiles& /*step*/) {
-  rollout_.staged.profiles.emplace();
+bool FleetWorld::Do(Model& model, const step::Retreat& /*step*/) {
+  pb::Record next = model.record;
+  pb::Claim claim = NextClaim(next.floor().shards(), next.floor().id());
+  claim.mutable_generation()->set_manifest(next.floor().manifest());
+  CHECK_OK(StageRetreat(next, claim));
+  Note(absl::StrCat("generation ", next.staged().id(), " is the retreat"));
+  return Do(model, step::Rewrite{next});
+}
+
+bool FleetWorld::Do(Model& model, const step::ReadProfiles& /*step*/) {
+  model.rollout.staged.profiles.emplace();
   return true;
 }
 

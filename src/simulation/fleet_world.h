@@ -24,10 +24,28 @@ class FleetWorld : protected SampleCluster {
   static constexpr int kLease = 6;  // seconds
 
   FleetWorld(uint32_t shards, uint32_t replicas, uint64_t seed, FleetBug bug, std::string* trace)
-      : SampleCluster(shards, replicas), random_(seed), bug_(bug), trace_(trace) {}
+      : SampleCluster(shards, replicas), random_(seed), bug_(bug), trace_(trace) {
+    models_.push_back({.record = record});
+  }
   virtual ~FleetWorld() = default;
 
  protected:
+  struct Model {
+    ModelName name;
+    pb::Record& record;
+    RolloutMemory rollout;
+    std::string waiting_for;
+    int last_well = 0;
+    int committed_at = 0;
+    Quorum commit_quorum;
+  };
+
+  // These two come before the first Step. The model of `record` gets a name, beside an idle `default`.
+  void NameFirstModel();
+  void AddModel(std::string_view name);
+  // As etcd has them, with `first` as the record of the first model. It is valid until the next call.
+  Records AllRecords(const pb::Record& first);
+
   // The controller acts on what was reported a second ago.
   void Step();
   void Pass(int seconds);
@@ -36,7 +54,11 @@ class FleetWorld : protected SampleCluster {
 
   FleetMachine& Join(uint32_t zone, uint64_t memory);
   void Afflict(FleetMachine& machine, Trouble trouble);
-  void Publish(uint32_t shards, uint64_t rollback_of);
+  void Publish(uint32_t shards, uint64_t rollback_of) { Publish(record, shards, rollback_of, kCatalogBytes); }
+  // A canary must end first, so this then does nothing.
+  void Publish(pb::Record& in, uint32_t shards, uint64_t rollback_of, uint64_t bytes);
+  // Makes the staged generation a canary first, or else promotes the canary or has it retreat.
+  void SteerCanary(pb::Record& in);
   void NewLeader();
 
   uint32_t Below(size_t limit) { return random_() % limit; }
@@ -61,30 +83,36 @@ class FleetWorld : protected SampleCluster {
   int leaderless_until_ = 0;
   Plans plans_;
   std::optional<Placement> placement_;
-  std::string waiting_for_;
+  std::deque<Model> models_;  // the first has `record`, whose drains are the cluster's
+  bool machines_give_way_ = false;
   FleetOutcome outcome_;
 
  private:
   // Nobody can be blamed for counting on a copy that has failed since this second.
   int Unnoticed() const;
+  // How many copies a machine that lacks memory must leave.
+  size_t CopiesThatStay(const pb::Record& in, uint64_t id, uint32_t shard) const;
+  void CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t shard);
   void Report();
   void Control();
+  void Roll(Model& model);
+  pb::Claim NextClaim(uint32_t shards, uint64_t rollback_of);
   // Each says whether there is more to do.
-  bool Do(const step::Wait& step);
-  bool Do(const step::Rewrite& step);
-  bool Do(const step::WriteMarker& step);
-  bool Do(const step::Probe& step);
-  bool Do(const step::Clear& step);
-  static bool Do(const step::Retreat&) { return false; }  // no story has a canary
-  bool Do(const step::ReadProfiles& step);
+  bool Do(Model& model, const step::Wait& step);
+  bool Do(Model& model, const step::Rewrite& step);
+  bool Do(Model& model, const step::WriteMarker& step);
+  bool Do(Model& model, const step::Probe& step);
+  static bool Do(Model& model, const step::Clear& step);
+  bool Do(Model& model, const step::Retreat& step);
+  static bool Do(Model& model, const step::ReadProfiles& step);
 
   const FleetBug bug_;
   std::string* const trace_;
   std::map<std::string, int> leases_;
-  RolloutMemory rollout_;
-  int last_well_ = 0;
-  int committed_at_ = 0;
-  Quorum commit_quorum_;
+  CatalogSizes sizes_;
+  std::deque<pb::Record> other_records_;
+  pb::Record idle_default_;
+  pb::Record named_first_;
 };
 
 }  // namespace genpin::simulation

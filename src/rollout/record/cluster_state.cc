@@ -212,7 +212,8 @@ std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& con
     const pb::Member& member = node.member();
     if (!BelongsTo(node, config) || member.draining()) continue;
     if (IsGateway(node)) groups.back().push_back(&node);
-    for (const uint32_t shard : HeldShards(member.assignment(), shards)) groups[shard].push_back(&node);
+    for (const uint32_t shard : HeldCopies(member.assignment(), generation.id(), shards))
+      groups[shard].push_back(&node);
   }
   return groups;
 }

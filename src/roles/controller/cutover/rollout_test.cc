@@ -887,13 +887,15 @@ TEST_F(Rollout, ACutoverStillTrustsSparesThatAnswerNoProbe) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.floor().id(), 1), "Which is: 2");
 }
 
-// An open fault: B1082.
-TEST_F(Rollout, ACutoverStillLeavesAZoneThatIsCutOffBehind) {
+TEST_F(Rollout, ACutoverWaitsForAZoneThatIsCutOff) {
   StageReady(2);
   Set("0a", 2, State::LOADING);
   for (const char* name : {"0b", "0c"}) nodes["ga"].add_unreached(nodes[name].member().incarnation());
   for (int second = 0; second < 60; ++second, now += 1s) Advance();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.floor().id(), 1), "Which is: 2");
+  EXPECT_EQ(record.floor().id(), 1);
+  Set("0a", 2, State::READY);
+  Advance();
+  EXPECT_EQ(record.floor().id(), 2);
 }
 
 // An open fault: B816.

@@ -97,10 +97,10 @@ bool Admits(const Usage::Nodes& nodes, size_t most, std::string_view name) {
 }
 
 // A node that has the generation's manifest, which tells it the number of items. Empty if there is none.
-std::string_view ManifestPeer(const pb::Record& record, const LiveNodes& nodes,
+std::string_view ManifestPeer(const pb::ClusterConfig& config, const LiveNodes& nodes,
                               const pb::GenerationStatus& lacking) {
   for (const pb::NodeStatus& node : std::views::values(nodes)) {
-    if (!BelongsTo(node, record.config()) || node.member().draining()) continue;
+    if (!BelongsTo(node, config) || node.member().draining()) continue;
     const auto has_it = [&](const pb::GenerationStatus& held) {
       return held.items() != 0 && held.generation().manifest() == lacking.generation().manifest();
     };
@@ -143,13 +143,12 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
                                                       Sources& all) {
   std::vector<Need> needs;
   std::set<std::string> confined;
-  const pb::Record& record = records.OfDefaultModel();
   for (const auto& [name, node] : nodes) {
     if (IsFetchingWell(node) && (confined_.contains(name) || SeveralPeersFailed(node))) confined.insert(name);
   }
   confined_ = std::move(confined);
   for (const pb::GenerationRef& generation : records.Wanted()) {
-    const std::vector<Group> groups = GroupsOf(nodes, record.config(), generation);
+    const std::vector<Group> groups = GroupsOf(nodes, records.config(), generation);
     for (uint32_t index = 0; index < groups.size(); ++index) {
       std::vector<Source*>& sources = all.of_groups.emplace_back();
       for (const pb::NodeStatus* node : groups[index]) {
@@ -220,7 +219,6 @@ std::vector<const pb::NodeStatus*> FetchPlanner::StillLoading(const Records& rec
 }
 
 void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instant now, Plans& plans) {
-  const pb::Record& record = records.OfDefaultModel();
   Sources sources;
   std::vector<Need> needs = NeedsOf(records, nodes, sources);
   Usage usage;
@@ -229,8 +227,11 @@ void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instan
   // The rate is shared among no more readers than can run at once, or part of it would go unused.
   size_t turns = 0;
   for (const auto& [host, count] : nodes_on_host) turns += StagingSlots(count);
+  // Of the generation that most orders are for.
+  const std::vector<pb::GenerationRef> wanted = records.Wanted();
+  const auto staged = absl::c_find_if(wanted, [&](const auto& one) { return !records.Serves(one.id()); });
   const size_t groups =
-      size_t{1} + ShardCount(record.has_staged() ? record.staged() : record.floor(), record.config());
+      size_t{1} + ShardCount(staged != wanted.end() ? *staged : records.Leading().floor(), records.config());
   const size_t slots = std::min({size_t{cap_.readers}, groups, turns});
   const auto has_turn = [&](const Need& need) {
     return records.IsFloor(need.id()) ||
@@ -260,8 +261,10 @@ void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instan
     need.order->set_peer_address(peer_address);
     if (from_store) {
       need.order->set_bytes_per_second(cap_.bytes_per_second / slots);
-      if (need.held->items() == 0) need.order->set_manifest_peer(ManifestPeer(record, nodes, *need.held));
-    } else if ((staging || need.ready > 0) && record.floor().id() != 0 && nodes_on_host.size() > 1) {
+      if (need.held->items() == 0)
+        need.order->set_manifest_peer(ManifestPeer(records.config(), nodes, *need.held));
+    } else if ((staging || need.ready > 0) && records.Leading().floor().id() != 0 &&
+               nodes_on_host.size() > 1) {
       need.order->set_bytes_per_second(kCopyRate / host_slots);
     }
     return true;
@@ -283,7 +286,7 @@ void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instan
   for (const pb::NodeStatus* node : StillLoading(records, nodes, now))
     usage.staging[node->member().host()].insert(node->member().name());
   // In each generation the store's readers come first, as the others wait for them.
-  for (const pb::GenerationRef& generation : records.Wanted()) {
+  for (const pb::GenerationRef& generation : wanted) {
     const uint64_t id = generation.id();
     const auto open = [&](const Need& need) {
       return need.id() == id && !need.order && !usage.queues[need.name()].full(groups) && has_turn(need);

@@ -13,6 +13,15 @@ namespace {
 // has some that are starting.
 constexpr size_t kOneStartingIn = 4;
 
+// No order to drop the copy may still be on its way.
+bool Keeps(const Machine& machine, const pb::GenerationRef& generation, uint32_t shards, uint32_t shard) {
+  if (!machine.current || !IsReady(*machine.node, generation, shard)) return false;
+  const pb::Assignment& followed = machine.node->member().assignment();
+  const pb::Assignment& planned = machine.plan->assignment();
+  return followed.version() == planned.version() && HoldsCopy(followed, generation.id(), shards, shard) &&
+         HoldsCopy(planned, generation.id(), shards, shard);
+}
+
 }  // namespace
 
 Handover::Handover(const LiveNodes& nodes, const Reach& reach) : reach_(reach) {
@@ -21,47 +30,66 @@ Handover::Handover(const LiveNodes& nodes, const Reach& reach) : reach_(reach) {
   }
 }
 
-bool Handover::MustKeep(const LayoutTurn& turn, const Machine& machine, uint32_t shard,
-                        std::span<const Machine* const> owners) {
-  return absl::c_any_of(turn.records, [&](const pb::Record* record) {
-    return IsNeededBy(*record, turn, machine, shard, owners);
-  });
-}
-
-bool Handover::IsNeededBy(const pb::Record& record, const LayoutTurn& turn, const Machine& machine,
-                          uint32_t shard, std::span<const Machine* const> owners) {
-  const auto holds = [&](const pb::GenerationRef& generation) {
-    return turn.Has(generation) && IsReady(*machine.node, generation, shard);
+std::vector<uint64_t> Handover::MustKeep(const LayoutTurn& turn, const Machine& machine, uint32_t shard,
+                                         std::span<const Machine* const> owners) {
+  const auto is_planned = [&](const pb::GenerationRef& generation) {
+    return turn.Has(generation) && HoldsCopy(machine.plan->assignment(), generation.id(), turn.shards, shard);
   };
-  // Whether fewer than `least` owners can be used, or none by the gateways that use this copy.
+  const auto holds = [&](const pb::GenerationRef& generation) {
+    return is_planned(generation) && IsReady(*machine.node, generation, shard);
+  };
   const auto lacks = [&](const pb::GenerationRef& generation, size_t least) {
     const Successors& successors = SuccessorsFor(turn, generation, shard, owners);
     // So a drain does not wait for a set's lost members. Stand-ins are let off only by the owners.
-    const std::vector<const pb::NodeStatus*>& ready =
-        machine.drained ? successors.with_stand_ins : successors.ready;
-    if (ready.size() < least) return true;
-    auto usable = std::views::filter(
-        ready, [&](const pb::NodeStatus* owner) { return reach_.Covers(*owner, *machine.node); });
-    const uint32_t frames = FramesOf(*machine.node);
-    const auto alike = [&](const pb::NodeStatus* owner) { return FramesOf(*owner) == frames; };
-    return std::cmp_less(std::ranges::distance(usable), least) ||
-           (gateway_frames_.contains(frames) && std::ranges::none_of(usable, alike));
+    return !Replace(machine.drained ? successors.with_stand_ins : successors.ready, machine, least);
   };
-  const size_t replicas = record.config().replicas();
-  // New owners never load the predecessor, which gateways may ask for until the acknowledgement.
-  if (record.acknowledged() < record.floor().id() && holds(record.predecessor())) return true;
-  // Callers may ask for it, and new owners do not load one whose retreat is staged.
-  if (const pb::GenerationRef& canary = record.canary().generation();
-      record.has_canary() && holds(canary) && lacks(canary, 1) && !IsInTheWay(*machine.node, record, shard))
-    return true;
-  // The commit may be counting on it.
-  if (holds(record.staged()) && lacks(record.staged(), replicas) && !IsInTheWay(*machine.node, record, shard))
-    return true;
   // One that was already leaving stays through a restart.
-  const bool serves = holds(record.floor()) ||
-                      (turn.Has(record.floor()) && absl::c_binary_search(turn.Of(machine).leaving(), shard));
-  return serves &&
-         lacks(record.floor(), std::max(replicas, SuccessorsFor(turn, record.floor(), shard, owners).needed));
+  const auto serves = [&](const pb::GenerationRef& generation) {
+    return holds(generation) ||
+           (is_planned(generation) && absl::c_binary_search(turn.Of(machine).leaving(), shard));
+  };
+  std::vector<uint64_t> ids;
+  for (const pb::Record* record : turn.records) {
+    const pb::GenerationRef& floor = record->floor();
+    if (serves(floor) &&
+        lacks(floor, std::max(turn.replicas(), SuccessorsFor(turn, floor, shard, owners).needed)))
+      ids.push_back(floor.id());
+    // New owners never load the predecessor, which gateways may ask for until the acknowledgement.
+    if (record->acknowledged() < floor.id() && holds(record->predecessor()))
+      ids.push_back(record->predecessor().id());
+    // Callers may still ask for one that retreats.
+    const pb::GenerationRef& canary = record->canary().generation();
+    if (turn.records.Serves(canary.id()) ? serves(canary) && lacks(canary, turn.replicas())
+                                         : holds(canary) && lacks(canary, 1))
+      ids.push_back(canary.id());
+    // The commit may be counting on it.
+    const pb::GenerationRef& staged = record->staged();
+    if (holds(staged) && lacks(staged, turn.replicas()) && !IsInTheWay(*machine.node, *record, shard))
+      ids.push_back(staged.id());
+  }
+  return ids;
+}
+
+bool Handover::OthersServe(const Records& records, std::span<const Machine> machines, const Machine& machine,
+                           const pb::GenerationRef& generation, uint32_t shard, size_t least) const {
+  std::vector<const pb::NodeStatus*> others;
+  for (const Machine& other : machines) {
+    // One that is out of memory has that on its record, and may be waiting for this very machine.
+    if (other.node != machine.node && (other.trusted || other.full) &&
+        Keeps(other, generation, ShardCount(generation, records.config()), shard))
+      others.push_back(other.node);
+  }
+  return Replace(others, machine, least);
+}
+
+bool Handover::Replace(std::span<const pb::NodeStatus* const> others, const Machine& machine,
+                       size_t least) const {
+  auto usable = std::views::filter(
+      others, [&](const pb::NodeStatus* other) { return reach_.Covers(*other, *machine.node); });
+  const uint32_t frames = FramesOf(*machine.node);
+  const auto alike = [&](const pb::NodeStatus* other) { return FramesOf(*other) == frames; };
+  return std::cmp_greater_equal(std::ranges::distance(usable), least) &&
+         (!gateway_frames_.contains(frames) || std::ranges::any_of(usable, alike));
 }
 
 const Handover::Successors& Handover::SuccessorsFor(const LayoutTurn& turn,
@@ -70,26 +98,26 @@ const Handover::Successors& Handover::SuccessorsFor(const LayoutTurn& turn,
   const auto [entry, is_new] = successors_.try_emplace({generation.id(), shard});
   Successors& successors = entry->second;
   if (!is_new) return successors;
-  // No order to drop it may still be on its way.
   const auto keeps = [&](const Machine& one, bool as_its_own) {
-    if (!one.proven || !IsReady(*one.node, generation, shard)) return false;
-    const pb::Assignment& followed = one.node->member().assignment();
-    const pb::Assignment::Layout& layout = LayoutOf(followed, turn.shards);
-    return followed.version() == one.plan->assignment().version() &&
-           absl::c_binary_search(as_its_own ? layout.shards() : layout.leaving(), shard);
+    return one.trusted && Keeps(one, generation, turn.shards, shard) &&
+           absl::c_binary_search(LayoutOf(one.node->member().assignment(), turn.shards).shards(), shard) ==
+               as_its_own;
   };
+  size_t able = 0;
   size_t starting = 0;
   for (const Machine* owner : owners) {
+    if (owner->CannotLoad(generation, shard)) continue;
+    ++able;
     if (keeps(*owner, /*as_its_own=*/true)) {
       successors.ready.push_back(owner->node);
-    } else if (owner->starting || !owner->proven) {
+    } else if (owner->starting || !owner->proven()) {
       ++starting;
     }
   }
-  successors.needed = owners.size() - std::min(starting, owners.size() / kOneStartingIn);
+  successors.needed = able - std::min(starting, able / kOneStartingIn);
   successors.with_stand_ins = successors.ready;
   // A stand-in's staged copy may go at any moment, to make room.
-  if (!turn.records.IsFloor(generation.id())) return successors;
+  if (!turn.records.Serves(generation.id())) return successors;
   for (const Machine& other : turn.machines) {
     if (!other.drained && absl::c_binary_search(turn.Of(other).leaving(), shard) &&
         keeps(other, /*as_its_own=*/false))

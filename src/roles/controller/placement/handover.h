@@ -1,4 +1,4 @@
-// The one rule by which a replica is let off a copy. Nothing else in placement can lose one.
+// When a replica may be let off a copy. Nothing in placement loses one without asking here.
 #pragma once
 
 #include <cstdint>
@@ -18,10 +18,13 @@ class Handover {
  public:
   Handover(const LiveNodes& nodes, const Reach& reach);
 
-  // Whether the running `machine` must go on holding a shard that now belongs to others. `owners` are the
-  // trusted members of that shard's set, and must be the same in each call.
-  bool MustKeep(const LayoutTurn& turn, const Machine& machine, uint32_t shard,
-                std::span<const Machine* const> owners);
+  // The generations for whose sake the running `machine` must go on holding a shard that now belongs to
+  // others. `owners` are the trusted members of that shard's set, and must be the same in each call.
+  std::vector<uint64_t> MustKeep(const LayoutTurn& turn, const Machine& machine, uint32_t shard,
+                                 std::span<const Machine* const> owners);
+  // Whether so many others can serve the machine's copy in its place, by the plans as they are now.
+  bool OthersServe(const Records& records, std::span<const Machine> machines, const Machine& machine,
+                   const pb::GenerationRef& generation, uint32_t shard, size_t least) const;
 
  private:
   struct Successors {
@@ -30,8 +33,8 @@ class Handover {
     size_t needed = 0;  // to carry the load
   };
 
-  bool IsNeededBy(const pb::Record& record, const LayoutTurn& turn, const Machine& machine, uint32_t shard,
-                  std::span<const Machine* const> owners);
+  // Whether the gateways that use the machine can use `least` of the others.
+  bool Replace(std::span<const pb::NodeStatus* const> others, const Machine& machine, size_t least) const;
   const Successors& SuccessorsFor(const LayoutTurn& turn, const pb::GenerationRef& generation, uint32_t shard,
                                   std::span<const Machine* const> owners);
 

@@ -9,7 +9,6 @@
 #include <ranges>
 #include <set>
 
-#include "rollout/record/keys.h"
 #include "testing/sample_cluster.h"
 
 namespace genpin {
@@ -298,98 +297,6 @@ TEST(Placement, ALostShardOfACanaryWithAnotherShardCountGetsAStandIn) {
   size_t held = 0;
   for (const auto& [name, node] : cluster.nodes) held += cluster.ShardsOf(name, 2).size();
   EXPECT_EQ(held, 4);
-}
-
-// Replicas that load what they are given, and have memory for so many shards.
-struct Tight : Placed {
-  Tight(uint32_t shards, uint32_t replicas, uint32_t width, uint64_t fitting)
-      : Placed(shards, replicas, width), fitting(fitting) {
-    record = NewRecord(record.config());
-  }
-
-  void Run(Duration duration) {
-    for (const Instant end = now + duration; now < end; now += 5s) {
-      ClusterState state;
-      state.Apply({keys::kRecord, record.SerializeAsString()});
-      if (wide) state.Apply({keys::Record(*ModelName::Parse("wide")), wide->SerializeAsString()});
-      placement.Update(Records(state), nodes, now, plans);
-      Follow();
-      for (auto& [name, node] : nodes) node.clear_generations();
-      Serve(1);
-      if (wide) SetAll(2, pb::GenerationStatus::READY);
-      for (auto& [name, node] : nodes) {
-        node.set_memory_limit(112 * fitting);  // A tenth is reserved.
-        for (pb::GenerationStatus& copy : *node.mutable_generations()) copy.set_load_bytes(100);
-      }
-    }
-  }
-
-  void ServeSecondModel(uint32_t shards) {
-    record.mutable_lineup()->add_models("wide");
-    shard_counts[2] = shards;
-    wide = NewRecord(record.config());
-    *wide->mutable_floor() = *wide->add_history()->mutable_claim()->mutable_generation() = Generation(2);
-    wide->set_acknowledged(2);
-  }
-
-  uint64_t MostCopies() const {
-    int most = 0;
-    for (const auto& [name, node] : nodes) most = std::max(most, node.generations_size());
-    return most;
-  }
-
-  uint64_t fitting;
-  std::optional<pb::Record> wide;
-};
-
-// An open fault: B2204.
-TEST(Placement, TheRepairOfALostSetStillLeavesNoRoomForARollout) {
-  Tight cluster(12, 3, kDefaultRowWidth, 9);
-  cluster.StartAndServe(9);
-  cluster.Run(1min);
-  std::erase_if(cluster.nodes, [&](const auto& node) { return cluster.Owned(node.first).at(0) == 0; });
-  cluster.Run(10min);
-  ASSERT_GT(cluster.FewestReady(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(2 * cluster.MostCopies(), cluster.fitting), "16 vs 9");
-}
-
-// An open fault: B2205.
-TEST(Placement, StandInsForSparesStillKeepALostShardUnplaced) {
-  Tight cluster(12, 3, kDefaultRowWidth, 10);
-  cluster.StartAndServe(9);
-  cluster.Run(1min);
-  std::erase_if(cluster.nodes, [](const auto& node) { return node.second.member().zone() == "z0"; });
-  cluster.Run(90s);
-  std::erase_if(cluster.nodes, [&](const auto& node) { return cluster.Owned(node.first).at(0) == 8; });
-  cluster.Run(90s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.FewestReady(), 0), "FewestReady");
-}
-
-// An open fault: B2206.
-TEST(Placement, ATradeOfSetsStillNeedsRoomForEveryModelTwice) {
-  Tight cluster(8, 2, kDefaultRowWidth, 12);
-  for (int node = 0; node < 4; ++node) cluster.AddReplica(absl::StrCat(node), std::nullopt);
-  cluster.Await(1min);
-  cluster.ServeSecondModel(8);
-  cluster.Run(1min);
-  for (auto& [name, node] : cluster.nodes)
-    node.mutable_member()->set_zone(absl::StrCat(cluster.Owned(name).at(0)));
-  uint64_t most = 0;
-  for (int turn = 0; turn < 24; ++turn) {
-    cluster.Run(5s);
-    most = std::max(most, cluster.MostCopies());
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, cluster.fitting), "16 vs 12");
-}
-
-// An open fault: B2207.
-TEST(Placement, ModelsWithDifferentShardCountsStillEachCountOnAllMemory) {
-  Tight cluster(4, 1, 1, 13);
-  cluster.StartAndServe(4);
-  cluster.ServeSecondModel(6);
-  cluster.Run(10min);
-  // All ten shards, and the six of a rollout, do not fit on one.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster.MostCopies(), 10), "10 vs 10");
 }
 
 TEST(Placement, AStrayMachineInAnotherZoneReshapesNothing) {
@@ -850,21 +757,28 @@ TEST(Placement, ReplicasOutOfReachKeepTheirShardsWhenTheOthersTakeOver) {
   for (int node = 1; node < 8; ++node)
     gateway.add_unreached(cluster.nodes[absl::StrCat(node)].member().incarnation());
   cluster.Await(kAwaitedFor - 5s);
-  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(1));
+  EXPECT_EQ(cluster.AllOwned(), expected);
   cluster.Await(1h);
   expected["0"] = {0, 1, 2, 3, 4, 5, 6, 7};
   EXPECT_EQ(cluster.AllOwned(), expected);
 }
 
-// An open fault: B814.
-TEST(Placement, ShardsOfAMajorityOutOfReachAreStillMissingAfterAMinute) {
+TEST(Placement, AMinorityStandsInForAMajorityOutOfReach) {
   Placed cluster(8, 1);
   cluster.StartAndServe(8);
   pb::NodeStatus& gateway = cluster.AddGateway("gateway");
+  cluster.Update();
+  const auto before = cluster.AllOwned();
   for (int node = 1; node < 8; ++node)
     gateway.add_unreached(cluster.nodes[absl::StrCat(node)].member().incarnation());
+  cluster.Await(25s);
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(1)) << "gateways may yet report that one too";
+  cluster.Await(35s);
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(8));
+  gateway.clear_unreached();
   cluster.Await(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(8)), "size 1");
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(1));
+  EXPECT_EQ(cluster.AllOwned(), before);
 }
 
 TEST(Placement, AFleetThatWasWhollyAwayReturnsToItsLayout) {

@@ -1,6 +1,7 @@
 #include "roles/controller/placement/plan_writer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "absl/strings/str_cat.h"
 #include "base/environment.h"
@@ -8,14 +9,15 @@
 #include "roles/controller/placement/gateway_ranks.h"
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/record.h"
 
 namespace genpin {
 namespace {
 
 constexpr std::chrono::seconds kTimeout{3};
-// Beside them, a transaction writes the stamp, and reads that and the record.
-constexpr size_t kPlansInWrite = Etcd::kMaxOperations - 3;
+// Beside them, a transaction writes the stamp, and reads that and the records.
+constexpr size_t kPlansInWrite = Etcd::kMaxOperations - 2 - kMostModels;
 constexpr int kMostAttempts = 8;
 
 // What plans are made from. The rest changes with every takedown, and must not keep them from being written.
@@ -26,6 +28,7 @@ std::string PlannedFrom(const pb::Record& record) {
   *part.mutable_staged() = record.staged();
   *part.mutable_predecessor() = record.predecessor();
   *part.mutable_drained() = record.drained();
+  *part.mutable_canary() = record.canary();
   part.set_acknowledged(record.acknowledged());
   return part.SerializeAsString();
 }
@@ -82,13 +85,20 @@ absl::Status PlanWriter::Update(const ClusterState& state, Instant now,
 
 absl::Status PlanWriter::Write(const ClusterState& state, const Plans& plans) {
   const std::vector<Etcd::Entry> changes = Changes(state.plans, plans);
-  Etcd::Entry record = state.record_entry;
+  const std::vector<ModelName> models = state.Models();
+  std::vector<Etcd::Entry> records = {state.record_entry};
+  for (const ModelName& model : std::views::drop(models, 1))
+    records.push_back({keys::Record(model), state.Of(model).record->SerializeAsString()});
   Etcd::Entry stamp = state.plans_stamp;
   int attempts = 0;
   for (auto first = changes.begin(); first != changes.end();) {
     const auto last = std::ranges::next(first, kPlansInWrite, changes.end());
     const Etcd::Entry next{stamp.key, absl::StrCat(absl::Hex(RealEnvironment().Random()))};
-    Etcd::Transaction transaction{{guard_, record, stamp}, {first, last}, {record.key, stamp.key}};
+    Etcd::Transaction transaction{{guard_, stamp}, {first, last}, {stamp.key}};
+    for (const Etcd::Entry& record : records) {
+      transaction.expect.push_back(record);
+      transaction.reads.push_back(record.key);
+    }
     transaction.writes.push_back(next);
     ASSIGN_OR_RETURN(const Etcd::Result result, etcd_.Run(transaction, kTimeout));
     // This also knows a first attempt whose reply was lost.
@@ -101,11 +111,17 @@ absl::Status PlanWriter::Write(const ClusterState& state, const Plans& plans) {
     }
     if (result.Find(stamp.key) != stamp.value)
       return absl::AbortedError("etcd has other plans than it showed");
-    if (result.Find(record.key) == record.value) return absl::AbortedError("another controller leads");
-    record.value = result.Find(record.key);
-    const absl::StatusOr<pb::Record> present = ParseRecord(record.value.value_or(""));
-    // The watch is about to bring the new record, and with it the next turn.
-    if (!present.ok() || PlannedFrom(*present) != PlannedFrom(*state.record)) break;
+    bool changed = false;
+    for (size_t index = 0; index < records.size(); ++index) {
+      const std::optional<std::string> value = result.Find(records[index].key);
+      if (std::exchange(records[index].value, value) == value) continue;
+      changed = true;
+      const absl::StatusOr<pb::Record> present = ParseRecord(value.value_or(""));
+      // The watch is about to bring the new record, and with it the next turn.
+      if (!present.ok() || PlannedFrom(*present) != PlannedFrom(*state.Of(models[index]).record))
+        return absl::OkStatus();
+    }
+    if (!changed) return absl::AbortedError("another controller leads");
     if (++attempts == kMostAttempts) return absl::AbortedError("the record keeps changing");
   }
   return absl::OkStatus();

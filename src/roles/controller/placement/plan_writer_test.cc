@@ -69,5 +69,20 @@ TEST_F(PlanWriterTest, WritesNothingAfterItsTerm) {
   EXPECT_TRUE(Read().plans.empty());
 }
 
+TEST_F(PlanWriterTest, WritesNothingFromAStateWithAnotherGenerationOfAnyModel) {
+  const std::string key = keys::Record(*ModelName::Parse("wide"));
+  pb::Record wide = NewRecord(record.config());
+  record.mutable_lineup()->add_models("wide");
+  PutRecord();
+  Put({key, wide.SerializeAsString()});
+  const ClusterState old = Read();
+  *wide.mutable_staged() = Generation(2);
+  Put({key, wide.SerializeAsString()});
+  Plan(old).IgnoreError();
+  EXPECT_TRUE(Read().plans.empty());
+  EXPECT_TRUE(Plan(Read()).ok());
+  EXPECT_EQ(Read().plans.size(), nodes.size());
+}
+
 }  // namespace
 }  // namespace genpin

@@ -19,21 +19,44 @@ constexpr uint32_t kFlaps = 3;
 constexpr Duration kSteadyRun = 60s;
 // In place of kPlaceKeptFor, while each second costs partial answers.
 constexpr Duration kLastCopyAwaitedFor = 10s;
+constexpr Duration kCutOffAfter = 30s;
 
 enum class Work : uint8_t { kFails, kLoads, kServes };
 
-Work WorkOf(const pb::Record& record, const pb::NodeStatus& node, const pb::Assignment& assignment) {
+// Whether memory is taken by anything but its own shards of the floors.
+bool MayGetRoom(const Records& records, const pb::NodeStatus& node, const pb::Assignment& assignment) {
+  return absl::c_any_of(node.generations(), [&](const pb::GenerationStatus& held) {
+    const auto& own = LayoutOf(assignment, ShardCount(held.generation(), records.config())).shards();
+    return held.state() == pb::GenerationStatus::READY &&
+           !(records.IsFloor(held.generation().id()) && absl::c_binary_search(own, held.shard()));
+  });
+}
+
+bool FailsToServe(const Records& records, const pb::NodeStatus& node) {
+  return absl::c_any_of(node.generations(), [&](const pb::GenerationStatus& held) {
+    return held.state() != pb::GenerationStatus::READY && !held.problem().empty() &&
+           records.Serves(held.generation().id());
+  });
+}
+
+Work WorkOf(const Records& records, const pb::NodeStatus& node, const pb::Assignment& assignment) {
+  const pb::Record& record = records.Leading();
   // A staged generation that does not load is no reason to move what serves.
   const pb::GenerationRef& generation = record.floor().id() != 0 ? record.floor() : record.staged();
   if (generation.id() == 0) return Work::kServes;
   const auto& shards = LayoutOf(assignment, ShardCount(record)).shards();
   Work work = shards.empty() ? Work::kLoads : Work::kServes;
+  bool short_of_memory = false;
   for (const uint32_t shard : shards) {
     if (IsReady(node, generation, shard)) continue;
-    if (HasFailed(node, generation, shard)) return Work::kFails;
     work = Work::kLoads;
+    if (!HasFailed(node, generation, shard)) continue;
+    short_of_memory = FindCopy(node, generation, shard)->short_of_memory();
+    if (!short_of_memory) return Work::kFails;
   }
-  return work;
+  return short_of_memory && (record.floor().id() == 0 || !MayGetRoom(records, node, assignment))
+             ? Work::kFails
+             : work;
 }
 
 bool TakesPart(const pb::Member& member) {
@@ -111,17 +134,17 @@ Standing StandingOf(const Machine& machine, bool most_fail) {
 }
 
 // Those that are gone lose their places sooner if no other replica has one of their shards.
-void HastenLostShards(uint32_t shards, std::vector<Machine>& machines) {
+void HastenLostShards(uint64_t id, uint32_t shards, std::vector<Machine>& machines) {
   const auto is_late = [](const Machine& one) { return one.gone && one.standing == Standing::kPlaceKept; };
   if (absl::c_none_of(machines, is_late)) return;
   absl::flat_hash_set<uint32_t> held;
   for (const Machine& machine : machines) {
     if (machine.gone) continue;
-    for (const uint32_t shard : HeldShards(machine.plan->assignment(), shards)) held.insert(shard);
+    for (const uint32_t shard : HeldCopies(machine.plan->assignment(), id, shards)) held.insert(shard);
   }
   const auto is_held = [&](uint32_t shard) { return held.contains(shard); };
   for (Machine& machine : machines) {
-    if (is_late(machine) && !absl::c_all_of(HeldShards(machine.plan->assignment(), shards), is_held))
+    if (is_late(machine) && !absl::c_all_of(HeldCopies(machine.plan->assignment(), id, shards), is_held))
       machine.standing = Standing::kExpected;
   }
 }
@@ -135,7 +158,7 @@ bool IsMissed(const Machine& machine, const pb::Record& record) {
 
 }  // namespace
 
-std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& nodes, const Reach& reach,
+std::vector<Machine> RollCall::Take(const Records& records, const LiveNodes& nodes, const Reach& reach,
                                     Instant now, Plans& plans) {
   now_ = now;
   if (!began_) {
@@ -144,24 +167,24 @@ std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& n
   }
   const Duration steps = (now - counted_until_) / kStep * kStep;
   counted_until_ += steps;
-  const bool none_serves = steps > 0s && !AnyServes(record, nodes, reach);
-  const size_t arrivals = EnrollAll(record, nodes, plans);
+  const bool none_serves = steps > 0s && !AnyServes(records.Leading(), nodes, reach);
+  const size_t arrivals = EnrollAll(records, nodes, plans);
 
-  const absl::flat_hash_set<std::string_view> drained(record.drained().begin(), record.drained().end());
+  const absl::flat_hash_set<std::string_view> drained(records.drained().begin(), records.drained().end());
   std::vector<Machine> machines;
   for (auto entry = plans.begin(); entry != plans.end();) {
     auto& [name, plan] = *entry;
     const auto live = nodes.find(name);
-    const bool listed = live != nodes.end() && BelongsTo(live->second, record.config());
+    const bool listed = live != nodes.end() && BelongsTo(live->second, records.config());
     const pb::NodeStatus* node = listed && !live->second.member().draining() ? &live->second : nullptr;
     Seen& seen = seen_.try_emplace(name, Seen{plan.incarnation(), node != nullptr, now}).first->second;
     const bool excused = none_serves && !plan.replaced();
     // It was merely among the first to be missed.
     if (excused && FailedFor(plan) < kExpectedFor) plan.clear_failed_seconds();
     Machine machine =
-        Judge(record, node, node != nullptr && !reach.MostFail(*node), excused ? 0s : steps, seen, plan);
+        Judge(records, node, node != nullptr && !reach.MostFail(*node), excused ? 0s : steps, seen, plan);
     machine.drained = drained.contains(name) || drained.contains(plan.host());
-    if (!listed && (!IsMissed(machine, record) || now - seen.since >= kLostMemory)) {
+    if (!listed && (!IsMissed(machine, records.Leading()) || now - seen.since >= kLostMemory)) {
       seen_.erase(name);
       entry = plans.erase(entry);
       continue;
@@ -173,18 +196,19 @@ std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& n
   // Gateways find them again one by one, too.
   if (MostFail(machines, most_fail())) most_fail_until_ = now + kPlaceKeptFor;
   for (Machine& machine : machines) machine.standing = StandingOf(machine, most_fail());
-  HastenLostShards(ShardCount(record), machines);
+  for (const pb::GenerationRef& generation : records.Serving())
+    HastenLostShards(generation.id(), ShardCount(generation, records.config()), machines);
   return machines;
 }
 
-size_t RollCall::EnrollAll(const pb::Record& record, const LiveNodes& nodes, Plans& plans) {
+size_t RollCall::EnrollAll(const Records& records, const LiveNodes& nodes, Plans& plans) {
   const bool blank = std::ranges::none_of(std::views::values(plans), &pb::NodePlan::has_assignment);
   size_t arrivals = 0;
   for (const auto& [name, node] : nodes) {
     const pb::Member& member = node.member();
-    if (!BelongsTo(node, record.config()) || (member.draining() && !plans.contains(member.name()))) continue;
+    if (!BelongsTo(node, records.config()) || (member.draining() && !plans.contains(member.name()))) continue;
     if (!Enroll(node, plans[member.name()])) continue;
-    arrivals += IsDrained(record, member) ? 0 : 1;
+    arrivals += records.IsDrained(member) ? 0 : 1;
     if (blank && !member.assignment().layouts().empty()) incomplete_until_ = now_ + kPlaceKeptFor;
   }
   return arrivals;
@@ -203,9 +227,9 @@ bool RollCall::AnyServes(const pb::Record& record, const LiveNodes& nodes, const
   });
 }
 
-Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bool reachable,
-                        Duration elapsed, Seen& seen, pb::NodePlan& plan) const {
-  const Work work = reachable ? WorkOf(record, *node, plan.assignment()) : Work::kFails;
+Machine RollCall::Judge(const Records& records, const pb::NodeStatus* node, bool reachable, Duration elapsed,
+                        Seen& seen, pb::NodePlan& plan) const {
+  const Work work = reachable ? WorkOf(records, *node, plan.assignment()) : Work::kFails;
   const bool working = work != Work::kFails;
   const bool restarted = seen.incarnation != plan.incarnation();
   const bool changed = restarted || seen.working != working;
@@ -225,6 +249,8 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
             .out_of_reach_until = seen.out_of_reach_until};
   seen.reachable = reachable;
   if (node != nullptr) seen.out_of_reach_until = reachable ? Instant::min() : now_ + kPlaceKeptFor;
+  seen.failing_since =
+      node != nullptr && FailsToServe(records, *node) ? std::min(seen.failing_since, now_) : Instant::max();
   seen.served |= work == Work::kServes;
   if (!plan.has_assignment()) return {.plan = &plan};
 
@@ -247,9 +273,11 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
           .out_of_reach = now_ < seen.out_of_reach_until,
           .gone = node == nullptr && FailedFor(plan) >= kLastCopyAwaitedFor &&
                   now_ + (kPlaceKeptFor - kLastCopyAwaitedFor) >= seen.out_of_reach_until,
+          .cut_off = !works && FailedFor(plan) >= kCutOffAfter,
           .trusted = trusted,
-          .proven = trusted && now_ - seen.since >= kReachKnownWithin && version == seen.version,
-          .starting = !seen.served};
+          .current = reachable && now_ - seen.since >= kReachKnownWithin && version == seen.version,
+          .starting = !seen.served,
+          .keeps_failing = works && seen.failing_since <= now_ - kLastCopyAwaitedFor};
 }
 
 }  // namespace genpin

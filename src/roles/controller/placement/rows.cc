@@ -279,7 +279,8 @@ class Seating {
     if (is_free(member) && is_free(other)) return true;
     const auto moves_of = [&](const Member& one) { return is_free(one) ? Moves::kForAny : one.seat->moves; };
     const Moves moves = std::min(moves_of(member), moves_of(other));
-    if (moves == Moves::kBack && (other.seat != nullptr || to.Loaded(*member.seat) == 0)) return false;
+    const bool is_a_third = to.Loaded(*member.seat) == 0 && to.With(Standing::kExpected).members > 0;
+    if (moves == Moves::kBack && (other.seat != nullptr || is_a_third)) return false;
     if (const Cost change = Change(member, to, other, Standing::kPlaceKept); change.is_for_safety())
       return change < Cost() && (moves > Moves::kForCopies || change.copies != 0);
     if (moves < (GainsMuch(member, to, other) ? Moves::kForLargeGains : Moves::kForAny)) return false;

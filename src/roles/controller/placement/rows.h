@@ -27,7 +27,7 @@ struct Cut {
 // For which aims a machine may change sets.
 enum class Moves : uint8_t {
   kNever,
-  kBack,  // for copies, and only to a set of which it has shards loaded
+  kBack,  // for copies, and only to a set of which it has shards loaded, or that is deserted
   kForCopies,
   kForLargeGains,  // also for hosts and zones, and for evenness where sets differ by several machines
   kForAny,

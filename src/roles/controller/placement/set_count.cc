@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <ranges>
+#include <set>
 
 namespace genpin {
 namespace {
@@ -15,8 +16,6 @@ constexpr size_t kOneLeftOutIn = 8;
 // How long the sets wait for a fleet that goes on growing, and how long if nothing is served meanwhile.
 constexpr std::chrono::seconds kLongestJoinWait{120};
 constexpr std::chrono::seconds kLongestUnservedJoinWait{15};
-
-size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
 // What most machines were last told. One that was away or is out of reach may have missed a change.
 size_t PresentSets(const LayoutTurn& turn) {
@@ -31,20 +30,45 @@ size_t PresentSets(const LayoutTurn& turn) {
   return std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
 }
 
-// The fewest with which the machine's share fits.
-size_t SetsToFit(const LayoutTurn& turn, const Machine& machine) {
-  return DivideUp(turn.shards, std::max<size_t>(1, turn.ShardsThatFit(machine, turn.shard_bytes)));
-}
-
-// The same for every machine. None until some node knows a shard's size.
+// The fewest with which every machine's share fits. None until some node knows a shard's size.
 std::optional<size_t> SetsForMemory(const LayoutTurn& turn) {
-  if (absl::c_none_of(turn.machines, LayoutTurn::HasKnownMemory) ||
+  if (absl::c_none_of(turn.machines, MemoryAccount::HasKnownMemory) ||
       absl::c_none_of(turn.records.Wanted(), [&](const auto& one) { return turn.Has(one); })) {
     return 1;
   }
-  if (turn.shard_bytes == 0) return std::nullopt;
+  if (turn.account.LargestShard(turn.shards) == 0) return std::nullopt;
+  return turn.account.SetsToFit(std::ranges::min(turn.machines, {}, MemoryAccount::Room), turn.shards);
+}
+
+// Whether a shard that serves has no copy, since a machine has found no memory for it.
+bool LacksMemoryToServe(const LayoutTurn& turn) {
+  std::set<std::pair<uint64_t, uint32_t>> refused;
+  const auto for_each_copy = [&](auto visit) {
+    for (const Machine& machine : turn.machines) {
+      if (machine.reachable) absl::c_for_each(machine.node->generations(), visit);
+    }
+  };
+  for_each_copy([&](const pb::GenerationStatus& copy) {
+    if (copy.short_of_memory() && turn.records.Serves(copy.generation().id()))
+      refused.emplace(copy.generation().id(), copy.shard());
+  });
+  for_each_copy([&](const pb::GenerationStatus& copy) {
+    if (copy.state() == pb::GenerationStatus::READY) refused.erase({copy.generation().id(), copy.shard()});
+  });
+  return !refused.empty();
+}
+
+// The fewest with which each shard gets one copy. For that alone, sets go without their spare members.
+size_t SetsToServe(const LayoutTurn& turn) {
   size_t sets = 1;
-  for (const Machine& machine : turn.machines) sets = std::max(sets, SetsToFit(turn, machine));
+  if (!LacksMemoryToServe(turn)) return sets;
+  const size_t most = std::min<size_t>(turn.shards, turn.Count(&Machine::reachable));
+  const auto share = [&](const MemoryAccount::Generation& one) { return one.ShareOf(sets); };
+  for (const Machine& machine : turn.machines) {
+    if (!machine.reachable || machine.drained) continue;
+    const uint64_t room = RoomForShards(machine.node->memory_limit(), machine.node->reserved_memory());
+    while (sets < most && turn.account.Serving(share) > room) ++sets;
+  }
   return sets;
 }
 
@@ -53,11 +77,11 @@ std::optional<size_t> SetsForMemory(const LayoutTurn& turn) {
 size_t SetsForZones(const LayoutTurn& turn, Standing counted, size_t present, size_t width) {
   std::map<std::string_view, size_t> zones = {{"", 0}};
   for (const Machine& machine : turn.machines) {
-    if (LayoutTurn::Counts(machine, counted)) ++zones[machine.plan->zone()];
+    if (machine.Counts(counted)) ++zones[machine.plan->zone()];
   }
   const size_t count = turn.Count(counted);
   const size_t outside = count - std::ranges::max(std::views::values(zones));
-  const size_t replicas = turn.record.config().replicas();
+  const size_t replicas = turn.replicas();
   const size_t usual = std::min<size_t>({width, turn.shards, count / replicas});
   if (replicas == 1 || outside >= usual || 2 * outside < usual) return width;
   const bool in_doubt = turn.Count(&Machine::trusted) < count;
@@ -69,16 +93,16 @@ size_t SetsForZones(const LayoutTurn& turn, Standing counted, size_t present, si
 void LeaveOutTheSmallest(LayoutTurn& turn, size_t row_width, pb::PlacementReport& report) {
   std::vector<size_t> needs;
   for (const Machine& machine : turn.machines) {
-    if (LayoutTurn::Counts(machine, Standing::kExpected)) needs.push_back(SetsToFit(turn, machine));
+    if (machine.Counts(Standing::kExpected)) needs.push_back(turn.account.SetsToFit(machine, turn.shards));
   }
   std::ranges::sort(needs, std::greater());
   const size_t spared = std::max<size_t>(1, needs.size() / kOneLeftOutIn);
   size_t most = SIZE_MAX;  // sets that a machine may need
   for (size_t out = 0; out <= spared && out < needs.size() && most > row_width; ++out) {
-    if (needs[out] <= (needs.size() - out) / turn.record.config().replicas()) most = needs[out];
+    if (needs[out] <= (needs.size() - out) / turn.replicas()) most = needs[out];
   }
   for (Machine& machine : turn.machines) {
-    if (SetsToFit(turn, machine) <= most) continue;
+    if (turn.account.SetsToFit(machine, turn.shards) <= most) continue;
     machine.drained = true;
     report.add_too_small(machine.node->member().name());
   }
@@ -86,7 +110,7 @@ void LeaveOutTheSmallest(LayoutTurn& turn, size_t row_width, pb::PlacementReport
 
 size_t ChooseSetCount(const LayoutTurn& turn, size_t row_width, JoinWave& joins,
                       pb::PlacementReport& report) {
-  const size_t replicas = turn.record.config().replicas();
+  const size_t replicas = turn.replicas();
   const size_t present = PresentSets(turn);
   const size_t working = turn.Count(Standing::kWorks);
   const size_t expected = turn.Count(Standing::kExpected);
@@ -105,14 +129,17 @@ size_t ChooseSetCount(const LayoutTurn& turn, size_t row_width, JoinWave& joins,
     // Fewer sets are of no use if they do not fit, or if no machine works.
     if (wanted < present && (wanted < for_memory.value_or(present) || expected == 0)) {
       report.set_wait(wanted < for_memory ? pb::PlacementReport::MEMORY : pb::PlacementReport::RETURNS);
-      wanted = present;
+      // But a set with no member at all would hold up every rollout.
+      const size_t machines = turn.Count(counted);
+      wanted = machines < present && machines >= for_memory.value_or(present) ? *for_memory : present;
     }
     // Machines that have too much for their memory fail until this happens.
-    wanted = std::max(wanted, std::min(for_memory.value_or(1), sets_of(turn.Count(&Machine::reachable))));
+    wanted = std::max({wanted, std::min(for_memory.value_or(1), sets_of(turn.Count(&Machine::reachable))),
+                       SetsToServe(turn)});
   }
   // A first layout that has all the machines that it can use has nothing to wait for.
   if (wanted == present || (present == 0 && working >= widest * replicas)) return wanted;
-  const bool unserved = present == 0 && turn.Serves();
+  const bool unserved = present == 0 && !turn.serving.empty();
   if (!joins.Wait(unserved ? kLongestUnservedJoinWait : kLongestJoinWait)) return wanted;
   report.set_wait(pb::PlacementReport::JOINERS);
   report.set_sets_wanted(wanted);

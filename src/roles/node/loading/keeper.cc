@@ -15,6 +15,7 @@
 #include "roles/node/loading/allocator.h"
 #include "roles/node/loading/memory.h"
 #include "rollout/manifest/manifest.h"
+#include "rollout/record/fleet/assignment.h"
 
 namespace genpin {
 namespace {
@@ -80,6 +81,7 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
                    ReleaseMovedShards();
                    CleanDisk(UINT64_MAX, DiskCache::None);
                  }},
+      right_of_way_(node_.gateway()),
       first_memory_(AnonymousMemory()),
       stall_watch_(kLongestStandstill,
                    [this](bool stalled) {
@@ -145,7 +147,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   FollowModels();
 
   // Let go first, so that the memory is free for what comes.
-  for (Line& line : std::views::values(lines_)) GiveWayToFloor(line);
+  GiveWay();
   if (FreeUnused()) return 0s;
   for (Line& line : std::views::values(lines_)) {
     const ResidencyStep step = NextStep(line);
@@ -158,12 +160,11 @@ Duration Keeper::Step(const std::stop_token& stop) {
   if (absl::c_any_of(leaving_, [&](const Leaving& one) { return now - one.hidden_at < kFreePatience; }))
     return kFreePoll;
 
-  std::map<std::pair<bool, uint64_t>, Line*> staged;
+  std::map<Rank, Line*> staged;
   for (Line& line : std::views::values(lines_)) {
     const RolloutIds& ids = line.heard.ids;
     if (const std::optional<Duration> pause = Load(line, ids.floor, stop)) return *pause;
-    if (ids.staged != 0 && ids.staged != ids.canary)
-      staged[{!line.heard.Urgent(ids.staged), ids.staged}] = &line;
+    if (ids.staged != 0 && ids.staged != ids.canary) staged[line.RankOf(ids.staged)] = &line;
   }
   // A canary serves, so it waits for no turn, and nothing that is only staged may take its memory.
   bool taken = false;
@@ -171,15 +172,14 @@ Duration Keeper::Step(const std::stop_token& stop) {
     if (const std::optional<Duration> pause = Load(line, line.heard.ids.canary, stop)) return *pause;
     taken = taken || line.UnderWay(line.heard.fence.canary.id);
   }
-  // One at a time, in the same order on every node. Else two might each get half of the memory for one.
-  for (const auto& [turn, line] : staged) {
-    if (GiveWayToEarlierTurn(*staged.begin()->second, *line)) return 0s;
+  // One at a time. Else two might each get half of the memory for one.
+  for (const auto& [rank, line] : staged) {
     if (taken) {
-      for (LocalCopy& copy : std::views::values(line->CopiesOf(turn.second))) copy.Postpone();
+      for (LocalCopy& copy : std::views::values(line->CopiesOf(rank.id))) copy.Postpone();
       continue;
     }
-    if (const std::optional<Duration> pause = Load(*line, turn.second, stop)) return *pause;
-    taken = line->UnderWay(turn.second);
+    if (const std::optional<Duration> pause = Load(*line, rank.id, stop)) return *pause;
+    taken = line->UnderWay(rank.id);
   }
 
   for (auto& [model, line] : lines_) {
@@ -229,56 +229,30 @@ std::optional<Duration> Keeper::Tidy(const ModelName& model, Line& line, const s
   return std::nullopt;
 }
 
-// It must not hold up the staged generation, which may be the cure. So not if the floor would not fit even
-// so, nor twice in vain. If the floor had its memory and failed otherwise, it waits twice as long each time.
-void Keeper::GiveWayToFloor(Line& line) {
-  const uint64_t id = line.heard.ids.floor;
-  GaveWay& gave_way = line.gave_way;
-  const auto floor = std::views::values(line.CopiesOf(id));
-  const auto resident = [](const LocalCopy& copy) { return copy.resident() != nullptr; };
-  const size_t lacking = std::ranges::count_if(floor, std::not_fn(resident));
-  if (lacking == 0) gave_way = {};
-  if (std::ranges::none_of(floor, &LocalCopy::short_of_memory)) {
-    gave_way.helped = true;
-    return;
+void Keeper::GiveWay() {
+  std::vector<RightOfWay::Demand> demands;
+  uint64_t held = 0;
+  for (Line& line : std::views::values(lines_)) {
+    held += line.ResidentBytes();
+    const RolloutIds& ids = line.heard.ids;
+    if (ids.floor != 0) demands.push_back(line.DemandOf(ids.floor));
+    // A retreat shares the floor's memory.
+    if (ids.staged != 0 && line.heard.Wanted(ids.staged).manifest != line.heard.fence.floor.manifest)
+      demands.push_back(line.DemandOf(ids.staged));
   }
-  uint64_t bytes = 0;
-  for (const LocalCopy& copy : floor) bytes += copy.load_bytes();
-  const auto has_staged = [&](Line& one) {
-    return std::ranges::any_of(std::views::values(one.CopiesOf(one.heard.ids.staged)), resident);
-  };
-  if (std::ranges::none_of(std::views::values(lines_), has_staged) ||
-      !CheckFits(bytes, first_memory_, means_.memory_limit).ok())
-    return;
-  const std::pair shortage(id, lacking);
-  const bool again = gave_way.to == shortage;
-  if (again) {
-    const Instant now = BootClock::now();
-    gave_way.again_at = std::min(gave_way.again_at, now + gave_way.patience);
-    if (!gave_way.helped || now < gave_way.again_at) return;
+  const uint64_t room = means_.memory_limit - std::min(means_.memory_limit, first_memory_ + kHeadroom);
+  const RightOfWay::Yield yield = right_of_way_.Next(std::move(demands), held, room, BootClock::now());
+  for (Line& line : std::views::values(lines_)) {
+    const auto yields = [&](const Copies::value_type& one) {
+      return absl::c_linear_search(yield.ids, one.first.first);
+    };
+    if (yield.now && absl::c_any_of(line.copies, yields)) {
+      LOG(INFO) << "generation " << line.heard.ids.staged << " is unloaded, to make room for generation "
+                << yield.to;
+      Drop(line, yields, 0s);
+    }
+    for (Copies::value_type& one : line.copies) one.second.Withhold(yields(one));
   }
-  gave_way = {.to = shortage, .patience = again ? 2 * gave_way.patience : kFirstGiveWayPatience};
-  for (Line& one : std::views::values(lines_)) {
-    if (!has_staged(one)) continue;
-    const uint64_t staged = one.heard.ids.staged;
-    LOG(INFO) << "generation " << staged << " is unloaded, to make room for generation " << id;
-    Drop(one, [&](const Copies::value_type& entry) { return entry.first.first == staged; }, 0s);
-  }
-}
-
-bool Keeper::GiveWayToEarlierTurn(Line& first, Line& later) {
-  const uint64_t waiting = first.heard.ids.staged;
-  const uint64_t id = later.heard.ids.staged;
-  if (id == waiting || later.gave_way_to_staged == waiting ||
-      std::ranges::none_of(std::views::values(first.CopiesOf(waiting)), &LocalCopy::short_of_memory))
-    return false;
-  const auto copies = std::views::values(later.CopiesOf(id));
-  const auto resident = [](const LocalCopy& copy) { return copy.resident() != nullptr; };
-  if (std::ranges::all_of(copies, resident) || std::ranges::none_of(copies, resident)) return false;
-  later.gave_way_to_staged = waiting;
-  LOG(INFO) << "generation " << id << " is unloaded, to make room for generation " << waiting;
-  Drop(later, [&](const Copies::value_type& entry) { return entry.first.first == id; }, 0s);
-  return true;
 }
 
 void Keeper::DropLost() {
@@ -362,6 +336,24 @@ bool Keeper::Line::UnderWay(uint64_t id) {
   return std::ranges::any_of(std::views::values(CopiesOf(id)), &LocalCopy::under_way);
 }
 
+Rank Keeper::Line::RankOf(uint64_t id) const {
+  if (id == heard.ids.floor) return {Rank::kFloor, id};
+  if (id == heard.ids.canary) return {Rank::kCanary, id};
+  return Rank::OfStaged(id, heard.staged_is_rollback, heard.ids.floor);
+}
+
+RightOfWay::Demand Keeper::Line::DemandOf(uint64_t id) {
+  RightOfWay::Demand demand{RankOf(id)};
+  const auto& leaving = LayoutOf(*heard.assignment, heard.ShardCount(heard.Wanted(id))).leaving();
+  for (const auto& [name, copy] : CopiesOf(id)) {
+    if (!absl::c_binary_search(leaving, name.second.value_or(0))) demand.bytes += copy.load_bytes();
+    if (copy.resident()) demand.held += copy.resident()->bytes;
+    ++(copy.resident() ? demand.resident : demand.lacking);
+    demand.short_of_memory |= copy.reports_shortage();
+  }
+  return demand;
+}
+
 std::vector<LocalCopy*> Keeper::Line::NextCopies(uint64_t id, bool resident, bool resting) {
   std::vector<LocalCopy*> best;
   LocalCopy::Next least = LocalCopy::Next::kNothing;
@@ -432,6 +424,13 @@ void Keeper::MakeRoom(Line& line, uint64_t id) {
 }
 
 void Keeper::Drop(Line& line, absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger) {
+  // First, so that no status shows a replica that is out of memory and has nothing left to give up.
+  if (!node_.gateway() &&
+      absl::c_any_of(line.copies, [&](const auto& one) { return one.second.resident() && unwanted(one); })) {
+    for (Line& any : std::views::values(lines_)) {
+      for (LocalCopy& copy : std::views::values(any.copies)) copy.ExpectMemory();
+    }
+  }
   std::erase_if(line.copies, [&](const Copies::value_type& entry) {
     if (!unwanted(entry)) return false;
     if (entry.second.resident()) leaving_.push_back({entry.second.resident(), BootClock::now() + linger});
@@ -493,11 +492,12 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
     watched ? EndingStoreCallsOnce(cancelled, work) : work();
   };
   if (urgent()) {
-    // Only once, since a rollback may be what ends a series of such losses.
+    // A fetch resumes. A load starts over, and so yields only once, since a rollback may be what ends a
+    // series of such losses.
     const bool yields = interrupted_ != copy.key().id;
-    const auto cancelled = [&] { return withdrawn() || (yields && lost()); };
+    const auto cancelled = [&] { return withdrawn() || ((yields || !copy.loading()) && lost()); };
     AtOwnPriority({.threads = threads(CoreCount()), .cancelled = cancelled}, [&] { work_until(cancelled); });
-    if (lost()) interrupted_ = copy.key().id;
+    if (copy.loading() && lost()) interrupted_ = copy.key().id;
     return;
   }
   const auto cancelled = [&] { return withdrawn() || urgent() || lost(); };

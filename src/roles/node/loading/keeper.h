@@ -18,6 +18,7 @@
 #include "roles/node/files/data_directory.h"
 #include "roles/node/loading/local_copy.h"
 #include "roles/node/loading/quota_brake.h"
+#include "roles/node/loading/right_of_way.h"
 #include "roles/node/loading/stall_watch.h"
 
 namespace genpin {
@@ -37,12 +38,6 @@ class Keeper {
   };
   using Copies = std::map<CopyId, LocalCopy>;
 
-  struct GaveWay {
-    std::pair<uint64_t, size_t> to;  // a floor, and how many of its copies were lacking
-    Duration patience{};             // before it does so again
-    bool helped = false;             // the floor had its memory then
-    Instant again_at = Instant::max();
-  };
   // What the node has of one model.
   struct Line {
     std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
@@ -55,13 +50,13 @@ class Keeper {
     uint64_t ResidentBytes() const;
     // Whether a part of the generation is neither ready, nor has failed.
     bool UnderWay(uint64_t id);
+    Rank RankOf(uint64_t id) const;
+    RightOfWay::Demand DemandOf(uint64_t id);
 
     ClusterView::Snapshot heard;  // as of this step
     Copies copies;                // wanted or resident
     std::set<uint64_t> room_made_for;
     uint64_t forgotten = 0;  // the disk has no generation up to this one
-    GaveWay gave_way;
-    uint64_t gave_way_to_staged = 0;  // only once, since that one may never fit
   };
 
   // Does one thing, and returns how long there is nothing more to do.
@@ -70,10 +65,7 @@ class Keeper {
   void DropLost();
   void FollowModels();
   void Follow(const ModelName& model, Line& line);
-  // A node that lacks memory for a floor unloads what is staged, of any model.
-  void GiveWayToFloor(Line& line);
-  // If `first` lacks memory for its staged generation, `later` lets go of its own, unless that is whole.
-  bool GiveWayToEarlierTurn(Line& first, Line& later);
+  void GiveWay();
   // These two return how long to pause, if they have done something or must wait.
   std::optional<Duration> Load(Line& line, uint64_t id, const std::stop_token& stop);
   std::optional<Duration> Tidy(const ModelName& model, Line& line, const std::stop_token& stop);
@@ -100,6 +92,7 @@ class Keeper {
 
   std::map<ModelName, Line> lines_;
   std::vector<Leaving> leaving_;
+  RightOfWay right_of_way_;
   Instant rest_until_;
   uint64_t interrupted_ = 0;     // the urgent generation whose load has made way for a lost floor
   const uint64_t first_memory_;  // of the process, with nothing loaded

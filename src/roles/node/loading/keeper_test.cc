@@ -1,7 +1,6 @@
 // The keeper with a real disk, and generations that only say how much memory they take.
 #include "roles/node/loading/keeper.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/json.h"
@@ -9,6 +8,7 @@
 #include "base/threads.h"
 #include "io/store/store.h"
 #include "roles/node/scratch_test.h"
+#include "rollout/record/cluster_state.h"
 #include "testing/eventually.h"
 #include "testing/sample_manifest.h"
 
@@ -105,6 +105,34 @@ class KeeperTest : public ScratchTest {
       return copy.generation().id() == id && copy.problem().find("MiB of memory") != std::string::npos;
     });
   }
+  void TellOfWide(const pb::Record& wide) {
+    ASSERT_EQ(node_->view.HearRecord(wide, BootClock::now(), false, *ModelName::Parse("wide")),
+              absl::OkStatus());
+  }
+  // Generation 3 is loaded, and leaves two units. Both return the record of `wide`.
+  pb::Record StageAPublishOfWide() {
+    Start(NodeOptions::Role::kReplica);
+    *record_.mutable_floor() = Make(1, {.peak = 3});
+    record_.mutable_lineup()->set_version(1);
+    record_.mutable_lineup()->add_models("wide");
+    Tell();
+    pb::Record wide;
+    *wide.mutable_config() = record_.config();
+    *wide.mutable_floor() = Make(2, {.peak = 1});
+    *wide.mutable_staged() = Make(3, {.peak = 4});
+    TellOfWide(wide);
+    EXPECT_TRUE(Eventually([&] { return IsReady(node_->status.Read(), wide.staged(), 0); }));
+    return wide;
+  }
+  pb::Record StageARollbackBesideAPublish() {
+    pb::Record wide = StageAPublishOfWide();
+    pb::Claim rollback;
+    rollback.set_rollback_of(1);
+    *rollback.mutable_generation() = Make(4, {.peak = 3});
+    EXPECT_EQ(StageIn(record_, rollback, false), absl::OkStatus());
+    Tell();
+    return wide;
+  }
 
   pb::Record record_;
   pb::NodePlan plan_;
@@ -163,8 +191,7 @@ TEST_F(KeeperTest, TheFilesOfAModelThatWasDeletedMeanwhileGo) {
   EXPECT_TRUE(Eventually([&] { return !cache_.OpenFile(deleted.manifest()).ok(); }));
 }
 
-// An open fault: B2208.
-TEST_F(KeeperTest, AFurtherShardStillTakesTheMemoryOfAWholeCanary) {
+TEST_F(KeeperTest, AReplicaGivesUpOnlyTheCopiesOfACanaryThatItsPlanWaives) {
   Start(NodeOptions::Role::kReplica, 3);
   pb::Assignment::Layout& layout = *plan_.mutable_assignment()->mutable_layouts(0);
   layout.mutable_shards()->RemoveLast();
@@ -172,43 +199,41 @@ TEST_F(KeeperTest, AFurtherShardStillTakesTheMemoryOfAWholeCanary) {
   *record_.mutable_floor() = Make(1, {.peak = 3, .claimed = 2});
   *record_.mutable_staged() = *record_.mutable_canary()->mutable_generation() = Make(2, {.peak = 2});
   Tell();
-  const auto has_the_canary = [&](uint32_t shard) { return Has(2, shard); };
-  const std::array<uint32_t, 2> shards = {0, 1};
-  ASSERT_TRUE(Eventually([&] { return std::ranges::all_of(shards, has_the_canary); }));
-  std::vector<std::weak_ptr<const Resident>> copies;
-  copies.reserve(shards.size());
-  for (const uint32_t shard : shards) copies.push_back(node_->serving.Find(2, shard));
+  ASSERT_TRUE(Eventually([&] { return Has(2, 0) && Has(2, 1); }));
   layout.add_shards(2);
   node_->view.HearPlan(plan_);
+  ASSERT_TRUE(Eventually([&] { return ShortOfMemory(1) && Has(2, 2); }));
+  pb::Member::Ready& waived = *layout.add_waived();
+  waived.set_generation(2);
+  waived.add_shards(1);
+  waived.add_shards(2);
+  node_->view.HearPlan(plan_);
   ASSERT_TRUE(Eventually([&] { return Has(1, 2); }));
-  const bool all_dropped = std::ranges::all_of(copies, [](const auto& copy) { return copy.expired(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(all_dropped), "all_dropped");
+  EXPECT_TRUE(Has(2, 0));
+  EXPECT_EQ(loads_[2], 3);
 }
 
-// An open fault: B2209. On another node the rollback may have the memory, and then neither ends.
-TEST_F(KeeperTest, ARollbackStillWaitsForTheMemoryOfAnotherModelsRollout) {
-  Start(NodeOptions::Role::kReplica);
-  *record_.mutable_floor() = Make(1, {.peak = 3});
-  record_.mutable_lineup()->set_version(1);
-  record_.mutable_lineup()->add_models("wide");
+// On another node the rollback may have the memory, and then neither would end.
+TEST_F(KeeperTest, ALoadedPublishMakesWayForAnotherModelsRollback) {
+  StageARollbackBesideAPublish();
+  EXPECT_TRUE(Eventually([&] { return Has(4); }));
+}
+
+TEST_F(KeeperTest, APublishThatIsCommittedAsItIsAboutToMakeWayStays) {
+  pb::Record wide = StageARollbackBesideAPublish();
+  const auto shown = [&, publish = wide.staged()] { return IsReady(node_->status.Read(), publish, 0); };
+  ASSERT_TRUE(Eventually([&] { return !shown(); }));
+  CommitStaged(wide);
+  TellOfWide(wide);
+  ASSERT_TRUE(Eventually(shown));
+  EXPECT_EQ(loads_[3], 1);
+}
+
+TEST_F(KeeperTest, AStagedGenerationMakesWayForAnotherModelsCanary) {
+  StageAPublishOfWide();
+  *record_.mutable_staged() = *record_.mutable_canary()->mutable_generation() = Make(4, {.peak = 3});
   Tell();
-  pb::Record wide;
-  *wide.mutable_config() = record_.config();
-  *wide.mutable_floor() = Make(2, {.peak = 1});
-  *wide.mutable_staged() = Make(3, {.peak = 4});
-  ASSERT_EQ(node_->view.HearRecord(wide, BootClock::now(), false, *ModelName::Parse("wide")),
-            absl::OkStatus());
-  ASSERT_TRUE(Eventually([&] { return Has(3); }));
-  pb::Claim rollback;
-  rollback.set_rollback_of(1);
-  *rollback.mutable_generation() = Make(4, {.peak = 3});
-  ASSERT_EQ(StageIn(record_, rollback, false), absl::OkStatus());
-  Tell();
-  ASSERT_TRUE(Eventually([&] { return Has(4) || ShortOfMemory(4); }));
-  // The keeper looks at its three copies in each step.
-  const int64_t looks = Loaded::looks + 30;
-  ASSERT_TRUE(Eventually([&] { return node_->wakeups.keeper.Notify(), Loaded::looks > looks; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Has(4)), "Has(4)");
+  EXPECT_TRUE(Eventually([&] { return Has(4); }));
 }
 
 TEST_F(KeeperTest, AStagedTowerMakesWayEachTimeThatTheServingOneIsLost) {

@@ -78,6 +78,17 @@ void LocalCopy::Postpone() {
   if (!resident_ && (state_ == State::WAITING || state_ == State::FETCHING)) Report(State::PENDING);
 }
 
+void LocalCopy::ExpectMemory() {
+  if (!reports_shortage()) return;
+  problem_.clear();
+  RetryNow();
+  Report(state_);
+}
+
+void LocalCopy::Withhold(bool withheld) {
+  if (std::exchange(withheld_, withheld) != withheld) Report(state_);
+}
+
 absl::Status LocalCopy::Step(const std::stop_token& stop) {
   // Verify what the disk has.
   if (!fetch_ || ManifestHasArrived()) {
@@ -246,7 +257,7 @@ void LocalCopy::Report(State::State state) {
   state_ = state;
   pb::GenerationStatus status;
   *status.mutable_generation() = RefOf(key_);
-  status.set_state(resident_ ? State::READY : state);
+  status.set_state(!resident_ ? state : withheld_ ? State::FETCHED : State::READY);
   if (repairing_) status.set_repair(state);
   if (shard_) status.set_shard(*shard_);
   status.set_items(items_);
@@ -255,6 +266,7 @@ void LocalCopy::Report(State::State state) {
   status.set_changed_bytes(growth_.changed_bytes);
   if (resident_ && shard_) status.set_item_position(growth_.position);
   status.set_problem(problem_);
+  status.set_short_of_memory(reports_shortage());
   if (fetch_) {
     for (const std::string& peer : fetch_->failed_peers()) status.add_failed_peers(peer);
   }

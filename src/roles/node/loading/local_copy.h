@@ -2,6 +2,7 @@
 // load, watch.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -43,7 +44,11 @@ class LocalCopy {
   const std::shared_ptr<const Resident>& resident() const { return resident_; }
   // Neither ready, nor has it failed.
   bool under_way() const { return !resident_ && problem_.empty(); }
+  // Whether its last step has come as far as the load. Any thread may ask.
+  bool loading() const { return state_ == pb::GenerationStatus::LOADING; }
   bool short_of_memory() const { return short_of_memory_; }
+  // The same, unless memory has been freed since its last attempt.
+  bool reports_shortage() const { return short_of_memory_ && !problem_.empty(); }
   // The most that it takes while it loads, once it knows its files.
   uint64_t load_bytes() const { return load_bytes_; }
   // Puts what the item log has added to it into the node's status.
@@ -67,6 +72,10 @@ class LocalCopy {
   void Advance(const std::stop_token& stop);
   // Stops asking the controller for an order, until the next step.
   void Postpone();
+  // Memory is about to be freed, so a lack of it is no failure until the next attempt.
+  void ExpectMemory();
+  // While it is withheld, it serves but is not reported as ready.
+  void Withhold(bool withheld);
   Instant retry_at() const { return retry_at_; }
   void RetryNow() { retry_at_ = {}; }
   // Whether both are resident, on the same memory.
@@ -95,7 +104,7 @@ class LocalCopy {
   const GenerationKey key_;
   const ModelName model_;
   const std::optional<uint32_t> shard_;
-  pb::GenerationStatus::State state_ = pb::GenerationStatus::PENDING;
+  std::atomic<pb::GenerationStatus::State> state_ = pb::GenerationStatus::PENDING;
   std::shared_ptr<const Resident> resident_;
   uint64_t load_ = 0;  // the generation for which that was loaded
 
@@ -110,6 +119,7 @@ class LocalCopy {
   size_t most_threads_ = 1;
   bool sized_ = false;  // its status gives `load_bytes_`, since it has been fetched
   bool short_of_memory_ = false;
+  bool withheld_ = false;
   std::string problem_;
   Duration backoff_{};
   Instant retry_at_;

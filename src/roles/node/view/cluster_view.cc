@@ -48,12 +48,12 @@ GenerationKey ClusterView::Snapshot::Wanted(uint64_t id) const {
 }
 
 std::vector<uint32_t> ClusterView::Snapshot::ShardsOf(const GenerationKey& key) const {
-  return HeldShards(*assignment, ShardCount(key), Cramped(key));
+  return HeldCopies(*assignment, key.id, ShardCount(key), Cramped(key));
 }
 
 bool ClusterView::Snapshot::Holds(const GenerationKey& key, uint32_t shard) const {
   return Cramped(key) ? absl::c_binary_search(LayoutOf(*assignment, ShardCount(key)).shards(), shard)
-                      : genpin::Holds(*assignment, ShardCount(key), shard);
+                      : HoldsCopy(*assignment, key.id, ShardCount(key), shard);
 }
 
 ClusterView::ClusterView(bool gateway, pb::Identity identity, Serving& serving, Wakeups& wakeups)

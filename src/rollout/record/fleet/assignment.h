@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <string_view>
 #include <vector>
 
 #include "genpin/internal/control.pb.h"
@@ -19,8 +21,20 @@ std::vector<uint32_t> HeldShards(const pb::Assignment& assignment, uint32_t shar
                                  bool cramped = false);
 bool Holds(const pb::Assignment& assignment, uint32_t shard_count, uint32_t shard);
 
-// The node's ready copies that are not in the assignment.
-pb::LetGo LossOf(const pb::NodeStatus& node, const pb::Assignment& assignment, const pb::Record& record);
+// The shards of the layout that the replica is not to hold of this generation, ascending.
+std::span<const uint32_t> Waived(const pb::Assignment::Layout& layout, uint64_t generation);
+// As the two above, but without those.
+std::vector<uint32_t> HeldCopies(const pb::Assignment& assignment, uint64_t generation, uint32_t shard_count,
+                                 bool cramped = false);
+bool HoldsCopy(const pb::Assignment& assignment, uint64_t generation, uint32_t shard_count, uint32_t shard);
+// With either, a shard that the assignment lacks enters it as one that is leaving.
+void AddCopy(uint64_t generation, uint32_t shard_count, uint32_t shard, pb::Assignment& assignment);
+void WaiveCopy(uint64_t generation, uint32_t shard_count, uint32_t shard, pb::Assignment& assignment);
+
+// The node's ready copies that are not in the assignment. The caller adds the floors.
+pb::LetGo LossOf(const pb::NodeStatus& node, const pb::Assignment& assignment, uint32_t usual_shards);
+// The highest that the node has heard of.
+uint64_t FloorOf(const pb::NodeStatus& node, std::string_view model);
 // Whether a replica with this status is to take the plan's assignment.
 bool MayFollow(const pb::NodeStatus& node, const pb::NodePlan& plan, uint32_t usual_shards);
 

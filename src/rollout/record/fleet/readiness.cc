@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <set>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/reach.h"
 #include "rollout/record/record.h"
@@ -28,6 +30,39 @@ bool IsOnItsWay(const pb::NodeStatus& node, const pb::GenerationRef& generation)
   return absl::c_any_of(node.generations(), [](const pb::GenerationStatus& held) {
     return held.state() != pb::GenerationStatus::READY && IsAtWork(held);
   });
+}
+
+// Of each shard, how many gateways reach a serving copy and no staged one.
+std::vector<size_t> GatewaysCutOff(const LiveNodes& nodes, const pb::Record& record,
+                                   const std::vector<Group>& staged) {
+  std::vector<size_t> cut_off(ShardGroups(staged).size());
+  std::map<std::set<uint64_t>, size_t> gateways;  // by the replicas that they do not reach
+  for (const pb::NodeStatus* gateway : Gateways(staged)) {
+    if (!gateway->unreached().empty() && IsReady(*gateway, record.floor()))
+      ++gateways[{gateway->unreached().begin(), gateway->unreached().end()}];
+  }
+  if (gateways.empty()) return cut_off;
+  const std::vector<Group> serving = GroupsOf(nodes, record.config(), record.floor());
+  for (const auto& [unreached, count] : gateways) {
+    const auto reached = [&](const std::vector<Group>& groups, const pb::GenerationRef& generation) {
+      std::vector<bool> shards;
+      for (const Group& group : ShardGroups(groups)) {
+        shards.push_back(absl::c_any_of(group, [&](const pb::NodeStatus* replica) {
+          return !unreached.contains(replica->member().incarnation()) &&
+                 IsReady(*replica, generation, shards.size());
+        }));
+      }
+      return shards;
+    };
+    const std::vector<bool> before = reached(serving, record.floor());
+    const std::vector<bool> after = reached(staged, record.staged());
+    // Under another count, only a whole catalog can be compared.
+    const bool had_all = !absl::c_linear_search(before, false);
+    for (size_t shard = 0; shard < after.size(); ++shard) {
+      if (!after[shard] && (before.size() == after.size() ? before[shard] : had_all)) cut_off[shard] += count;
+    }
+  }
+  return cut_off;
 }
 
 template <typename Item>
@@ -100,6 +135,12 @@ Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record) {
         absl::c_count_if(groups[index], [&](const pb::NodeStatus* node) { return !unable.contains(node); });
     quorum[index] = std::max(quorum[index], (able + 1) / 2);
   }
+  const std::vector<size_t> cut_off = GatewaysCutOff(nodes, record, groups);
+  for (uint32_t shard = 0; shard < cut_off.size(); ++shard) {
+    if (cut_off[shard] <= DispensableGateways(gateways)) continue;
+    const size_t one_more = CountReady(groups[shard], record.staged(), shard) + 1;
+    quorum[shard] = std::max(quorum[shard], std::min(one_more, groups[shard].size()));
+  }
   return quorum;
 }
 
@@ -108,6 +149,8 @@ bool IsCramped(const pb::NodeStatus& node, const pb::Record& record) {
     const auto& layout = LayoutOf(node.member().assignment(), ShardCount(generation, record.config()));
     return absl::c_any_of(layout.shards(), [&](uint32_t own) { return HasFailed(node, generation, own); });
   };
+  // A canary serves, and its retreat takes no memory.
+  if (StagedIsCanary(record) || StagedIsRetreat(record)) return false;
   return lacks_own(record.staged()) || lacks_own(record.floor());
 }
 
@@ -125,6 +168,23 @@ LiveNodes Dependable(const LiveNodes& nodes, const pb::Record& record) {
     }
   }
   return usable;
+}
+
+std::vector<pb::GenerationRef> AllThatServe(const LiveNodes& nodes, const pb::Record& record) {
+  std::map<std::string_view, Fence> fences = {{"", FenceOf(record)}};
+  for (const auto& [name, node] : nodes) {
+    if (!BelongsTo(node, record.config())) continue;
+    for (const pb::ModelStatus& model : node.models())
+      fences[model.name()].Raise(
+          {KeyOf(model.floor()), 0, KeyOf(model.canary()), {model.canary_report().phase()}});
+  }
+  std::vector<pb::GenerationRef> serving;
+  for (const auto& [model, fence] : fences) {
+    if (fence.floor.id != 0) serving.push_back(RefOf(fence.floor));
+    if (fence.canary.id != 0 && fence.share.phase != pb::Canary::CLOSED)
+      serving.push_back(RefOf(fence.canary));
+  }
+  return serving;
 }
 
 std::string CannotRead(const LiveNodes& nodes, const pb::Record& record) {

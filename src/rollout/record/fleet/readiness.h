@@ -21,7 +21,8 @@ Quorum KeepingSpares(const LiveNodes& nodes, const pb::Record& record);
 // always one that is starting or stuck, and the others can take its callers.
 inline size_t DispensableGateways(size_t gateways) { return gateways / 10; }
 // What a cutover needs once it stops waiting for everyone: those spares, half of each group, and the gateways
-// that serve now and are still on their way to the staged generation, but for the dispensable ones.
+// that serve now and are still on their way to the staged generation, but for the dispensable ones. Those
+// must also keep each shard that they can reach now.
 Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record);
 
 // Whether the node cannot load a shard of its own, of the floor or of the staged generation.
@@ -31,6 +32,9 @@ bool IsCramped(const pb::NodeStatus& node, const pb::Record& record);
 bool IsInTheWay(const pb::NodeStatus& node, const pb::Record& record, uint32_t shard);
 // What a commit may count on: the nodes in reach, without such copies.
 LiveNodes Dependable(const LiveNodes& nodes, const pb::Record& record);
+
+// The floors and canaries of all models: the record's, and the others' as far as the nodes know them.
+std::vector<pb::GenerationRef> AllThatServe(const LiveNodes& nodes, const pb::Record& record);
 
 // The nodes whose release cannot read the staged generation, in words that complete "waiting for ...".
 // Empty if there are none.

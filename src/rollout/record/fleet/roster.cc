@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "rollout/record/fleet/readiness.h"
 #include "rollout/record/store/own_store.h"
 
 namespace genpin {
@@ -53,8 +54,12 @@ absl::Status RosterKeeper::Keep(const LiveNodes& nodes, const pb::Record& record
   }
   book_->List(members, now);
   // However long a replica has been away, nothing has taken its place while a shard has no copy.
-  const std::vector<Group> groups = GroupsOf(nodes, record.config(), record.floor());
-  if (CountCovered(groups, record.floor()) == ShardGroups(groups).size()) book_->Forget(now);
+  const auto is_covered = [&](const pb::GenerationRef& generation) {
+    const std::vector<Group> groups = GroupsOf(nodes, record.config(), generation);
+    return CountCovered(groups, generation) == ShardGroups(groups).size();
+  };
+  const std::vector<pb::GenerationRef> serving = AllThatServe(nodes, record);
+  if (!serving.empty() && std::ranges::all_of(serving, is_covered)) book_->Forget(now);
 
   pb::Roster roster;
   roster.set_store_stamp(record.store_stamp());

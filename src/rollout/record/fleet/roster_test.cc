@@ -96,5 +96,21 @@ TEST_F(Roster, OneThatTakesTheNumberOfALostOneIsRead) {
   EXPECT_EQ(KeepAndRead(), "abc");
 }
 
+TEST_F(Roster, KeepsAStoppedReplicaWhileAnyModelLacksAShard) {
+  ASSERT_EQ(KeepAndRead(), "ab");
+  pb::ModelStatus& wide = *nodes["b"].add_models();
+  wide.set_name("wide");
+  *wide.mutable_floor() = Generation(2);
+  nodes["a"].mutable_member()->set_draining(true);
+  KeepAndRead();
+  nodes.erase("a");
+  KeepAndRead();
+  now += 24h;
+  Start("c", 0);
+  EXPECT_EQ(KeepAndRead(), "abc");
+  SetAll(2, pb::GenerationStatus::READY);
+  EXPECT_EQ(KeepAndRead(), "bc");
+}
+
 }  // namespace
 }  // namespace genpin

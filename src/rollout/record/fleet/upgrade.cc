@@ -8,8 +8,8 @@
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_cat.h"
 #include "io/frames/frame.h"
-#include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/reach.h"
+#include "rollout/record/fleet/readiness.h"
 
 namespace genpin {
 namespace {
@@ -34,52 +34,70 @@ bool Covers(uint32_t frames, const std::vector<Group>& groups, const pb::Generat
   });
 }
 
-Group OldReplicasToSpare(const Group& replicas, const LiveNodes& in_reach, const std::vector<Group>& groups,
-                         const pb::Record& record) {
-  std::vector<int64_t> spare;  // ready copies, by shard
-  for (const Group& copies : ShardGroups(groups)) {
-    const int64_t away = std::max<size_t>(1, copies.size() / kSteps);
-    const int64_t least = std::max<int64_t>({1, std::ssize(copies) - away, record.config().replicas() - 1});
-    spare.push_back(static_cast<int64_t>(CountReady(copies, record.floor(), spare.size())) - least);
+// A floor or a canary, and its nodes. The groups leave out replicas that gateways cannot reach.
+struct Served {
+  pb::GenerationRef generation;
+  std::vector<Group> groups;
+};
+
+Group OldReplicasToSpare(const Group& replicas, const std::vector<Served>& served, const pb::Record& record) {
+  std::vector<int64_t> spare;                             // ready copies, for each shard of each generation
+  std::map<std::string_view, std::vector<size_t>> takes;  // indexes into that, by replica
+  for (const auto& [generation, groups] : served) {
+    for (uint32_t shard = 0; shard < ShardGroups(groups).size(); ++shard) {
+      const Group& copies = groups[shard];
+      for (const pb::NodeStatus* node : copies) {
+        if (IsReady(*node, generation, shard)) takes[node->member().name()].push_back(spare.size());
+      }
+      const int64_t away = std::max<size_t>(1, copies.size() / kSteps);
+      const int64_t least = std::max<int64_t>({1, std::ssize(copies) - away, record.config().replicas() - 1});
+      spare.push_back(static_cast<int64_t>(CountReady(copies, generation, shard)) - least);
+    }
   }
   Group chosen;
   for (const pb::NodeStatus* node : replicas | std::views::filter(IsOld)) {
-    std::vector<uint32_t> serves = HeldShards(node->member().assignment(), ShardCount(record));
-    std::erase_if(serves, [&](uint32_t shard) { return !IsReady(*node, record.floor(), shard); });
-    // The groups leave out one that gateways cannot reach.
-    const int64_t takes = in_reach.contains(node->member().name()) ? 1 : 0;
-    if (absl::c_any_of(serves, [&](uint32_t shard) { return spare[shard] < takes; })) continue;
-    for (const uint32_t shard : serves) spare[shard] -= takes;
+    const std::vector<size_t>& serves = takes[node->member().name()];
+    if (absl::c_any_of(serves, [&](size_t index) { return spare[index] < 1; })) continue;
+    for (const size_t index : serves) --spare[index];
     chosen.push_back(node);
   }
   return chosen;
 }
 
 // One that has its tower may still lack a permit, the takedown list, or a way to the replicas.
-bool Answers(const pb::NodeStatus* gateway, const std::vector<Group>& groups, const pb::Record& record) {
+bool Answers(const pb::NodeStatus* gateway, const Served& served, const pb::Record& record) {
   const auto reached = [&](const pb::NodeStatus* replica) {
     return !absl::c_linear_search(gateway->unreached(), replica->member().incarnation());
   };
-  return !gateway->member().draining() && IsReady(*gateway, record.floor()) && !gateway->refusing() &&
+  return !gateway->member().draining() && IsReady(*gateway, served.generation) && !gateway->refusing() &&
          !gateway->just_ready() && gateway->takedowns() >= record.acknowledged_takedowns() &&
-         absl::c_all_of(ShardGroups(groups),
+         absl::c_all_of(ShardGroups(served.groups),
                         [&](const Group& copies) { return absl::c_any_of(copies, reached); });
 }
 
 // `gateways` includes those that are stopping. Restarting one that does not answer costs nothing.
-Group OldGatewaysToSpare(const Group& gateways, const std::vector<Group>& groups, const Plans& plans,
+Group OldGatewaysToSpare(const Group& gateways, const std::vector<Served>& served, const Plans& plans,
                          const pb::Record& record) {
-  const auto answers = [&](const pb::NodeStatus* gateway) { return Answers(gateway, groups, record); };
   const bool had_others = absl::c_any_of(plans, [&](const Plans::value_type& plan) {
     return plan.second.role() == pb::GATEWAY && plan.first != gateways.front()->member().name();
   });
   const size_t away = std::max<size_t>(1, gateways.size() / kSteps);
   const size_t least = std::max<size_t>(had_others ? 1 : 0, gateways.size() - away);
-  size_t answering = absl::c_count_if(gateways, answers);
+  std::map<const Served*, size_t> answering;
+  std::map<const pb::NodeStatus*, std::vector<const Served*>> answers;
+  for (const pb::NodeStatus* gateway : gateways) {
+    for (const Served& one : served) {
+      if (!Answers(gateway, one, record)) continue;
+      answers[gateway].push_back(&one);
+      ++answering[&one];
+    }
+  }
   Group chosen;
   for (const pb::NodeStatus* gateway : gateways | std::views::filter(IsOld)) {
-    if (gateway->member().draining() || (answers(gateway) && answering <= least)) continue;
-    answering -= answers(gateway) ? 1 : 0;
+    if (gateway->member().draining() ||
+        absl::c_any_of(answers[gateway], [&](const Served* one) { return answering[one] <= least; }))
+      continue;
+    for (const Served* one : answers[gateway]) --answering[one];
     chosen.push_back(gateway);
   }
   return chosen;
@@ -128,18 +146,24 @@ UpgradeStep NextUpgradeStep(const LiveNodes& nodes, const Plans& plans, const pb
   // Their gateways could use no upgraded replica.
   if (absl::c_any_of(old, [](const pb::NodeStatus* node) { return FramesOf(*node) < kOldestFrameVersion; }))
     return {.waits_for = "the nodes of 0.1.0 and 0.2.0 to be upgraded to 0.5.0 first; see the changelog"};
-  if (record.floor().id() == 0) return Restart(old, "");
 
   const LiveNodes in_reach = InReach(nodes, record.config());
-  const std::vector<Group> groups = GroupsOf(in_reach, record.config(), record.floor());
+  std::vector<Served> served;
+  for (const pb::GenerationRef& generation : AllThatServe(nodes, record))
+    served.push_back({generation, GroupsOf(in_reach, record.config(), generation)});
+  if (served.empty()) return Restart(old, "");
   const auto first = absl::c_find_if(replicas, IsOld);
-  if (first == replicas.end() && Covers(kFrameVersion, groups, record.floor()))
-    return Restart(OldGatewaysToSpare(gateways, groups, plans, record),
+  if (first == replicas.end() && absl::c_all_of(served, [](const Served& one) {
+        return Covers(kFrameVersion, one.groups, one.generation);
+      }))
+    return Restart(OldGatewaysToSpare(gateways, served, plans, record),
                    "the other gateways to run and be ready");
-  Group next = OldReplicasToSpare(replicas, in_reach, groups, record);
+  Group next = OldReplicasToSpare(replicas, served, record);
   // No wait would bring a second copy.
   if (next.empty() && record.config().replicas() == 1 && first != replicas.end() &&
-      CountCovered(groups, record.floor()) == ShardGroups(groups).size()) {
+      absl::c_all_of(served, [](const Served& one) {
+        return CountCovered(one.groups, one.generation) == ShardGroups(one.groups).size();
+      })) {
     next = {*first};
   }
   return Restart(

@@ -133,5 +133,23 @@ TEST(Upgrade, ACommitWaitsForEveryReleaseThatHasAllShardsNow) {
   EXPECT_EQ(Stranded(cluster.nodes, cluster.record), "");
 }
 
+TEST(Upgrade, SparesTheCopiesOfEveryModelAndCanary) {
+  for (const bool canary : {false, true}) {
+    Outdated cluster(2, 2);
+    cluster.shard_counts[2] = 3;
+    for (const auto& [name, shards] : std::map<std::string, std::vector<uint32_t>>{
+             {"0a", {0}}, {"1a", {0}}, {"0b", {1, 2}}, {"1b", {1, 2}}}) {
+      auto& layout = *cluster.nodes[name].mutable_member()->mutable_assignment()->add_layouts();
+      layout.set_shard_count(3);
+      layout.mutable_shards()->Assign(shards.begin(), shards.end());
+    }
+    pb::ModelStatus& wide = *cluster.nodes["ga"].add_models();
+    wide.set_name("wide");
+    *(canary ? wide.mutable_canary() : wide.mutable_floor()) = cluster.Generation(2);
+    cluster.SetAll(2, pb::GenerationStatus::READY);
+    EXPECT_THAT(cluster.Steps(), ElementsAre("0a 1b", "0b 1a", "ga", "gb", "gc"));
+  }
+}
+
 }  // namespace
 }  // namespace genpin

@@ -1,0 +1,16 @@
+// Fewer sets move most machines' shards, so that waits in case lost machines return. Meanwhile others hold
+// their copies beside their own, as ones that they are handing over to the shard's set. They do the same for
+// a copy that its owner cannot load.
+#pragma once
+
+#include <span>
+
+#include "roles/controller/placement/layout_turn.h"
+
+namespace genpin {
+
+// A spare copy gets only memory that no rollout needs. A shard's only copy may also take that, and the place
+// of spare copies, which relief.h then frees.
+void PlaceStandIns(std::span<const LayoutTurn> turns);
+
+}  // namespace genpin

@@ -1,0 +1,206 @@
+// Placement on replicas that have little memory to spare.
+#include <gmock/gmock.h>
+
+#include "roles/controller/placement/placement.h"
+#include "rollout/record/keys.h"
+#include "testing/sample_cluster.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Replicas that load what they are given, as far as it fits. Generation 1 is the floor of `default`.
+struct Tight : SampleCluster {
+  // Each has memory for `fitting` copies.
+  Tight(uint32_t shards, uint32_t replicas, int machines, int fitting, uint32_t width = kDefaultRowWidth)
+      : SampleCluster(shards, replicas), placement(width), fitting(fitting) {
+    record = NewRecord(record.config());
+    for (int node = 0; node < machines; ++node) Join();
+    Run(5s);
+    Serve(1);
+    Run(1min);
+  }
+
+  void Join() {
+    pb::NodeStatus& node = AddReplica(absl::StrCat(starts), std::nullopt, absl::StrCat("z", starts % 3));
+    node.set_memory_limit(112 * fitting);  // A tenth is reserved.
+  }
+
+  void ServeModel(uint32_t shards) {
+    const uint64_t id = 2 + others.size();
+    record.mutable_lineup()->add_models(absl::StrCat("model", id));
+    shard_counts[id] = shards;
+    pb::Record& other = others.emplace_back(NewRecord(record.config()));
+    *other.mutable_floor() = *other.add_history()->mutable_claim()->mutable_generation() = Generation(id);
+    other.set_acknowledged(id);
+  }
+
+  // Returns the fewest copies that any shard of a floor or a canary has had meanwhile.
+  size_t Run(Duration duration) {
+    size_t fewest = SIZE_MAX;
+    for (const Instant end = now + duration; now <= end; now += 1s) {
+      ClusterState state;
+      state.Apply({keys::kRecord, record.SerializeAsString()});
+      for (int index = 0; const pb::Record& other : others)
+        state.Apply(
+            {keys::Record(*ModelName::Parse(record.lineup().models(index++))), other.SerializeAsString()});
+      const Records records(state);
+      placement.Update(records, nodes, now, plans);
+      for (auto& [name, node] : nodes) Follow(records, node);
+      for (const pb::Record* one : records) {
+        fewest = std::min(fewest, Fewest(one->floor().id()));
+        if (one->has_canary()) fewest = std::min(fewest, Fewest(one->staged().id()));
+      }
+    }
+    return fewest;
+  }
+
+  void Follow(const Records& records, pb::NodeStatus& node) {
+    const std::string& name = node.member().name();
+    if (MayFollow(node, plans[name], record.config().shards()))
+      *node.mutable_member()->mutable_assignment() = plans[name].assignment();
+    const pb::NodeStatus before = node;
+    node.clear_generations();
+    std::vector<std::pair<uint64_t, uint32_t>> lacking;
+    for (const pb::GenerationRef& one : records.Wanted()) {
+      const bool cramped = std::ranges::count(plans[name].cramped_for(), one.id()) > 0;
+      for (const uint32_t shard :
+           HeldCopies(node.member().assignment(), one.id(), ShardCount(one, record.config()), cramped)) {
+        if (IsReady(before, one, shard)) {
+          Set(name, one.id(), pb::GenerationStatus::READY, shard).set_load_bytes(100);
+        } else {
+          lacking.emplace_back(one.id(), shard);
+        }
+      }
+    }
+    for (int used = node.generations_size(); const auto& [id, shard] : lacking) {
+      const bool broken = cannot_load(name, id);
+      const bool loads = !broken && used++ < fitting;
+      pb::GenerationStatus& copy =
+          Set(name, id, loads ? pb::GenerationStatus::READY : pb::GenerationStatus::FETCHED, shard);
+      copy.set_load_bytes(100);
+      copy.set_problem(loads ? "" : "failed");
+      copy.set_short_of_memory(!loads && !broken);
+    }
+  }
+
+  size_t Fewest(uint64_t id) const {
+    const std::vector<Group> groups = GroupsOf(nodes, record.config(), Generation(id));
+    size_t fewest = SIZE_MAX;
+    for (uint32_t shard = 0; shard < ShardGroups(groups).size(); ++shard)
+      fewest = std::min(fewest, CountReady(groups[shard], Generation(id), shard));
+    return fewest;
+  }
+
+  uint32_t FirstShardOf(const std::string& name) const {
+    return LayoutOf(plans.at(name).assignment(), record.config().shards()).shards(0);
+  }
+  void LoseSet(uint32_t first_shard) {
+    std::erase_if(nodes, [&](const auto& node) { return FirstShardOf(node.first) == first_shard; });
+  }
+
+  Placement placement;
+  Plans plans;
+  int fitting;
+  std::vector<pb::Record> others;
+  std::function<bool(std::string_view, uint64_t)> cannot_load = [](auto, auto) { return false; };
+};
+
+TEST(TightMemory, AfterTheRepairOfALostSetThirdCopiesMakeWayForARollout) {
+  Tight cluster(12, 3, /*machines=*/9, /*fitting=*/9);
+  cluster.LoseSet(0);
+  cluster.Run(10min);
+  *cluster.record.mutable_staged() = cluster.Generation(2);
+  EXPECT_EQ(cluster.Run(1min), 2);
+  EXPECT_EQ(cluster.Fewest(2), 2);
+}
+
+TEST(TightMemory, NoCopyMakesWayForARolloutThatWouldNotFitEvenSo) {
+  Tight cluster(12, 3, /*machines=*/9, /*fitting=*/7);
+  cluster.LoseSet(0);
+  cluster.Run(10min);
+  const Plans before = cluster.plans;
+  *cluster.record.mutable_staged() = cluster.Generation(2);
+  cluster.Run(5min);
+  for (const auto& [name, plan] : before)
+    EXPECT_EQ(cluster.plans[name].assignment().version(), plan.assignment().version());
+  EXPECT_EQ(cluster.Fewest(1), 2);
+}
+
+TEST(TightMemory, StandInsForSparesMakeWayForALostShard) {
+  for (const uint32_t first_shard : {0, 4, 8}) {
+    Tight cluster(12, 3, /*machines=*/9, /*fitting=*/10);
+    std::erase_if(cluster.nodes, [](const auto& node) { return node.second.member().zone() == "z0"; });
+    cluster.Run(90s);
+    cluster.LoseSet(first_shard);
+    cluster.Run(15s);
+    EXPECT_GT(cluster.Fewest(1), 0);
+  }
+}
+
+TEST(TightMemory, ReplicasTradeSetsOneCopyAtATime) {
+  for (const uint32_t share : {1, 4}) {
+    Tight cluster(2 * share, 2, /*machines=*/4, /*fitting=*/5 * share);
+    for (int model = 0; model < 3; ++model) cluster.ServeModel(2 * share);
+    cluster.Run(1min);
+    for (auto& [name, node] : cluster.nodes)
+      node.mutable_member()->set_zone(absl::StrCat(cluster.FirstShardOf(name)));
+    EXPECT_EQ(cluster.Run(2min), 2);
+    std::set<std::pair<std::string, uint32_t>> places;
+    for (const auto& [name, node] : cluster.nodes) {
+      EXPECT_EQ(node.generations_size(), 4 * share);
+      places.emplace(node.member().zone(), cluster.FirstShardOf(name));
+    }
+    EXPECT_EQ(places.size(), 4);
+  }
+}
+
+TEST(TightMemory, ModelsWithDifferentShardCountsLeaveRoomForARollout) {
+  Tight cluster(4, 1, /*machines=*/4, /*fitting=*/13, /*width=*/1);
+  cluster.ServeModel(6);
+  cluster.Run(10min);
+  *cluster.record.mutable_staged() = cluster.Generation(3);
+  cluster.Run(1min);
+  EXPECT_GT(cluster.Fewest(3), 0);
+}
+
+TEST(TightMemory, AScaleOutCostsACanaryNoCopy) {
+  Tight cluster(24, 3, /*machines=*/9, /*fitting=*/17);
+  *cluster.record.mutable_staged() = *cluster.record.mutable_canary()->mutable_generation() =
+      cluster.Generation(2);
+  cluster.Run(1min);
+  for (int node = 0; node < 3; ++node) cluster.Join();
+  EXPECT_EQ(cluster.Run(2min), 3);
+  for (const auto& [name, node] : cluster.nodes) EXPECT_EQ(node.generations_size(), 12);
+}
+
+TEST(TightMemory, ACopyThatOneModelCannotLoadGetsAStandIn) {
+  Tight cluster(2, 1, /*machines=*/2, /*fitting=*/3);
+  cluster.cannot_load = [](std::string_view name, uint64_t id) { return name == "0" && id == 2; };
+  cluster.ServeModel(2);
+  cluster.Run(15s);
+  EXPECT_EQ(cluster.Run(10min), 1);
+  cluster.cannot_load = [](auto, auto) { return false; };
+  EXPECT_EQ(cluster.Run(1min), 1);
+  EXPECT_EQ(cluster.nodes["1"].generations_size(), 2);
+}
+
+TEST(TightMemory, AModelThatNobodyCanLoadMovesNoCopyOfAnother) {
+  Tight cluster(8, 2, /*machines=*/8, /*fitting=*/100);
+  const LiveNodes before = cluster.nodes;
+  cluster.cannot_load = [](auto, uint64_t id) { return id == 2; };
+  cluster.ServeModel(8);
+  cluster.Run(10min);
+  int copies = 0;
+  for (const auto& [name, node] : cluster.nodes) {
+    copies += node.generations_size();
+    for (uint32_t shard = 0; shard < 8; ++shard)
+      EXPECT_EQ(IsReady(node, cluster.Generation(1), shard),
+                IsReady(before.at(name), cluster.Generation(1), shard));
+  }
+  EXPECT_EQ(copies, 8 * (2 + 2 + 2)) << "two stand-ins try each shard";
+}
+
+}  // namespace
+}  // namespace genpin
