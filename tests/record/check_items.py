@@ -213,7 +213,9 @@ class Listing:
                 break
         if name not in true:
             yield "explanations", f"{name} in place of {true}: {told.message}"
-        if name == "RETURNED" and self._response.item_ids[told.rank - 1] != self._request.explain_item_id:
+        if name == "RETURNED" and list(self._response.item_ids[told.rank - 1 : told.rank]) != [
+            self._request.explain_item_id
+        ]:
             yield "explanations", f"rank {told.rank} is not its place in the answer"
         if name != "RETURNED" and told.HasField("shard") and place >= 0:
             row = generation.rows[place]
