@@ -25,7 +25,7 @@ None was built.
 | Option | Why not |
 |---|---|
 | The head lists the packs | At 10,000 additions a second they are over 4,000 in two hours, and every replica gets every head. |
-| Dropping values that a later pack replaces | A backup can hold packs from after its last entry. Restored, it would lose a value for a change that it never had. |
+| Dropping at once the values that a later pack replaces | A backup can hold packs from after its last entry. Restored, it would lose a value for a change that it never had. They go after six hours ([B2061](bugs/B2061-changes-of-departed-items-pile-up.md)). |
 | Dropping changes that all kept exports reflect | An unknown id must be remembered, and an export without `--position` needs the whole log. |
 | Serving at any position, as a lagging copy | The fence would keep filters right, but a replica with an old disk must catch up before it answers. |
 | Copying the added items from another copy of the shard | It does not help when all copies restart. It would help an empty disk, and is still open. |

@@ -12,5 +12,17 @@
 
 **Cost.** An addition takes one read of that file for every 200,000 values in it.
 
-**What is left.** The store keeps every change that no later one in its pack has replaced, and each load reads them all. The last value of an id cannot be dropped while the promise above stands.
-Replaced values could be, by a checkpoint of the stream, which would be a new format. `tests/known_bugs/test_open_changes.py` shows it.
+**The store** kept every change that no later one in its pack had replaced. So a feed that rewrites millions of values grew without a bound. `ChangeCompactor` now rewrites the stream whenever it has doubled, as ordinary packs
+without the values that later objects replace. No format changes. It goes only by what is six hours old, since a backup can hold packs from after its last entry.
+It holds 3M ids at most, and reads the stream again for more. A running replica swaps the segments on its disk for such packs, which it did only at a load.
+
+`ChangeCompactor.TheStoreStopsGrowingAndKeepsEveryLastValue` and `ReplacedValuesLeaveTheDiskWithoutALoad` show that. `CompactionLosesNoLastValueEvenInARestoredCopy` adds it to the simulation of losses, repairs and restores.
+Its cost: if a repair gives up an item's last value, the one before may be gone too, and the export's then holds until the change is repeated.
+
+| Option, not built | Why not |
+|---|---|
+| A checkpoint in several objects, joined by marks of its own | A repair would take an unfinished one for a second cluster's chain. |
+| Dropping what all kept exports reflect | A later export may lack the id, and an addition with old attributes would then undo a confirmed change. |
+
+**What is left.** The last value of each id and attribute that was ever changed stays, at about 16 bytes, and each load reads those. None can be dropped while a change holds for an id that is added later.
+`tests/known_bugs/test_open_changes.py` shows it.

@@ -9,6 +9,7 @@
 
 #include "absl/log/check.h"
 #include "base/sha256.h"
+#include "rollout/items/change_compactor.h"
 #include "rollout/items/hole_finder.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_gap.h"
@@ -39,8 +40,10 @@ struct LossOutcome {
 
 class LossRun final : public Environment {
  public:
+  template <bool kCompacts>
   static LossOutcome Simulate(uint64_t seed, ServiceBug bug, std::string* trace) {
     LossRun run(seed, bug, trace);
+    if (kCompacts) run.StartCompactor();
     bool ended = false;
     run.dice_.Spawn(run.process_, [&] {
       run.Live();
@@ -180,8 +183,19 @@ class LossRun final : public Environment {
 
   // Upkeep and rollouts.
 
+  void StartCompactor() {
+    compactor_.emplace(log_, 6h, CompactionLimits{.pack_bytes = 150, .values_in_memory = 3});
+  }
+
   void Pack() {
     const pb::ItemLogHead head = ItemLog::ReadHint(*etcd_).value();
+    if (compactor_) {
+      const size_t before = log_.ListStored("")->size();
+      compactor_->Look(head, now_);
+      compactor_->Compact(head).IgnoreError();
+      if (log_.ListStored("")->size() > before) Note("changes are compacted");
+      if (dice_.Chance(0.8)) return;
+    }
     for (const pb::ItemStream& stream : head.entry().streams()) PackStream(log_, stream).IgnoreError();
   }
 
@@ -206,7 +220,7 @@ class LossRun final : public Environment {
     if (exports_.empty()) return;
     const Export next = exports_[exports_.size() - 1 - dice_.Below(std::min<size_t>(3, exports_.size()))];
     const absl::StatusOr<pb::ItemLogHead> head = log_.ReadHead(*etcd_);
-    ItemGap gap(log_, serving(), next.generation);
+    ItemGap gap(log_, Kept().front(), next.generation);
     absl::Status admitted = head.ok() ? CheckPosition(*head, next.generation.index, Kept()) : head.status();
     if (admitted.ok()) admitted = gap.Update(*head);
     if (admitted.ok()) admitted = gap.Missing(IdSet()).status();
@@ -282,6 +296,7 @@ class LossRun final : public Environment {
     if (copied_ == parts) return Restore();
     if (dice_.Chance(0.7)) return;
     Upload();
+    if (compactor_) Pack();
     BeginExport();
     Publish();
   }
@@ -352,6 +367,7 @@ class LossRun final : public Environment {
     paused_.reset();
     copied_.clear();
     trimmer_ = std::make_unique<ItemTrimmer>(*etcd_, log_.catalog(), *this, 6h);
+    if (compactor_) StartCompactor();
     Elect();
     if (!log_.ReadHead(*etcd_).ok()) Repair();
     for (int step = 0; step < 5; ++step) Sleep({});
@@ -432,7 +448,13 @@ class LossRun final : public Environment {
     }
     std::map<int64_t, int64_t> values;
     for (const int64_t value : set) values[value % kSetItems] = value;
+    std::map<int64_t, int64_t> last;
+    for (const Write& write : confirmed_) {
+      if (write.run.empty()) last[write.number % kSetItems] = write.number;
+    }
     for (const auto& [run, number, position] : confirmed_) {
+      // If a repair gives up an item's last value, one that it has replaced need not come back.
+      if (compactor_ && run.empty() && number != last[number % kSetItems]) continue;
       const bool holds = run.empty() ? values[number % kSetItems] >= number : served.contains(number);
       Require(holds || !due_.contains(number),
               absl::StrCat(run.empty() ? "change " : "addition ", number, " is lost"));
@@ -456,6 +478,7 @@ class LossRun final : public Environment {
   const ItemLog log_{StoreLayout(store_)};
   std::unique_ptr<ItemWriter> writer_;
   std::unique_ptr<ItemTrimmer> trimmer_ = std::make_unique<ItemTrimmer>(*etcd_, log_.catalog(), *this, 6h);
+  std::optional<ChangeCompactor> compactor_;
   Instant now_;
 
   std::vector<Export> exports_;
@@ -477,7 +500,7 @@ class LossRun final : public Environment {
 TEST(ItemLossSimulationTest, ReadersGetWhatWasConfirmedLessWhatARepairHasPrinted) {
   std::map<std::string, int> seen;
   for (const LossOutcome& outcome :
-       Play(LossRun::Simulate, 1, Setting("GENPIN_ITEM_SEEDS").value_or(100), ServiceBug::kNone)) {
+       Play(LossRun::Simulate<false>, 1, Setting("GENPIN_ITEM_SEEDS").value_or(100), ServiceBug::kNone)) {
     EXPECT_EQ(outcome.violation, "") << "GENPIN_SEED=" << outcome.seed;
     for (const auto& [what, count] : outcome.seen) seen[what] += count;
   }
@@ -485,6 +508,17 @@ TEST(ItemLossSimulationTest, ReadersGetWhatWasConfirmedLessWhatARepairHasPrinted
                            "a late change is refused", "a controller leads from a copy",
                            "a segment outlasts its entry", "the newest entries are lost with etcd"})
     EXPECT_GT(seen[what], 0) << what;
+}
+
+TEST(ItemLossSimulationTest, CompactionLosesNoLastValueEvenInARestoredCopy) {
+  std::map<std::string, int> seen;
+  for (const LossOutcome& outcome :
+       Play(LossRun::Simulate<true>, 1, Setting("GENPIN_ITEM_SEEDS").value_or(100), ServiceBug::kNone)) {
+    EXPECT_EQ(outcome.violation, "") << "GENPIN_SEED=" << outcome.seed;
+    if (!outcome.seen.contains("changes are compacted")) continue;
+    for (const auto& [what, count] : outcome.seen) seen[what] += count;
+  }
+  for (const char* what : {"a restore", "a repair gives up"}) EXPECT_GT(seen[what], 0) << what;
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include "rollout/items/item_packer.h"
 
 #include <algorithm>
-#include <map>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "base/sha256.h"
 #include "base/status.h"
@@ -14,9 +14,6 @@ namespace {
 
 // A relay passes so much on in good time.
 constexpr uint64_t kMostBytesOfAdditions = 8 << 20;
-// Values are dropped only within a pack, so a larger one drops more. But the controller holds it several
-// times.
-constexpr uint64_t kMostBytesOfChanges = 32 << 20;
 constexpr size_t kLeastMembers = 16;
 
 // The end of `row` that is worth a pack now. A member is written again only once those after it are as large.
@@ -29,48 +26,72 @@ std::span<const SegmentName> WorthPacking(std::span<const SegmentName> row) {
 }
 
 absl::Status DropReplacedValues(pb::ItemSegment& pack) {
-  std::map<std::string, absl::flat_hash_set<int64_t>> set_later;  // by attribute
-  google::protobuf::RepeatedPtrField<pb::ItemBatch> kept;
-  while (!pack.batches().empty()) {
-    const pb::ItemBatch batch = std::move(*pack.mutable_batches()->rbegin());
-    pack.mutable_batches()->RemoveLast();
-    ASSIGN_OR_RETURN(const Attributes all, ColumnsOf(batch));
-    for (size_t number = 0; const pb::Attribute& attribute : all.schema) {
-      Attributes one{.columns = {all.columns[number++]}};
-      *one.schema.Add() = attribute;
-      absl::flat_hash_set<int64_t>& ids = set_later[attribute.name()];
-      std::vector<uint32_t> rows;
-      for (int row = batch.ids_size(); row-- > 0;) {
-        if (ids.insert(batch.ids(row)).second) rows.push_back(row);
-      }
-      if (rows.empty()) continue;
-      pb::ItemBatch& last = *kept.Add();
-      last.set_position(batch.position());
-      for (const uint32_t row : rows) last.add_ids(batch.ids(static_cast<int>(row)));
-      SetColumns(one.Select(rows), 0, last);
-    }
-  }
-  std::reverse(kept.pointer_begin(), kept.pointer_end());
-  *pack.mutable_batches() = std::move(kept);
-  return absl::OkStatus();
+  absl::flat_hash_map<std::string, absl::flat_hash_set<int64_t>> set_later;  // by attribute
+  return KeepValues(
+      pack, [&](std::string_view attribute, int64_t id) { return set_later[attribute].insert(id).second; });
 }
 
 absl::Status WritePack(const ItemLog& log, const pb::ItemStream& stream,
                        std::span<const SegmentName> members) {
   if (members.size() < 2) return absl::OkStatus();
   pb::ItemSegment pack;
-  pack.set_format(kItemLogFormat);
-  pack.set_training_run(stream.training_run());
-  pack.set_position(members.back().position);
   bool overtaken = false;  // a member is gone, as a longer pack has come meanwhile
   RETURN_IF_ERROR(log.ReadSegments(stream, members, [&](const pb::ItemSegment& segment) {
-    overtaken = segment.position() > pack.position();
+    overtaken = segment.position() > members.back().position;
     for (const pb::ItemBatch& batch : segment.batches())
       (*pack.add_batches() = batch).set_position(PositionOf(segment, batch));
     return absl::OkStatus();
   }));
   if (overtaken) return absl::OkStatus();
   if (stream.training_run().empty()) RETURN_IF_ERROR(DropReplacedValues(pack));
+  return StorePack(log, stream, members, std::move(pack));
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<SegmentName>> ListPackable(const ItemLog& log, const pb::ItemStream& stream) {
+  if (!OpenHoles(stream).empty() || stream.repeat_through() > 0) return std::vector<SegmentName>();
+  ASSIGN_OR_RETURN(std::vector<SegmentName> chain, log.ListSegments(stream, 0));
+  // No pack spans a hole. It would hide what is restored there, and be wrong in a backup from before the
+  // loss.
+  std::erase_if(chain, [&](const SegmentName& name) { return ReachesIntoHole(stream, name); });
+  // Readers go to those that the head names without a listing, so they must stay.
+  while (!chain.empty() && std::ranges::count(stream.recent(), chain.back().ToString()) > 0) chain.pop_back();
+  return chain;
+}
+
+absl::Status KeepValues(pb::ItemSegment& changes,
+                        absl::FunctionRef<bool(std::string_view attribute, int64_t id)> stays) {
+  google::protobuf::RepeatedPtrField<pb::ItemBatch> kept;
+  while (!changes.batches().empty()) {
+    const pb::ItemBatch batch = std::move(*changes.mutable_batches()->rbegin());
+    changes.mutable_batches()->RemoveLast();
+    ASSIGN_OR_RETURN(const Attributes all, ColumnsOf(batch));
+    for (size_t number = 0; const pb::Attribute& attribute : all.schema) {
+      Attributes one{.columns = {all.columns[number++]}};
+      *one.schema.Add() = attribute;
+      std::vector<uint32_t> rows;
+      for (int row = batch.ids_size(); row-- > 0;) {
+        if (stays(attribute.name(), batch.ids(row))) rows.push_back(row);
+      }
+      if (rows.empty()) continue;
+      pb::ItemBatch& last = *kept.Add();
+      last.set_position(PositionOf(changes, batch));
+      for (const uint32_t row : rows) last.add_ids(batch.ids(static_cast<int>(row)));
+      SetColumns(one.Select(rows), 0, last);
+    }
+  }
+  std::reverse(kept.pointer_begin(), kept.pointer_end());
+  *changes.mutable_batches() = std::move(kept);
+  return absl::OkStatus();
+}
+
+absl::Status StorePack(const ItemLog& log, const pb::ItemStream& stream, std::span<const SegmentName> members,
+                       pb::ItemSegment pack) {
+  if (members.size() < 2) return absl::OkStatus();
+  pack.set_format(kItemLogFormat);
+  pack.set_training_run(stream.training_run());
+  pack.set_position(members.back().position);
   SegmentName name{pack.position(), "", members.front().previous_position, members.front().previous_digest,
                    members.back().Mark()};
   std::string bytes;
@@ -85,16 +106,8 @@ absl::Status WritePack(const ItemLog& log, const pb::ItemStream& stream,
   return absl::IsAlreadyExists(created) ? absl::OkStatus() : created;
 }
 
-}  // namespace
-
 absl::Status PackStream(const ItemLog& log, const pb::ItemStream& stream) {
-  if (!OpenHoles(stream).empty() || stream.repeat_through() > 0) return absl::OkStatus();
-  ASSIGN_OR_RETURN(std::vector<SegmentName> chain, log.ListSegments(stream, 0));
-  // No pack spans a hole. It would hide what is restored there, and be wrong in a backup from before the
-  // loss.
-  std::erase_if(chain, [&](const SegmentName& name) { return ReachesIntoHole(stream, name); });
-  // Readers go to those that the head names without a listing, so they must stay.
-  while (!chain.empty() && std::ranges::count(stream.recent(), chain.back().ToString()) > 0) chain.pop_back();
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, ListPackable(log, stream));
   const uint64_t most = stream.training_run().empty() ? kMostBytesOfChanges : kMostBytesOfAdditions;
   auto first = chain.begin();
   uint64_t bytes = 0;
