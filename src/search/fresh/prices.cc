@@ -20,12 +20,14 @@ uint64_t AddedBytes(size_t dim, size_t items, const Attributes& attributes) {
   return bytes + (16 * most_values);
 }
 
-uint64_t BuildingBytes(size_t dim) {
-  if (dim == 0) return 0;
+uint64_t BytesBesideItems(size_t dim) {
+  constexpr uint64_t kForRunning = 10 << 20;
+  if (dim == 0) return kForRunning;
   pb::IndexDescription large;
   large.set_dim(dim);
   large.add_shards()->set_bytes(UINT32_MAX);
-  return BuildingBytes(ScratchToLoad(large, 0));
+  const LoadScratch scratch = ScratchToLoad(large, 0);
+  return kForRunning + scratch.once + BuildingBytes(scratch);
 }
 
 uint64_t ChangedBytes(const Attributes& attributes) {

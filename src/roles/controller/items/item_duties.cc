@@ -11,8 +11,9 @@
 #include "io/etcd/etcd_mirror.h"
 #include "io/store/deadline.h"
 #include "roles/controller/items/item_room.h"
-#include "roles/controller/items/unloaded_run.h"
+#include "roles/controller/items/kept_sizes.h"
 #include "roles/controller/upkeep/sweep.h"
+#include "rollout/items/change_compactor.h"
 #include "rollout/items/item_packer.h"
 #include "rollout/items/item_repair.h"
 #include "rollout/items/item_trimmer.h"
@@ -118,7 +119,8 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
       due = true;
   });
   ItemWriter writer(etcd_, catalog_, RealEnvironment());
-  ItemRoom room(std::bind_front(MeasureRun, std::ref(etcd_), ItemLog(catalog_)));
+  KeptSizeMeter meter(etcd_, ItemLog(catalog_));
+  ItemRoom room(std::bind_front(&KeptSizeMeter::Measure, &meter));
   for (Instant next_look = BootClock::now() + kLookInterval; Pause(stop, kTick);) {
     const std::shared_ptr<const ClusterState> state = led_();
     if (state == nullptr) return;
@@ -174,10 +176,10 @@ void ItemDuties::KeepPacking(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
   const ItemLog log(catalog_);
   uint64_t packed = 0;  // the head's position when all was
-  const auto pack = [&](const pb::Record& record) -> absl::Status {
+  const auto pack = [&](const ClusterState& state) -> absl::Status {
     ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ReadHint(etcd_));
     if (head.position() == packed) return absl::OkStatus();
-    RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
+    RETURN_IF_ERROR(CheckCurrentStore(catalog_, state));
     absl::Status status;
     for (const pb::ItemStream& stream : head.entry().streams()) {
       // Until the log says where such a hole begins, readers would pass a later loss beside it.
@@ -188,10 +190,20 @@ void ItemDuties::KeepPacking(const std::stop_token& stop) {
     if (status.ok()) packed = head.position();
     return status;
   };
-  while (Pause(stop, kPackInterval)) {
+  ChangeCompactor compactor(log, kLongestCopy);
+  const auto compact = [&](const ClusterState* state) -> absl::Status {
+    ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ReadHint(etcd_));
+    compactor.Look(head, RealEnvironment().Now());
+    if (state == nullptr) return absl::OkStatus();
+    RETURN_IF_ERROR(CheckCurrentStore(catalog_, *state));
+    return compactor.Compact(head);
+  };
+  for (int64_t turn = 0; Pause(stop, kPackInterval); ++turn) {
     const std::shared_ptr<const ClusterState> state = led_();
-    const absl::Status status = state == nullptr ? absl::OkStatus() : pack(*state->record);
+    const absl::Status status = state == nullptr ? absl::OkStatus() : pack(*state);
     NoteOutcome("cannot pack the item log", status, stop);
+    if (turn % (kTrimInterval / kPackInterval) == 0)
+      NoteOutcome("cannot compact the changes of attributes", compact(state.get()), stop);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "absl/log/log.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "roles/controller/placement/records.h"
@@ -39,6 +40,12 @@ uint64_t ShareOf(double share, uint64_t bytes) {
 
 }  // namespace
 
+std::vector<uint64_t> WantedIds(const ClusterState& state) {
+  std::vector<uint64_t> wanted;
+  for (const pb::GenerationRef& generation : Records(state).Wanted()) wanted.push_back(generation.id());
+  return wanted;
+}
+
 void ItemRoom::Look(const ClusterState& state, uint64_t position) {
   const pb::ClusterConfig& config = state.record->config();
   const Records records(state);
@@ -61,13 +68,32 @@ void ItemRoom::Look(const ClusterState& state, uint64_t position) {
     if (!replica.held.empty()) replicas[name] = std::move(replica);
   }
   if (!replicas.empty()) replicas_ = std::move(replicas);
-  std::vector<uint64_t> wanted;
-  for (const pb::GenerationRef& generation : records.Wanted()) wanted.push_back(generation.id());
-  if (std::exchange(wanted_, wanted) != wanted) {
-    unloaded_.clear();
+  loaded_.clear();
+  for (const Replica& replica : std::views::values(replicas_)) {
+    for (const auto& [id, held] : replica.held) loaded_.try_emplace(id, held.run);
+  }
+  if (const std::vector<uint64_t> wanted = WantedIds(state); std::exchange(wanted_, wanted) != wanted) {
+    kept_.rough = true;
     overdrawn_ = 0;
   }
-  std::erase_if(unloaded_, [&](const auto& one) { return IsLoaded(one.first); });
+}
+
+// After a failure it goes by what it knew, since a replica checks again as it loads.
+void ItemRoom::MeasureKept(const ClusterState& state, const pb::ItemLogHead& head) {
+  absl::StatusOr<KeptSizes> measured = measure_(state, head);
+  LOG_IF_EVERY_N_SEC(WARNING, !measured.ok(), 10)
+      << "cannot tell how much memory a rollback would take: " << measured.status().message();
+  if (!measured.ok()) return;
+  kept_ = *std::move(measured);
+  for (const std::string& run : std::views::keys(taken_))
+    Grow(run, static_cast<int64_t>(TakenAfter(run, head.position())));
+}
+
+void ItemRoom::Grow(const std::string& run, int64_t bytes) {
+  for (KeptSize& one : kept_.all) {
+    uint64_t& size = run.empty() ? one.changed_bytes : one.bytes;
+    if (run.empty() || one.run == run) size = std::max<int64_t>(0, static_cast<int64_t>(size) + bytes);
+  }
 }
 
 // A change comes again if its entry could not be stored.
@@ -77,22 +103,14 @@ void ItemRoom::Forget(uint64_t token, uint64_t position) {
     for (const Held& held : std::views::values(replica.held)) reported = std::min(reported, held.position);
   }
   for (auto& [run, taken] : taken_) {
-    const auto unloaded = unloaded_.find(run);
     std::erase_if(taken, [&](const Taken& one) {
       const bool comes_again = one.token == token && one.position > position;
-      if (comes_again && unloaded != unloaded_.end())
-        unloaded->second.bytes = Less(unloaded->second.bytes, one.bytes);
+      if (comes_again) Grow(run, -static_cast<int64_t>(one.bytes));
       return comes_again || one.position <= reported;
     });
     for (; taken.size() > kMostTakenKept; taken.erase(taken.begin())) taken[1].bytes += taken[0].bytes;
   }
   std::erase_if(taken_, [](const auto& one) { return one.second.empty(); });
-}
-
-bool ItemRoom::IsLoaded(const std::string& run) const {
-  return std::ranges::any_of(std::views::values(replicas_), [&](const Replica& replica) {
-    return std::ranges::count(std::views::values(replica.held), run, &Held::run) > 0;
-  });
 }
 
 uint64_t ItemRoom::TakenAfter(const std::string& run, uint64_t position) const {
@@ -108,10 +126,15 @@ ItemRoom::Need ItemRoom::NeedOf(const ClusterState& state, const Replica& replic
   const Records records(state);
   Need need;
   uint64_t loaded = 0;
+  uint64_t floors = 0;
+  uint64_t floors_growth = 0;
   double most_share = 0;
   std::map<uint64_t, uint64_t> to_roll_out;  // the floors, and those that grow
   const auto note_grown = [&](uint64_t id, uint64_t size) {
     if (size > ShareOf(kSizeToCatchUp, to_roll_out[records.Of(id).floor().id()])) to_roll_out[id] = size;
+  };
+  const auto growth = [&](const std::string& its_run, double share) {
+    return run.empty() ? bytes : ShareOf(its_run == run ? share : 0, bytes);
   };
   for (const auto& [id, held] : replica.held) {
     const bool gets_items = !run.empty() && held.run == run;
@@ -125,15 +148,29 @@ ItemRoom::Need ItemRoom::NeedOf(const ClusterState& state, const Replica& replic
     most_share = std::max(most_share, held.share);
     if (records.IsFloor(id)) {
       to_roll_out[id] = size;
+      floors += size;
+      floors_growth += growth(held.run, held.share);
     } else if (gets_items) {
       note_grown(id, size);
     }
   }
-  if (const auto unloaded = unloaded_.find(run); unloaded != unloaded_.end()) {
-    const uint64_t size = ShareOf(most_share, unloaded->second.bytes + bytes);
-    loaded = size;
-    for (const uint64_t floor : std::views::values(to_roll_out)) loaded += floor;
-    note_grown(unloaded->second.id, size);
+  const bool is_loaded = run.empty() || std::ranges::count(std::views::values(loaded_), run) > 0;
+  const auto newest = is_loaded ? kept_.all.end() : std::ranges::find(kept_.all, run, &KeptSize::run);
+  for (auto one = kept_.all.begin(); one != kept_.all.end(); ++one) {
+    const auto floor = replica.held.find(one->floor);
+    if (floor == replica.held.end() && loaded_.contains(one->floor)) continue;
+    const double share = floor == replica.held.end() ? most_share : floor->second.share;
+    const uint64_t own_growth = growth(one->run, share);
+    const uint64_t size = ShareOf(share, one->bytes) + one->changed_bytes + own_growth;
+    if (one == newest) {
+      loaded = floors + size;
+      note_grown(one->id, size);
+    }
+    // A refusal would not help a rollback that is out of reach already.
+    const uint64_t more = floors_growth + own_growth;
+    if (!one->is_rollback_target || more == 0 || floors + size - more > replica.limit) continue;
+    if (floors + size > need.for_rollback) need.target = one->id;
+    need.for_rollback = std::max(need.for_rollback, floors + size);
   }
   need.most = std::max(loaded, records.MemoryForRollouts(to_roll_out));
   return need;
@@ -150,13 +187,21 @@ std::optional<std::string> ItemRoom::Shortage(const ClusterState& state, const p
     if (bytes <= kMostBytesUnchecked || is_tiny) return std::nullopt;
     return "the leader has yet to see a ready replica, so wait for one and try again";
   }
+  const uint64_t beside = BytesBesideItems(std::max(change.dim(), kept_.most_dim));
   for (const auto& [name, replica] : replicas_) {
     const Need need = NeedOf(state, replica, change.training_run(), bytes);
-    const uint64_t room =
-        std::min(ShareOf(kMostShareOfLimit, replica.limit),
-                 RoomForShards(replica.limit, replica.reserved + BuildingBytes(change.dim())));
-    if (need.most <= room + (is_small ? kRoomForSmallChanges : 0)) continue;
+    const uint64_t room = std::min(ShareOf(kMostShareOfLimit, replica.limit),
+                                   RoomForShards(replica.limit, replica.reserved + beside));
+    const uint64_t allowed = room + (is_small ? kRoomForSmallChanges : 0);
+    if (std::max(need.most, need.for_rollback) <= allowed) continue;
     if (is_tiny && need.unreported + kRoomForSmallChanges <= replica.unused) continue;
+    if (need.most <= allowed) {
+      return absl::StrFormat(
+          "%s would need %d MiB for a rollback to generation %d, which takes every write since its export, "
+          "and its limit of %d MiB leaves %d. Run `genpin forget %d`, or give the replicas more memory, or "
+          "add replicas",
+          name, (need.for_rollback >> 20) + 1, need.target, replica.limit >> 20, room >> 20, need.target);
+    }
     return absl::StrFormat(
         "%s would need %d MiB for its generations and a rollout, and its limit of %d MiB leaves %d. Publish "
         "an export %s, with `index build --position`, or give the replicas more memory, or add replicas",
@@ -171,7 +216,6 @@ absl::Status ItemRoom::Take(const ClusterState& state, const pb::ItemLogHead& he
   const std::string& run = change.training_run();
   Look(state, head.position());
   Forget(change.token(), head.position());
-  if (!run.empty() && !IsLoaded(run) && !unloaded_.contains(run)) unloaded_[run] = measure_(state, head, run);
 
   std::vector<std::pair<uint64_t, int>> by_price;
   for (int number = 0; const pb::ItemBatch& batch : change.batches()) {
@@ -186,10 +230,13 @@ absl::Status ItemRoom::Take(const ClusterState& state, const pb::ItemLogHead& he
   const auto shortage = [&](size_t last) {
     return Shortage(state, change, sums[last + 1], by_price[last].first);
   };
-  if (by_price.empty() || !shortage(by_price.size() - 1)) {
+  const auto all_fit = [&] { return by_price.empty() || !shortage(by_price.size() - 1); };
+  // Since the last measure, writes may have repeated others, and targets may have been forgotten.
+  if (!by_price.empty() && (kept_.rough || !all_fit())) MeasureKept(state, head);
+  if (all_fit()) {
     if (run.empty() && Shortage(state, change, sums.back(), kSmallChangeBytes)) overdrawn_ += sums.back();
     taken_[run].emplace_back(head.position() + 1, change.token(), sums.back());
-    if (unloaded_.contains(run)) unloaded_[run].bytes += sums.back();
+    Grow(run, static_cast<int64_t>(sums.back()));
     return absl::OkStatus();
   }
   const size_t fitting =

@@ -62,6 +62,7 @@ class ItemRoomTest : public testing::Test {
   bool Takes(const std::string& run, int items, size_t members = 0) {
     const bool taken = room.Take(state, head, ChangeOf(run, {items}, members)).ok();
     head.set_position(head.position() + 1);
+    for (KeptSize& one : stored.all) one.bytes += taken && one.run == run ? items * kItemBytes : 0;
     return taken;
   }
 
@@ -69,7 +70,8 @@ class ItemRoomTest : public testing::Test {
   pb::NodeStatus& replica = state.nodes["replica-0"];
   pb::ItemLogHead head;
   uint64_t tokens = 0;
-  ItemRoom room{[](const auto&...) { return UnloadedRun{9, 4 * kShardBytes}; }};
+  KeptSizes stored{{{.id = 9, .floor = 1, .run = "retired", .bytes = 4 * kShardBytes}}};
+  ItemRoom room{[this](const auto&...) { return stored; }};
 };
 
 TEST_F(ItemRoomTest, LeavesJustRoomForTheSameItemsAgainWheneverReplicasReport) {
@@ -95,6 +97,30 @@ TEST_F(ItemRoomTest, ARunThatIsNotLoadedHasTheSameBound) {
     replica.mutable_generations(0)->set_item_position(head.position());
   }
   EXPECT_FALSE(Takes("retired", 4));
+}
+
+TEST_F(ItemRoomTest, KeepsRoomForARollbackUntilItsTargetIsForgotten) {
+  stored.all = {{9, 1, "serving", true, (4 * kShardBytes) + (4000 * kItemBytes)}};
+  EXPECT_TRUE(Takes("serving", 2000));
+  EXPECT_THAT(room.Take(state, head, ChangeOf("serving", {4})).message(), testing::HasSubstr("forget 9"));
+  stored.all.clear();
+  EXPECT_TRUE(Takes("serving", 2000));
+}
+
+TEST_F(ItemRoomTest, ChangesCountAgainstTheTargetsOfAllRunsUnlessTheyRepeat) {
+  replica.mutable_generations(0)->set_load_bytes(0);
+  stored.all = {{9, 1, "retired", true, 0, (2 * kHalfOfRoom) - (50'000 * ChangedBytes(1))}};
+  for (int turn = 0; turn < 5; ++turn) {
+    EXPECT_TRUE(Takes("", 20'000, 1));
+    replica.mutable_generations(0)->set_item_position(head.position());
+  }
+  stored.all[0].changed_bytes += 20'000 * ChangedBytes(1);
+  EXPECT_FALSE(Takes("", 20'000, 1));
+}
+
+TEST_F(ItemRoomTest, ARollbackThatIsOutOfReachStopsNoWrite) {
+  stored.all = {{9, 1, "serving", true, 4 * kLimit}};
+  EXPECT_TRUE(Takes("serving", 4000));
 }
 
 TEST_F(ItemRoomTest, RemembersReplicasWhileAllAreAway) {
