@@ -93,6 +93,16 @@ def publish_at_end(cluster, export):
     cluster.wait_for_status("the export to go live", goes_live)
 
 
+def loads(cluster, generation):
+    def is_short(status):
+        return "MiB of memory" in json.dumps(status)
+
+    def is_settled(status):
+        return status["serving"] == generation or is_short(status)
+
+    return not is_short(cluster.wait_for_status("the load to end", is_settled))
+
+
 def added_items(cluster):
     return cluster.nodes("replica")[0].metrics()["genpin_added_items"]
 
@@ -154,3 +164,44 @@ def test_a_load_whose_additions_do_not_fit_waits_for_more_memory(start_cluster, 
     with within_limit(cluster):
         rollback.generation()
         wait_until(lambda: added_items(cluster) == 30 * STEP, "the additions")
+
+
+def test_one_change_of_long_columns_leaves_the_next_rollout_its_room(start_cluster, exports, tmp_path):
+    names = [f"list{number}" for number in range(20)]
+    wide = [export.unsealed_copy(tmp_path / f"lists-{export.training_run}") for export in exports]
+    for export in wide:
+        ids = np.load(export.ids)
+        lists = pa.ListArray.from_arrays(np.arange(len(ids) + 1) * 25, np.tile(np.arange(25), len(ids)))
+        pq.write_table(pa.table({"item_id": ids} | dict.fromkeys(names, lists)), export.attributes)
+    cluster = start_cluster(1, 1)
+    with Writer.local(cluster.directory) as writer, within_limit(cluster, 300 << 20):
+        cluster.publish(wide[0])
+        writer.set_attributes(np.load(wide[0].ids)[:1], {name: [[1, 2]] for name in names})
+        cluster.start_publish(wide[1])
+        assert loads(cluster, 2)
+
+
+@pytest.mark.parametrize("forget", [False, True])
+def test_the_generation_before_a_refresh_keeps_its_room_until_it_is_forgotten(
+    start_cluster, exports, tmp_path, forget
+):
+    cluster, run = start_cluster(1, 1), exports[0].training_run
+    with Writer.local(cluster.directory) as writer, within_limit(cluster, 160 << 20):
+        first = cluster.publish(catalog(exports[0], tmp_path / "before0", members=0))
+        added = until_refused(lambda start: add(writer, run, start))
+        publish_at_end(cluster, catalog(exports[0], tmp_path / "after", members=0))
+        cluster.wait_for_status(
+            "the first generation to go",
+            lambda status: all(len(node["generations"]) == 1 for node in status["nodes"]),
+        )
+        later = until_refused(lambda start: add(writer, run, added + start))
+        assert later > 0
+        if forget:
+            with pytest.raises(Refused, match=f"genpin forget {first}"):
+                add(writer, run, added + later)
+            cluster.run("forget", first)
+            wait_until(lambda: until_refused(lambda start: add(writer, run, added + later + start)), "room")
+        else:
+            cluster.run("rollback", "--to", first, "--no-wait")
+            assert loads(cluster, 3)
+            wait_until(lambda: added_items(cluster) == added + later, "all additions")

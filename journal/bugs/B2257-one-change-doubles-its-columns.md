@@ -1,4 +1,4 @@
-# B2257: the first change of an attribute copies its whole column, unpriced (open)
+# B2257: the first change of an attribute copies its whole column, unpriced
 
 **Found by** a model testing the fixes of memory.
 
@@ -6,6 +6,14 @@
 
 **Cause.** A shard keeps the column of its file beside the changed one. The replica reports that afterwards, but the leader prices only the changed values. It matters where columns are a large part of a shard.
 
-**Fix.** None yet. A shard could free the file's column, or replicas could report each unchanged column's size for the leader to price.
+**Fix.** A change copies no column. The changed values lie in a small column of their own, with its own index, and the export's index passes over those items.
+So a change takes memory and time by the number of changed values, which is what the leader prices.
 
-**Test.** `test_one_accepted_change_leaves_the_next_rollout_its_room` is expected to fail.
+| Option, not built | Why not |
+|---|---|
+| Price the copy | One urgent change would be refused on a cluster that is sized by the manual. |
+| Free the file's column | All columns of a change show at once, so their old and new copies and indexes would still meet at the peak. |
+
+**Tests.** `test_one_change_of_long_columns_leaves_the_next_rollout_its_room` failed before the fix. `Masks.FollowChangeAfterChangeAndCopyNoColumn` compares random filters with their definition.
+
+**Cost.** A condition on a changed attribute takes up to twice the steps for its masks, until an export with a later `--position` serves. That was not timed.

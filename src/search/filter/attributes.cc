@@ -21,11 +21,6 @@
 namespace genpin {
 namespace {
 
-std::optional<uint32_t> FindAlike(const Schema& schema, const pb::Attribute& attribute) {
-  const std::optional<uint32_t> found = FindAttribute(schema, attribute.name());
-  return found && Alike(schema[static_cast<int>(*found)], attribute) ? found : std::nullopt;
-}
-
 // Of `size` items, whose values `of` gives.
 Column Gathered(size_t size, const auto& of) {
   size_t values = 0;
@@ -34,12 +29,6 @@ Column Gathered(size_t size, const auto& of) {
   gathered.Reserve(size, values);
   for (size_t item = 0; item < size; ++item) gathered.Add(of(item));
   return std::move(gathered).Build();
-}
-
-Column SelectFrom(const Column& column, std::span<const uint32_t> items) {
-  return Gathered(items.size(), [&](size_t i) {
-    return items[i] == Attributes::kNoItem ? std::span<const Value>() : column[items[i]];
-  });
 }
 
 Column ConvertedColumn(const Column& column, const pb::Attribute& from, const pb::Attribute& to) {
@@ -139,6 +128,61 @@ std::optional<Column> Column::Of(std::span<const uint32_t> starts, std::span<con
   return column;
 }
 
+struct Column::Patch {
+  static constexpr size_t kBlockItems = 32;
+  struct Block {
+    uint32_t changed = 0;  // a bit for each item
+    uint32_t before = 0;   // how many of the earlier blocks' items are
+  };
+
+  static uint32_t BitOf(size_t item) { return 1U << (item % kBlockItems); }
+  bool Has(size_t item) const { return (blocks[item / kBlockItems].changed & BitOf(item)) != 0; }
+  size_t RowOf(size_t item) const {
+    const Block& block = blocks[item / kBlockItems];
+    return block.before + std::popcount(block.changed & (BitOf(item) - 1));
+  }
+
+  std::vector<Block> blocks;
+  std::vector<uint32_t> items;  // by row
+  Column values;                // likewise
+};
+
+std::span<const Value> Column::Patched(size_t item) const {
+  return patch_->Has(item) ? patch_->values.Original(patch_->RowOf(item)) : Original(item);
+}
+
+std::span<const uint32_t> Column::changed() const {
+  return patch_ == nullptr ? std::span<const uint32_t>() : patch_->items;
+}
+
+Column Column::With(std::span<const uint32_t> items, const Column& values) const {
+  Patch patch;
+  if (patch_ != nullptr) patch.blocks = patch_->blocks;
+  patch.blocks.resize((size() / Patch::kBlockItems) + 1);
+  for (const uint32_t item : items) patch.blocks[item / Patch::kBlockItems].changed |= Patch::BitOf(item);
+  patch.items.reserve(changed().size() + items.size());
+  for (uint32_t first = 0; Patch::Block& block : patch.blocks) {
+    block.before = patch.items.size();
+    for (uint32_t rest = block.changed; rest != 0; rest &= rest - 1)
+      patch.items.push_back(first + std::countr_zero(rest));
+    first += Patch::kBlockItems;
+  }
+  std::vector<uint32_t> given(patch.items.size(), Attributes::kNoItem);
+  for (uint32_t i = 0; i < items.size(); ++i) given[patch.RowOf(items[i])] = i;
+  patch.values = Gathered(given.size(), [&](size_t row) {
+    return given[row] == Attributes::kNoItem ? (*this)[patch.items[row]] : values[given[row]];
+  });
+  Column patched = *this;
+  patched.patch_ = std::make_shared<const Patch>(std::move(patch));
+  return patched;
+}
+
+Column Column::Select(std::span<const uint32_t> items) const {
+  return Gathered(items.size(), [&](size_t i) {
+    return items[i] == Attributes::kNoItem ? std::span<const Value>() : (*this)[items[i]];
+  });
+}
+
 void ColumnBuilder::Add(std::span<const Value> values) {
   values_.insert(values_.end(), values.begin(), values.end());
   CHECK_LE(values_.size(), kMostColumnValues);
@@ -161,7 +205,7 @@ Column ColumnBuilder::Build() && {
 
 Attributes Attributes::Select(std::span<const uint32_t> items) const {
   Attributes selected{.schema = schema};
-  for (const Column& column : columns) selected.columns.push_back(SelectFrom(column, items));
+  for (const Column& column : columns) selected.columns.push_back(column.Select(items));
   return selected;
 }
 
@@ -176,24 +220,9 @@ Attributes Attributes::Under(const Schema& other, size_t size) const {
   for (const pb::Attribute& attribute : other) {
     const std::optional<uint32_t> own = FindColumn(schema, other, under.columns.size());
     under.columns.push_back(own ? ConvertedColumn(columns[*own], schema[static_cast<int>(*own)], attribute)
-                                : SelectFrom({}, std::vector(size, kNoItem)));
+                                : Column().Select(std::vector(size, kNoItem)));
   }
   return under;
-}
-
-Attributes Attributes::With(std::span<const uint32_t> items, const Attributes& changes) const {
-  Attributes changed = *this;
-  if (items.empty() || columns.empty()) return changed;
-  std::vector<uint32_t> change_of(columns[0].size(), kNoItem);
-  for (uint32_t i = 0; i < items.size(); ++i) change_of[items[i]] = i;
-  for (int number = 0; number < changes.schema.size(); ++number) {
-    const std::optional<uint32_t> own = FindAlike(schema, changes.schema[number]);
-    if (!own) continue;
-    changed.columns[*own] = Gathered(change_of.size(), [&](size_t item) {
-      return change_of[item] == kNoItem ? columns[*own][item] : changes.columns[number][change_of[item]];
-    });
-  }
-  return changed;
 }
 
 Schema Attributes::Counted() const {

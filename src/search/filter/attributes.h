@@ -57,21 +57,40 @@ class Column {
   size_t size() const { return starts_.empty() ? values_.size() : starts_.size() - 1; }
   // Empty if the item has no value.
   std::span<const Value> operator[](size_t item) const {
-    return starts_.empty() ? values_.subspan(item, 1)
-                           : values_.subspan(starts_[item], starts_[item + 1] - starts_[item]);
+    if (patch_ != nullptr) [[unlikely]]
+      return Patched(item);
+    return Original(item);
   }
   // What operator[] reads first.
   const void* AddressOf(size_t item) const {
     return starts_.empty() ? static_cast<const void*>(&values_[item]) : &starts_[item];
   }
 
+  // These two do not show what With has changed.
   std::span<const uint32_t> starts() const { return starts_; }
   std::span<const Value> values() const { return values_; }
 
+  // As Attributes::Select.
+  Column Select(std::span<const uint32_t> items) const;
+  // The same column, but that `items[i]` has `values[i]`. Of an item that is named twice the last counts. It
+  // shares this one's memory, and takes more only for the changed values, and two bits for each item.
+  Column With(std::span<const uint32_t> items, const Column& values) const;
+  // Those that With has changed, ascending.
+  std::span<const uint32_t> changed() const;
+
  private:
+  struct Patch;
+
+  std::span<const Value> Original(size_t item) const {
+    return starts_.empty() ? values_.subspan(item, 1)
+                           : values_.subspan(starts_[item], starts_[item + 1] - starts_[item]);
+  }
+  std::span<const Value> Patched(size_t item) const;
+
   std::span<const uint32_t> starts_;
   std::span<const Value> values_;
   std::shared_ptr<const void> storage_;
+  std::shared_ptr<const Patch> patch_;
 };
 
 class ColumnBuilder {
@@ -102,9 +121,6 @@ struct Attributes {
   // These `size` items under another schema. A value stays wherever the other type holds it exactly: an int64
   // as a float, a whole float as an int64, and one value as a list or the reverse. Others become kUnreadable.
   Attributes Under(const Schema& other, size_t size) const;
-  // The same, but that `items[i]` has the values of item i of `changes`, or none where that has none. Only
-  // the columns that both have, by name and type, change. Of an item that is named twice the last counts.
-  Attributes With(std::span<const uint32_t> items, const Attributes& changes) const;
 
   // The schema, with each attribute's counts.
   Schema Counted() const;

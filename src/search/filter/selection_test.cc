@@ -98,11 +98,10 @@ TEST(Attributes, ChangesGoByNameAndType) {
   Attributes changes;
   AddColumn(changes, "creator", pb::Attribute::INT64, {{5}, {}, {6}});
   AddColumn(changes, "language", pb::Attribute::INT64, {{1}, {1}, {1}});
-  const Attributes changed = Videos().With(std::vector<uint32_t>{3, 0, 3}, changes);
-  EXPECT_THAT(changed.columns[1][0], IsEmpty());
-  EXPECT_THAT(changed.columns[1][1], ElementsAre(INT64_MIN));
-  EXPECT_THAT(changed.columns[1][3], ElementsAre(6));
-  EXPECT_THAT(changed.columns[0][0], ElementsAre(StringValue("en")));
+  const Column changed = Videos().columns[1].With(std::vector<uint32_t>{3, 0, 3}, changes.columns[0]);
+  EXPECT_THAT(changed[0], IsEmpty());
+  EXPECT_THAT(changed[1], ElementsAre(INT64_MIN));
+  EXPECT_THAT(changed[3], ElementsAre(6));
 
   const Attributes under = changes.Under(Videos().schema, 3);
   EXPECT_TRUE(IsUnreadable(under.columns[0][2]));

@@ -275,7 +275,7 @@ TEST_P(Selecting, ACapIsRightWhenTheSampleIsWrongAboutWhatFillsIt) {
   Attributes changes;
   AddColumn(changes, "language", pb::Attribute::STRING, std::vector(ids.size(), std::vector<Value>{77}));
   for (const auto& shard : index().search.shards) shard->attributes().Change(ids, changes);
-  changed.attributes = changed.attributes.With(rows, changes);
+  changed.attributes = Changed(changed.attributes, rows, changes);
   Ask(0, {.cap = Cap{kLanguage, 2}});
   Ask(0, {{{.attribute = kLanguage, .any_of = {77}}}});
   Ask(0, {{{.attribute = kLanguage, .any_of = {0}}}});

@@ -32,7 +32,10 @@ void AddedRows::Append(std::span<const Shard* const> parts) {
   }
   for (size_t number = 0; number < columns.size(); ++number) {
     size_t values = columns[number].values();
-    for (const Attributes& own : attributes) values += own.columns[number].values().size();
+    for (const Attributes& own : attributes) {
+      for (size_t item = 0; item < own.columns[number].size(); ++item)
+        values += own.columns[number][item].size();
+    }
     columns[number].Reserve(total, values);
     for (const Attributes& own : attributes) {
       for (size_t item = 0; item < own.columns[number].size(); ++item)

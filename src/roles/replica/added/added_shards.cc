@@ -26,6 +26,7 @@ constexpr size_t kItemsAtOnce = 1 << 15;
 constexpr std::chrono::seconds kPatienceWithStore{2};
 // What the largest segment takes while it is read, parsed and shelved.
 constexpr uint64_t kBytesToFetchOne = 64 << 20;
+constexpr uint64_t kCopiesWhileFetching = 4;
 constexpr uint64_t kBytesWorthReturning = 512 << 10;
 
 uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
@@ -109,28 +110,12 @@ Growth AddedShards::growth() const {
   return growth;
 }
 
-// A shard's file has its columns as they were exported, so each that has changed is held twice.
-void AddedShards::CountChanges() {
-  uint64_t bytes = changes_.bytes() + parked_.bytes();
-  for (const Attached& one : attached_) {
-    const std::shared_ptr<const LoadedShard> shard = one.shard.lock();
-    if (shard == nullptr || changes_.bytes() == 0) continue;
-    const std::shared_ptr<const AttributeIndex> now = shard->attributes().Current();
-    for (size_t number = 0; const Column& column : now->attributes().columns) {
-      if (column.values().data() != shard->items().attributes.columns[number++].values().data())
-        bytes += column.values().size_bytes() + column.starts().size_bytes();
-    }
-  }
-  changed_bytes_ = bytes;
-}
-
 void AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard,
                          const std::shared_ptr<const IdPlaces>& places) {
   const absl::MutexLock lock(advancing_);
   if (!index().attributes().empty()) changes_.ApplyTo({{&shard->attributes()}}, index().position());
   std::erase_if(attached_, [](const Attached& one) { return one.shard.expired(); });
   attached_.push_back({shard, places});
-  CountChanges();
 }
 
 absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
@@ -275,6 +260,23 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListAllChanges(const pb::I
   return log_.ListSegments(stream, 0, {.at_hand = changes_shelf_.Names()});
 }
 
+absl::Status AddedShards::PackShelvedChanges(const pb::ItemLogHead& head, uint64_t spare) const {
+  const std::set<std::string> shelved = changes_shelf_.Files();
+  if (shelved.empty()) return absl::OkStatus();
+  const pb::ItemStream& stream = StreamOf(head, "");
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, log_.ListSegments(stream, 0));
+  for (const SegmentName& name : chain) {
+    const std::span pack(&name, 1);
+    if (!name.is_pack() || kCopiesWhileFetching * name.bytes > spare || shelved.contains(name.ToString()) ||
+        changes_shelf_.PackedBytes(pack) < 2 * name.bytes)
+      continue;
+    RETURN_IF_ERROR(
+        Fetch(stream, pack, [&] { return spare; }, [](const auto&...) { return absl::OkStatus(); }));
+    if (changes_shelf_.Read(name.ToString())) changes_shelf_.DropPacked(pack);
+  }
+  return absl::OkStatus();
+}
+
 void AddedShards::Park(std::span<const int64_t> ids, const Attributes& changes) {
   for (int number = 0; number < index().attributes_size(); ++number) {
     const std::optional<Column> column = ColumnFor(changes, index().attributes(), number);
@@ -335,7 +337,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream, const Allowa
   for (const auto& part : now->parts) shards.push_back(&part->data().attributes());
   later.ApplyTo(shards, 0);
   changes_.Absorb(std::move(later));
-  CountChanges();
+  changed_bytes_ = changes_.bytes() + parked_.bytes();
   last_change_ = unread.back();
   if (std::ranges::any_of(read, &SegmentName::is_pack)) changes_shelf_.DropPacked(read);
   return absl::OkStatus();

@@ -97,6 +97,8 @@ class AddedShards {
   void FindRepeats(const pb::FindRepeatsRequest& addition, std::span<std::optional<Repeat>> repeats);
   // Merges some frozen parts, if that pays and they have at most so many bytes. Returns whether it did.
   absl::StatusOr<bool> Merge(const Takedowns& takedowns, uint64_t most_bytes = UINT64_MAX);
+  // Swaps the changes of attributes on the disk for the store's packs, if that halves them. A load does too.
+  absl::Status PackShelvedChanges(const pb::ItemLogHead& head, uint64_t spare) const;
 
  private:
   struct Attached {
@@ -111,7 +113,6 @@ class AddedShards {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   void Park(std::span<const int64_t> ids, const Attributes& changes)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  void CountChanges() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::Status ReadCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // False if it belongs elsewhere, or is known to be in the catalog. Needs `advancing_`.
   bool MayBeAdded(int64_t id) const;

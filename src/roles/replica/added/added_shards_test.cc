@@ -130,6 +130,23 @@ class AddedShardsTest : public testing::Test, public Environment {
   const std::vector<uint32_t> own = {1, 3};
 };
 
+TEST_F(AddedShardsTest, ReplacedValuesLeaveTheDiskWithoutALoad) {
+  AddedShards added(reader, manifest, own, directory);
+  Write("run", Ids(200, 20), 0);
+  for (Value rating = 1; rating <= 60; ++rating) {
+    Write("", Ids(200, 20), rating);
+    CHECK_OK(Advance(added));
+  }
+  Pack();
+  CHECK_OK(added.PackShelvedChanges(log.ReadHead(etcd).value(), UINT64_MAX));
+  EXPECT_LT(SegmentShelf(directory, {}).Names().size(), 20);
+  segments_read = 0;
+  AddedShards restarted(reader, manifest, own, directory);
+  CHECK_OK(Advance(restarted));
+  EXPECT_EQ(Held(restarted), Due(Ids(200, 20), 60, own));
+  EXPECT_EQ(segments_read, 0);
+}
+
 TEST_F(AddedShardsTest, FindsTheIdsWhoseAttributesAnAdditionDidNotSet) {
   AddedShards added(reader, manifest, {0, 1, 2, 3});
   Write("run", {200}, 1);

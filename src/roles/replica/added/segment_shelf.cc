@@ -153,6 +153,18 @@ void SegmentShelf::Write(const std::string& file, const pb::ItemSegment& segment
       << "a restart will need the store for the item log: " << written.message();
 }
 
+uint64_t SegmentShelf::PackedBytes(std::span<const SegmentName> chain) const {
+  constexpr uint64_t kBlockBytes = 4096;
+  uint64_t bytes = 0;
+  for (const SegmentName& name : Names()) {
+    if (Superseding(chain, name) == nullptr) continue;
+    std::error_code error;
+    const uint64_t size = fs::file_size(directory_ / name.ToString(), error);
+    if (!error) bytes += std::max(size, kBlockBytes);
+  }
+  return bytes;
+}
+
 void SegmentShelf::DropPacked(std::span<const SegmentName> chain) const {
   for (const SegmentName& name : Names()) {
     if (Superseding(chain, name) != nullptr) Remove(directory_ / name.ToString());

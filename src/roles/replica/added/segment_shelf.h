@@ -45,6 +45,8 @@ class SegmentShelf {
   void Write(const std::string& file, const pb::ItemSegment& segment) const;
   // Removes what the packs of `chain` replace.
   void DropPacked(std::span<const SegmentName> chain) const;
+  // What that would free.
+  uint64_t PackedBytes(std::span<const SegmentName> chain) const;
 
  private:
   pb::ShelfLabel label_;

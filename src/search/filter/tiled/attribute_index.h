@@ -27,16 +27,19 @@ class AttributeIndex {
   // Adds steps that hide the items which fail `condition`. They point into this.
   void Compile(const Condition& condition, MaskProgram& program) const;
 
-  // As Attributes::With. It takes as long as indexing the changed columns.
+  // As Column::With, for the columns that both have, by name and type. Changed values get an index of their
+  // own, so the time and the memory go by their number, and not by the size of their columns.
   AttributeIndex With(std::span<const uint32_t> items, const Attributes& changes) const;
 
  private:
-  void Index(size_t attribute);
+  std::vector<uint32_t> PlacesOf(std::span<const uint32_t> items) const;
 
   Attributes attributes_;
   size_t tiles_ = 0;
   std::shared_ptr<const std::vector<uint32_t>> places_;  // by item
+  // By attribute. Each item is in one of the two.
   std::vector<std::shared_ptr<const ColumnIndex>> columns_;
+  std::vector<std::shared_ptr<const ColumnIndex>> changed_;  // null if none is
 };
 
 // A shard's attributes, which may change while it is scanned. Thread-safe.
@@ -50,7 +53,8 @@ class ShardAttributes {
 
   const Schema& schema() const { return schema_; }
   std::shared_ptr<const AttributeIndex> Current() const;
-  // As Attributes::With, but by id. It passes over ids that the shard lacks. Every later Current() shows it.
+  // As AttributeIndex::With, but by id. It passes over ids that the shard lacks. Every later Current() shows
+  // it.
   void Change(std::span<const int64_t> ids, const Attributes& changes) {
     Change({{Changes{{ids.begin(), ids.end()}, changes}}});
   }

@@ -117,8 +117,31 @@ TEST_F(Masks, FollowAChangeWhileEarlierScansKeepTheirs) {
   AddColumn(changes, "few", pb::Attribute::INT64, Draw(0, 1, 50, ids.size()));
   AddColumn(changes, "list", pb::Attribute::STRING, Draw(0, 9, 3000, ids.size()), /*list=*/true);
   shard.Change(ids, changes);
-  ExpectTheDefinition(*shard.Current(), attributes_.With(changed, changes));
+  ExpectTheDefinition(*shard.Current(), Changed(attributes_, changed, changes));
   ExpectTheDefinition(*before, attributes_);
+}
+
+TEST_F(Masks, FollowChangeAfterChangeAndCopyNoColumn) {
+  AttributeIndex index(attributes_, items_, every_item_);
+  Attributes expected = attributes_;
+  for (const size_t count : {1, 40, 6000, 300}) {
+    std::vector<uint32_t> changed(count);
+    for (uint32_t& item : changed) item = Below(kItems);
+    Attributes changes;
+    for (const pb::Attribute& own : attributes_.schema) {
+      const auto type = Below(6) == 0 ? pb::Attribute::STRING : own.type();
+      AddColumn(changes, own.name(), type, Draw(0, own.list() ? 9 : 1, 50, count), own.list());
+    }
+    index = index.With(changed, changes);
+    expected = Changed(expected, changed, changes);
+    ExpectTheDefinition(index, expected);
+    for (size_t number = 0; number < expected.columns.size(); ++number) {
+      const Column& column = index.attributes().columns[number];
+      ASSERT_EQ(column.values().data(), attributes_.columns[number].values().data());
+      for (size_t item = 0; item < kItems; ++item)
+        ASSERT_TRUE(std::ranges::equal(column[item], expected.columns[number][item]));
+    }
+  }
 }
 
 TEST_F(Masks, HideAnItemWhoseValueTheTypeCannotHold) {

@@ -41,14 +41,15 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
 
   const bool ranked = TakesRanges(attribute);
   const bool listed = TakesLists(attribute);
+  ByValue by_value;
   std::vector<uint32_t> own_places;
-  if (listed) places_ = ValuePlaces(distinct, tiles);
+  if (listed) by_value.places = ValuePlaces(distinct, tiles);
   if (ranked) {
-    values_.reserve(distinct);
+    by_value.values.reserve(distinct);
     digits_ = std::bit_width(std::max<size_t>(2, distinct) - 1);
     // An odd number of blocks, or the digits of one would share their sets of the cache.
     stride_ = (((tiles + (2 * kSpare) - 1) / kSpare) | 1U) * kSpare;
-    ranks_.resize(size_t{stride_} * digits_);
+    by_value.ranks.resize(size_t{stride_} * digits_);
   }
   for (auto first = held.begin(), end = first; first != held.end(); first = end) {
     end = std::find_if(first, held.end(), [&](const hwy::uint128_t& next) { return next.hi != first->hi; });
@@ -56,17 +57,28 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
     const auto value = static_cast<Value>(first->hi ^ kSign);
     if (ranked) {
       for (const auto [place, unused] : own) {
-        for (size_t rest = values_.size(); rest != 0; rest &= rest - 1)
-          Mark(ranks_[(size_t{stride_} * std::countr_zero(rest)) + (place / kTileItems)], place);
+        for (size_t rest = by_value.values.size(); rest != 0; rest &= rest - 1)
+          Mark(by_value.ranks[(size_t{stride_} * std::countr_zero(rest)) + (place / kTileItems)], place);
       }
-      values_.push_back(value);
+      by_value.values.push_back(value);
     }
     if (!listed) continue;
     own_places.resize(own.size());
     std::ranges::transform(own, own_places.begin(), [](const hwy::uint128_t& one) { return one.lo; });
-    places_.Add(value, own_places);
+    by_value.places.Add(value, own_places);
   }
-  places_.Finish();
+  by_value.places.Finish();
+  by_value_ = std::make_shared<const ByValue>(std::move(by_value));
+}
+
+ColumnIndex ColumnIndex::Without(std::span<const uint32_t> places) const {
+  ColumnIndex rest = *this;
+  rest.whole_ = false;
+  for (std::vector<Bits>* const masks : {&rest.present_, &rest.absent_, &rest.unreadable_}) {
+    if (masks->empty()) continue;
+    for (const uint32_t place : places) Unmark((*masks)[place / kTileItems], place);
+  }
+  return rest;
 }
 
 void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) const {
@@ -79,14 +91,17 @@ void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) cons
                       .digits = digits_,
                       .stride = stride_,
                       .items = &present_[tile],
-                      .ranks = &ranks_[tile]},
-                     condition, values_);
+                      .ranks = &by_value_->ranks[tile]},
+                     condition, by_value_->values);
   }
   if (!condition.any_of.empty()) {
-    places_.Compile(condition.any_of, Kind::kList, program);
+    by_value_->places.Compile(condition.any_of, Kind::kList, program);
     program.Add({.kind = Kind::kHideUnlisted, .items = &present_[tile]});
   }
-  if (!condition.none_of.empty()) places_.Compile(condition.none_of, Kind::kHide, program);
+  if (!condition.none_of.empty()) {
+    by_value_->places.Compile(condition.none_of, whole_ ? Kind::kHide : Kind::kList, program);
+    if (!whole_) program.Add({.kind = Kind::kHideListed, .items = &present_[tile]});
+  }
 }
 
 }  // namespace genpin

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -22,15 +23,24 @@ class ColumnIndex {
   // Adds steps that hide the items which fail `condition`. They point into this.
   void Compile(const Condition& condition, MaskProgram& program) const;
 
+  // The same, but that it hides no item at these places. It copies only the masks of which items have a
+  // value.
+  ColumnIndex Without(std::span<const uint32_t> places) const;
+
  private:
+  struct ByValue {
+    ValuePlaces places{0, 0};   // for lists
+    std::vector<Value> values;  // for ranges; distinct and ascending
+    std::vector<Bits> ranks;    // [digits, stride]
+  };
+
   std::vector<Bits> present_;
   std::vector<Bits> absent_;      // empty if every item has a value
   std::vector<Bits> unreadable_;  // empty if no value is
-  ValuePlaces places_{0, 0};      // for lists
-  std::vector<Value> values_;     // for ranges; distinct and ascending
+  std::shared_ptr<const ByValue> by_value_;
+  bool whole_ = true;  // or else `by_value_` has items that are not present
   uint8_t digits_ = 0;
   uint32_t stride_ = 0;
-  std::vector<Bits> ranks_;  // [digits, stride]
 };
 
 }  // namespace genpin

@@ -76,7 +76,7 @@ HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidd
   } else if (step.first != 0 || step.end != 0) {
     Compare<1>(step, {step.first | step.end}, &step.ranks[tile].words[word], listed);
   }
-  const bool hides_listed = step.kind == Step::Kind::kHideOutside && step.first == 0;
+  const bool hides_listed = step.kind != Step::Kind::kHideUnlisted && step.first == 0;
   const Words flip = hn::Set(kWords, hides_listed ? 0 : UINT64_MAX);
   ForEachTile([&](size_t i) HWY_ATTR {
     hidden[i] = hn::OrAnd(hidden[i], items(i), hn::Xor(listed[i], flip));

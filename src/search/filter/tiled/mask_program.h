@@ -21,6 +21,7 @@ class MaskProgram {
       kHide,          // `items`
       kList,          // adds `items` to those that are listed
       kHideUnlisted,  // of `items`, and empties the list
+      kHideListed,    // likewise
       kHideOutside,   // those of `items` whose rank is under `first`, or from `end` on
     };
     Kind kind;

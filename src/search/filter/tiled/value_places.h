@@ -33,5 +33,8 @@ class ValuePlaces {
 inline void Mark(Bits& tile, size_t place) {
   tile.words[place % kTileItems / 64] |= uint64_t{1} << (place % 64);
 }
+inline void Unmark(Bits& tile, size_t place) {
+  tile.words[place % kTileItems / 64] &= ~(uint64_t{1} << (place % 64));
+}
 
 }  // namespace genpin
