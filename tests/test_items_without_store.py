@@ -42,8 +42,11 @@ def test_a_replica_that_has_gained_shards_restarts(start_cluster, fill):
         assert marked(cluster) == ids
 
 
-def test_a_replica_with_an_empty_disk_copies_from_its_peer(start_cluster, fill):
+@pytest.mark.parametrize("after_cutover", [False, True])
+def test_a_replica_with_an_empty_disk_copies_from_its_peer(start_cluster, fill, attributed, after_cutover):
     cluster = start_cluster(1, 2)
+    if after_cutover:
+        cluster.publish(attributed[1])
     ids, position = fill(cluster)
     empty, peer = cluster.nodes("replica")
     # No relay has the segments in memory then.

@@ -10,6 +10,8 @@
 #include "io/store/deadline.h"
 #include "roles/node/loading/allocator.h"
 #include "roles/replica/added/shelf_sharing.h"
+#include "rollout/record/cluster_state.h"
+#include "rollout/record/fleet/short_status.h"
 #include "rollout/record/keys.h"
 
 namespace genpin {
@@ -53,7 +55,7 @@ ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsCo
                  "How long it has known of a position of the item log that it has not reached.")),
       items_(
           Gauge(registry, "genpin_added_items", "Items in memory that were added after an index was built.")),
-      mirror_(etcd, {ItemLog::kHeadKey}, std::bind_front(&ItemFollower::Hear, this)),
+      mirror_(etcd, {ItemLog::kHeadKey, keys::kStoreStamp}, std::bind_front(&ItemFollower::Hear, this)),
       follower_(std::bind_front(&ItemFollower::Follow, this)),
       merger_(std::bind_front(&ItemFollower::KeepMerging, this)) {}
 
@@ -81,8 +83,12 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
     ASSIGN_OR_RETURN(const Allowance allowance, AllowanceFor(files, together));
     return Blame(added->Advance(end, takedowns_(), allowance));
   };
+  // A silent store would take minutes to fail.
+  if (LacksShelves(files, shards, head) && !StoreAnswers()) CopyFromPeer(files);
   absl::Status level = read(head);
-  if (absl::IsUnavailable(level) && CopyFromPeer(files)) level = read(head);
+  const bool lacks_store =
+      absl::IsUnavailable(level) || (!level.ok() && !absl::IsResourceExhausted(level) && !StoreAnswers());
+  if (lacks_store && CopyFromPeer(files)) level = read(head);
   // The store may have gone between the newest entry's commit and its reading. Then no replica has that one.
   if (absl::IsUnavailable(level)) level = read(WithoutNewestEntry(head));
   RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
@@ -96,14 +102,30 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
   return added;
 }
 
+bool ItemFollower::LacksShelves(const LocalGeneration& files, const std::vector<uint32_t>& shards,
+                                const pb::ItemLogHead& head) const {
+  const pb::IndexDescription& index = files.manifest->index();
+  const bool has_additions = LastSegmentOf(StreamOf(head, index.training_run())).position > index.position();
+  const bool has_changes = !index.attributes().empty() && LastSegmentOf(StreamOf(head, "")).position > 0;
+  return (has_additions &&
+          SegmentShelf::Find(data_dir_, LabelOfAdditions(index, shards), files.shard).Files().empty()) ||
+         (has_changes && SegmentShelf(data_dir_, {}).Files().empty());
+}
+
+bool ItemFollower::StoreAnswers() const {
+  const StoreDeadline deadline(kStoreTimeout);
+  return log_.catalog().ReadConfig().ok();
+}
+
 bool ItemFollower::CopyFromPeer(const LocalGeneration& files) {
-  const Etcd::Result members = etcd_.Run({.reads = {keys::kMembers}}, kEtcdTimeout).value_or(Etcd::Result());
-  const auto has_shard = [&](const pb::Member::Ready& ready) {
-    return ready.generation() == files.key.id && std::ranges::binary_search(ready.shards(), files.shard);
-  };
-  for (const auto& [key, value] : members.values) {
-    pb::Member peer;
-    if (!peer.ParseFromString(value) || std::ranges::none_of(peer.ready(), has_shard)) continue;
+  // A listing has only the floor of `default`, and keeps an old id for that.
+  const Etcd::Result nodes = etcd_.Run({.reads = {keys::kStatuses}}, kEtcdTimeout).value_or(Etcd::Result());
+  for (const auto& [key, value] : nodes.values) {
+    pb::NodeStatus node;
+    if (!node.ParseFromString(value) || IsGateway(node)) continue;
+    Lengthen(node);
+    if (!IsReady(node, RefOf(files.key), files.shard)) continue;
+    const pb::Member& peer = node.member();
     const absl::Status copied =
         CopyShelves(*reader_, peer.peer_address(), files.manifest->index(), files.shard, data_dir_);
     if (copied.ok()) return true;
@@ -136,17 +158,22 @@ absl::StatusOr<Allowance> ItemFollower::AllowanceFor(const LocalGeneration& file
 
 // Either of etcd and the store will do. The store is asked once, since etcd may have been restored.
 absl::StatusOr<pb::ItemLogHead> ItemFollower::ReadHead() {
-  const absl::StatusOr<Etcd::Result> found = etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout);
+  const absl::StatusOr<Etcd::Result> found =
+      etcd_.Run({.reads = {ItemLog::kHeadKey, keys::kStoreStamp}}, kEtcdTimeout);
+  if (found.ok()) leaders_store_.Hear(found->Find(keys::kStoreStamp));
   ASSIGN_OR_RETURN(pb::ItemLogHead head,
                    ItemLog::ParseHead(found.ok() ? found->Find(ItemLog::kHeadKey) : std::nullopt));
   if (!found.ok()) {
     const absl::StatusOr<pb::ItemLogHead> stored = log_.Confirm(KnownHead());
     RETURN_IF_ERROR(Annotate(stored.status(), "cannot find the end of the item log"));
+    RETURN_IF_ERROR(leaders_store_.Check(log_.catalog()));
     head = *stored;
   } else if (!has_asked_store_) {
     const StoreDeadline deadline(kStoreTimeout);
     const absl::StatusOr<pb::ItemLogHead> stored = log_.Confirm(head);
     if (absl::IsDataLoss(stored.status())) return stored.status();
+    if (stored.ok() && stored->position() > head.position())
+      RETURN_IF_ERROR(leaders_store_.Check(log_.catalog()));
     has_asked_store_ = true;
     head = stored.value_or(head);
   }
@@ -214,6 +241,10 @@ void ItemFollower::Raise(pb::ItemLogHead head) {
 
 void ItemFollower::Hear(const EtcdMirror::News& news) {
   for (const Etcd::Entry& change : news.changes) {
+    if (change.key == keys::kStoreStamp) {
+      leaders_store_.Hear(change.value);
+      continue;
+    }
     absl::StatusOr<pb::ItemLogHead> head = ItemLog::ParseHead(change.value);
     LOG_IF_EVERY_N_SEC(WARNING, !head.ok(), kSecondsBetweenWarnings) << head.status().message();
     if (!head.ok()) continue;
@@ -236,7 +267,8 @@ void ItemFollower::Follow(const std::stop_token& stop) {
       absl::Status status = FindHead();
       status.Update(Blame(Advance()));
       // An outage of the store shows by itself.
-      on_read_(ChangesRead(), absl::IsDataLoss(status) ? status : absl::OkStatus());
+      on_read_(ChangesRead(),
+               absl::IsDataLoss(status) || absl::IsFailedPrecondition(status) ? status : absl::OkStatus());
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
           << "cannot follow the item log: " << status.message();
       follower_wakeup_.Wait(stop, status.ok() ? kIdleInterval : kRetryInterval);
@@ -253,11 +285,13 @@ absl::Status ItemFollower::FindHead() {
   if (!doubted) {
     if (All().empty() || mirror_.as_of() > BootClock::now() - kPatienceWithEtcd) return absl::OkStatus();
     ASSIGN_OR_RETURN(pb::ItemLogHead head, log_.Confirm(known));
+    if (head.position() > known.position()) RETURN_IF_ERROR(leaders_store_.Check(log_.catalog()));
     Raise(std::move(head));
     return absl::OkStatus();
   }
   // A store that is not there must not pass for one with an empty log.
   RETURN_IF_ERROR(log_.catalog().ReadConfig().status());
+  RETURN_IF_ERROR(leaders_store_.Check(log_.catalog()));
   ASSIGN_OR_RETURN(pb::ItemLogHead newest, log_.ReadNewest());
   const absl::MutexLock again(mutex_);
   if (head_.digest() != known.digest()) return absl::OkStatus();
@@ -290,6 +324,10 @@ void ItemFollower::KeepMerging(const std::stop_token& stop) {
       std::set<Path> in_use;
       for (const auto& added : All()) in_use.insert(added->shelf().directory());
       SegmentShelf::Clean(data_dir_, in_use);
+      if (const auto all = All(); !all.empty()) {
+        const StoreDeadline deadline(stop);
+        all.front()->PackShelvedChanges(KnownHead(), spare_()).IgnoreError();  // it only saves disk
+      }
       cleaned = BootClock::now();
     }
     bool merged = false;

@@ -13,6 +13,7 @@
 #include "prometheus/registry.h"
 #include "roles/node/wakeup.h"
 #include "roles/replica/added/added_shards.h"
+#include "roles/replica/added/leaders_store.h"
 
 namespace genpin {
 
@@ -55,6 +56,10 @@ class ItemFollower {
   void Hear(const EtcdMirror::News& news);
   absl::StatusOr<pb::ItemLogHead> ReadHead();
   pb::ItemLogHead KnownHead() const;
+  // Whether the disk has nothing of a stream that these shards must read.
+  bool LacksShelves(const LocalGeneration& files, const std::vector<uint32_t>& shards,
+                    const pb::ItemLogHead& head) const;
+  bool StoreAnswers() const;
   // Returns whether some peer has given its shelves for that shard.
   bool CopyFromPeer(const LocalGeneration& files);
   // A store that is not mounted has lost nothing.
@@ -75,6 +80,7 @@ class ItemFollower {
   prometheus::Gauge& position_;
   prometheus::Gauge& lag_;
   prometheus::Gauge& items_;
+  LeadersStore leaders_store_{data_dir_};
   Wakeup follower_wakeup_;
   Wakeup merger_wakeup_;
   std::atomic<bool> has_asked_store_ = false;
