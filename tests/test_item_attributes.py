@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 from outcomes import wait_for_missing
 
 from harness import faults, program
+from harness.cable import Cable
 from harness.checker import check_answers
 from harness.uploads import add_items, items_of, judge_as_whole, without
 
@@ -169,6 +170,41 @@ def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_clu
         assert plain["complete"] == plain["sent"] and filtered.summary()["complete"] == 0
     program.wait_until(lambda: cluster.query(MARKED)[0] == 200, "the replica to catch up")
     assert len(marked(cluster)) == 5
+
+
+def test_filters_are_answered_in_part_if_the_reader_of_a_change_dies(start_cluster, attributed, tmp_path):
+    cluster = start_cluster(2, 2, "--gateways", 1)
+    cluster.publish(attributed[0])
+    cluster.refresh()
+    behind, level = cluster.nodes("replica", 0)
+    ids = np.load(attributed[0].ids)[:40]
+    (link := tmp_path / "link").symlink_to(cluster.directory / "store")
+    with Cable() as cable:
+        etcd = ",".join(cable.lead_to(member.grpc) for member in cluster.nodes("etcd"))
+        cluster.relaunch(behind, {"--etcd": etcd, "--store": link}).wait_until_ready()
+        cable.cut()
+        link.unlink()
+        set_creators(cluster, ids, [-7] * len(ids))
+        cluster.kill(*cluster.nodes("controller"), level)  # No controller places the shard again.
+        wait_for_missing(cluster, [])
+        code, answer = cluster.query(MARKED)
+        assert code == 200 and answer["missingShards"] == [0], answer
+        assert set() < set(map(int, answer["itemIds"])) < set(ids)
+        assert cluster.query(MARKED | {"require_complete": True})[0] == 503
+
+        request = attributed[0].first_requests(1)[0]
+        lines = [request | MARKED, request | {"explain_item_id": int(ids[0])}]
+        (tmp_path / "others.jsonl").write_text("\n".join(map(json.dumps, lines[:1] * 9 + lines[1:])))
+        (tmp_path / "liked.jsonl").write_text(json.dumps({"like_item_ids": ids[:8].tolist()}))
+        patient = "--timeout-ms", 1000
+        others = cluster.start_load(
+            attributed[0], 300, 3600, *patient, "--requests", tmp_path / "others.jsonl"
+        )
+        cluster.wait_for_traffic(others)
+        for flags in (), ("--requests", tmp_path / "liked.jsonl"):
+            summary = cluster.start_load(attributed[0], 50, 3, *patient, *flags).summary()
+            assert summary["complete"] == summary["sent"], summary
+        others.stop()
 
 
 def test_a_value_that_a_rollback_cannot_read_passes_no_condition_or_cap(start_cluster, attributed, tmp_path):

@@ -128,7 +128,7 @@ def test_explain_gives_each_reason(shared, attributed, explain):
         assert (it["reason"], int(it["rank"]), it["rank_is"]) == (reason, rank, "COUNTED")
         assert it["score"] == pytest.approx(scores[order[rank - 1]], rel=1e-4)
     deep = explain(shared, request, ranking[14_000])
-    assert (deep["rank_is"], int(deep["rank"])) == ("ABOUT", pytest.approx(14_000, rel=0.3))
+    assert (deep["rank_is"], int(deep["rank"])) == ("COUNTED", pytest.approx(14_001, abs=1))
 
     assert explain(shared, request, UNKNOWN)["reason"] == "UNKNOWN"
     best = ranking[0]

@@ -1,4 +1,4 @@
-# B1820: a change of attributes that one shard could not read stopped all filtered requests, fixed in part (open)
+# B1820: a change of attributes that one shard could not read stopped all filtered requests
 
 **Found by** a record of clients under faults, made by a model that had not written the code. It was never released.
 
@@ -11,7 +11,7 @@ Reports are spread over 10 ms for each replica of the fleet, up to 10 s, so that
 
 | Option, not built | Why not |
 |---|---|
-| Answer without the shard that is behind | A command that exits 0 would still cost every filtered answer a part of the catalog. |
+| Only answering without the shard that is behind | A command that exits 0 would still cost every filtered answer a part of the catalog. |
 | The leader waits, as it does for the gateways | The change shares the takedowns' log, and would hold those up. |
 | Gateways report the position of their rounds | One without traffic knows none. |
 
@@ -20,6 +20,6 @@ Reports are spread over 10 ms for each replica of the fleet, up to 10 s, so that
 
 **Cost.** `items set` takes at least 0.25 s longer, and fails while a shard has no copy.
 
-**What is left.** If the only copies that have read a change then die, filtered requests are still refused.
-
-**Still open.** `test_filters_are_answered_in_part_if_the_reader_of_a_change_dies` shows what remains, and is expected to fail.
+**If the copies that have read a change then die,** filtered requests were still refused. A shard whose live copies have all said that they are behind now counts as missing, as it would if they were dead.
+Requests without a selection that shared the frame start again, and stay complete. If no shard is left, the refusal still names the change.
+`test_filters_are_answered_in_part_if_the_reader_of_a_change_dies` failed before that. `AShardWhoseLiveCopiesAreAllBehindAChangeIsMissing` shows the same for one round.

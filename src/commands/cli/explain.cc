@@ -10,7 +10,6 @@
 #include "commands/input/text_file.h"
 #include "genpin/internal/load.pb.h"
 #include "io/json/read.h"
-#include "tower/tower.h"
 
 namespace genpin {
 namespace {
@@ -38,34 +37,6 @@ absl::StatusOr<pb::LoggedExchange> ReadLogged(const Path& path) {
                       NameOfText(path), read.message()));
 }
 
-// The gateway only estimates a rank beyond its answer. This pages down to it, as far as exclusions reach.
-void FindExactRank(Client& client, v1::CandidatesRequest request, v1::CandidatesResponse& first) {
-  Explanation& it = *first.mutable_explanation();
-  if (it.rank_is() != Explanation::ABOUT || it.rank() > uint64_t{2} * (kMaxRequestIds + kMaxRequestCount))
-    return;
-  const int64_t item = request.explain_item_id();
-  request.clear_explain_item_id();
-  request.clear_cap();
-  request.clear_min_per_vector();
-  request.set_count(kMaxRequestCount);
-  for (uint64_t ahead = 0; request.exclude_item_ids_size() <= kMaxRequestIds;) {
-    const absl::StatusOr<v1::CandidatesResponse> page = client.Get(request);
-    if (!page.ok() || page->generation() != first.generation() ||
-        !std::ranges::equal(page->missing_shards(), first.missing_shards()))
-      return;
-    int place = 0;
-    while (place < page->item_ids_size() && page->item_ids(place) != item &&
-           page->scores(place) >= it.score())
-      ++place;
-    ahead += place;
-    if (std::cmp_less(place, kMaxRequestCount)) {
-      it.set_rank(ahead + 1);
-      return it.set_rank_is(Explanation::COUNTED);
-    }
-    request.mutable_exclude_item_ids()->MergeFrom(page->item_ids());
-  }
-}
-
 void Print(int64_t item, const v1::CandidatesResponse& response, const pb::LoggedExchange& logged) {
   const Explanation& it = response.explanation();
   std::cout << absl::StrFormat("item %d in generation %d, of training run \"%s\": %s\n%s\n", item,
@@ -78,7 +49,7 @@ void Print(int64_t item, const v1::CandidatesResponse& response, const pb::Logge
     std::cout << '\n';
   }
   if (it.rank() > 0) {
-    const char* const word = it.rank_is() == Explanation::ABOUT ? "about " : "beyond ";
+    const char* const word = it.rank_is() == Explanation::ABOUT ? "about " : "at least ";
     std::cout << "rank " << (it.rank_is() == Explanation::COUNTED ? "" : word) << it.rank()
               << " among the eligible items\n";
   }
@@ -102,9 +73,8 @@ absl::Status Explain(const ExplainFlags& flags) {
   request.clear_return_item_vectors();
   ASSIGN_OR_RETURN(const ClientTarget target, flags.target());
   ASSIGN_OR_RETURN(const auto client, Client::Connect({target.grpc, target.security.tls_dir}));
-  absl::StatusOr<v1::CandidatesResponse> response = client->Get(request);
+  const absl::StatusOr<v1::CandidatesResponse> response = client->Get(request);
   RETURN_IF_ERROR(Annotate(response.status(), absl::StatusCodeToString(response.status().code())));
-  FindExactRank(*client, std::move(request), *response);
   if (flags.json) {
     std::cout << ToJson(*response) << '\n';
   } else {

@@ -64,13 +64,18 @@ enum class SectionId : uint32_t {
   // In a scan, an empty entry asks for the vectors of a query's hits. The answer has them
   // (search/codes/hit_rows.h).
   kHitRows = 343 | kRequired | kByQuery,
+  // In a scan, it has a query count the items ahead of one, and keep none. The answer has that number
+  // (search/codes/rank_messages.h), unless its replica is from before 0.7.
+  kCountAhead = 344 | kByQuery,
+  kAhead = 345 | kByQuery,
 };
 
 // Those that this build takes into Frame::sections.
 inline constexpr std::array kFeatureSections = {
     SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,  SectionId::kPosition,
     SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds, SectionId::kSiblings,
-    SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows};
+    SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows,    SectionId::kCountAhead,
+    SectionId::kAhead};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

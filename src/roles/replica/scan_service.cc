@@ -145,6 +145,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     if (is_scan) metrics_.unanswered.Increment();
     return Send(*channel, std::move(reply));
   }
+  scan.job->SetTakedowns(takedowns.ids, takedowns.version == request.terms.takedown_version);
   reply.sections = WithFoundItems(std::move(reply.sections), request.sections, scan.targets);
   scan.done = [this, channel, reply = std::move(reply),
                from = PositionIn(request.sections, SectionId::kChangedFrom)](QueuedScan& done) mutable {
@@ -208,7 +209,7 @@ void ScanService::Answer(Channel& channel, Frame reply, QueuedScan& scan) {
     reply.header.kind = FrameKind::kAnswer;
     reply.payload = *hits;
     reply.storage = hits;
-    reply.sections = scan.job->WithRows(std::move(reply.sections));
+    reply.sections = scan.job->WithReplySections(std::move(reply.sections));
     // Only the hits' vectors can outgrow a frame.
     if (reply.sections.Find(SectionId::kHitRows).value_or("").size() > kMaxBodyBytes / 2) {
       reply = {.header = reply.header, .shards = std::move(reply.shards)};

@@ -30,7 +30,7 @@ std::string LocalSearch::Scan(std::string_view request, ScanStats& stats, const 
   for (const std::unique_ptr<LoadedShard>& shard : shards)
     stats += kScanner->Scan(*shard, 0, shard->runs(), std::array{ScanReader{job.get()}});
   std::string reply = job->Reply();
-  if (replied != nullptr) *replied = job->WithRows({});
+  if (replied != nullptr) *replied = job->WithReplySections({});
   return reply;
 }
 

@@ -27,6 +27,7 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
     : catalog_(catalog),
       directions_(directions),
       count_(query.count),
+      as_fitted_(query.from_tower && query.count <= kLeastAnswer),
       min_per_vector_(directions_.all().size() > 1 ? query.min_per_vector : 0),
       excluded_(query.excluded),
       // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
@@ -57,9 +58,10 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, bool after_exclusions) {
   return directions_.CutAt(sample, goal, 1, check, catalog_.in_sample.get());
 }
 
-// The share of the tiles was fitted to the best items of the whole catalog. Items further down may lie
-// anywhere.
+// The share of the tiles was fitted to the tower's vectors, and to their kLeastAnswer best items of the whole
+// catalog. Any other items may lie anywhere.
 std::optional<Sample::Cut> QuerySearch::FittedCut(Sample::Goal goal) {
+  if (!as_fitted_) return std::nullopt;
   const Searcher& searcher = catalog_.searcher;
   const Sample::Cut cut =
       directions_.CutAt(searcher.sample(), goal, searcher.scanned_share(), std::nullopt, nullptr);
@@ -70,19 +72,6 @@ std::optional<Sample::Cut> QuerySearch::FittedCut(Sample::Goal goal) {
     if (Excludes(find.id) || catalog_.TakenDown(find.id)) ineligible += find.weight;
   }
   return ineligible <= kMostIneligibleOfFitted * all ? std::optional(cut) : std::nullopt;
-}
-
-ItemsAhead QuerySearch::EstimateAhead(float score) {
-  constexpr double kMostCounted = 100'000;
-  const Sample& sample = catalog_.searcher.sample();
-  const double most = std::min(kMostCounted, (sample.mean_weight() * static_cast<double>(sample.size())) - 1);
-  for (double items = kLeastAnswer;;) {
-    items = std::min(most, items * kGrowth);
-    const Sample::Cut cut = CutAt({{items, 0}}, true);
-    ItemsAhead ahead{.whole = cut.threshold < score};
-    for (const Sample::Find& find : cut.best) ahead.count += find.score > score ? find.weight : 0;
-    if (ahead.whole || items == most) return ahead;
-  }
 }
 
 bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {

@@ -26,12 +26,7 @@ struct Query {
   const Selection* selection = nullptr;  // checked against the searcher's schema
   uint32_t min_per_vector = 0;           // not with a cap, nor over `count` in all
   bool item_vectors = false;             // whether the answer is to have them
-};
-
-// About how many eligible items score higher than some score.
-struct ItemsAhead {
-  double count = 0;
-  bool whole = true;  // or else there are more, which were not counted
+  bool from_tower = true;                // --mean-recall is fitted to such vectors alone
 };
 
 // What the queries of a batch search. It must outlive them.
@@ -71,9 +66,6 @@ class QuerySearch {
   // best first, unless it returns a setback. The next Plan then allows for that.
   std::optional<Setback> Settle(std::span<std::string_view> replies, uint32_t shards, std::vector<Hit>& hits);
 
-  // From the sample. Not between Plan and Settle.
-  ItemsAhead EstimateAhead(float score);
-
  private:
   uint32_t wanted() const { return std::max<uint32_t>(count_, kLeastAnswer); }
   bool Excludes(int64_t id) const { return excluded_.contains(id) || (selection_ && selection_->Seen(id)); }
@@ -94,6 +86,7 @@ class QuerySearch {
   const SearchedCatalog& catalog_;
   Directions directions_;
   uint32_t count_;
+  bool as_fitted_;
   uint32_t min_per_vector_;  // 0 with one vector
   ChainedIds excluded_;
   std::optional<SelectionPlan> selection_;

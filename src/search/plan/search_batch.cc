@@ -54,11 +54,6 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
 
 void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
 
-ItemsAhead SearchBatch::EstimateAhead(size_t query, float score) {
-  const double length = searches_[query].directions().length();
-  return length == 0 ? ItemsAhead() : searches_[query].EstimateAhead(static_cast<float>(score / length));
-}
-
 std::string SearchBatch::Plan(size_t unreachable_shards) {
   const uint32_t shards = catalog_.searcher.shards();
   const auto expected = static_cast<uint32_t>(shards - std::min<size_t>(unreachable_shards, shards - 1));

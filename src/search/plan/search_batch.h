@@ -82,9 +82,6 @@ class SearchBatch {
   Setbacks Merge(std::span<const ScanReply> replies,
                  absl::FunctionRef<void(size_t query, const Answer&)> on_answer);
 
-  // Not between Plan and Merge.
-  ItemsAhead EstimateAhead(size_t query, float score);
-
   size_t open() const { return open_.size(); }  // queries neither answered nor dropped
   bool finished() const { return open_.empty(); }
 

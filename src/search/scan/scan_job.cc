@@ -76,13 +76,22 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
     std::copy_n(job->vector(part.query), dim, &job->vectors_[i * dim]);
     job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
   }
+  const absl::MutexLock lock(job->mutex_);
   for (const QueryEntry& entry : sections.Entries(SectionId::kHitRows)) {
     if (entry.query >= job->asked_) return nullptr;
-    const absl::MutexLock lock(job->mutex_);
     job->rows_.Want(entry.query);
     job->most_bytes_ += MostHits(job->headers_[entry.query].limit) * KeptRows::BytesForAHit(dim);
   }
+  std::optional<RankCounters> counters = RankCounters::Parse(sections, job->siblings_, job->asked_);
+  if (!counters) return nullptr;
+  job->most_bytes_ += counters->bytes();
+  job->counters_ = *std::move(counters);
   return job;
+}
+
+void ScanJob::SetTakedowns(const std::shared_ptr<const IdSet>& ids, bool as_named) {
+  const absl::MutexLock lock(mutex_);
+  if (counters_.any()) counters_.SetTakedowns(ids, as_named);
 }
 
 void ScanJob::Prepare(const Codebook& codebook) {
@@ -118,6 +127,11 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, st
       const HitVerdict verdict = Judge(*selections_[query], attributes, item, hit);
       if (verdict == HitVerdict::kSeen) PassOver(query, 1);
       if (verdict != HitVerdict::kKept) continue;
+    }
+    if (counters_.Has(query)) {
+      if (!counters_.Count(query, hit.id, ToCommonUnit(hit.score, siblings_.ScaleOf(query))))
+        thresholds_[query].store(std::numeric_limits<float>::max(), std::memory_order_relaxed);
+      continue;
     }
     std::vector<Hit>& all = hits_[query];
     // Of equal scores the lowest ids are kept, so this would only be sorted away again.
@@ -164,12 +178,13 @@ std::string ScanJob::Reply() {
   return reply;
 }
 
-Sections ScanJob::WithRows(Sections sections) {
+Sections ScanJob::WithReplySections(Sections sections) {
   const absl::MutexLock lock(mutex_);
-  if (!rows_.any()) return sections;
+  if (!rows_.any() && !counters_.any()) return sections;
   SectionsBuilder more;
   more.Join(sections, 0);
-  rows_.Reply(hits_, dim_, more);
+  if (rows_.any()) rows_.Reply(hits_, dim_, more);
+  counters_.Reply(more);
   return std::move(more).Build();
 }
 

@@ -18,6 +18,7 @@
 #include "search/filter/scan_selection.h"
 #include "search/scan/codebook.h"
 #include "search/scan/kept_rows.h"
+#include "search/scan/rank_counters.h"
 #include "search/scan/sibling_queries.h"
 
 namespace genpin {
@@ -37,6 +38,8 @@ class ScanJob {
   size_t most_bytes() const { return most_bytes_; }
   // Adds to that, before the job is shared.
   void CountForEach(size_t bytes) { most_bytes_ += size() * bytes; }
+  // As RankCounters::SetTakedowns, before the job is shared.
+  void SetTakedowns(const std::shared_ptr<const IdSet>& ids, bool as_named);
 
   // Rotates and rounds the queries for all shards of a generation. Only the first call for a codebook does
   // anything. A generation has at most two: a lossy one, and one that is not.
@@ -81,8 +84,8 @@ class ScanJob {
 
   // For the runs that have been scanned.
   std::string Reply();
-  // After that, `sections` and the hits' vectors, if any query asks for them. The shards must still be there.
-  Sections WithRows(Sections sections);
+  // After that, `sections` and the vectors and counts that queries ask for. The shards must still be there.
+  Sections WithReplySections(Sections sections);
 
  private:
   using Selections = std::vector<std::unique_ptr<ScanSelection>>;
@@ -120,6 +123,7 @@ class ScanJob {
   absl::Mutex mutex_;
   std::vector<std::vector<Hit>> hits_ ABSL_GUARDED_BY(mutex_);
   KeptRows rows_ ABSL_GUARDED_BY(mutex_);
+  RankCounters counters_ ABSL_GUARDED_BY(mutex_);
   std::vector<int64_t> last_kept_ ABSL_GUARDED_BY(mutex_);  // the id of the hit that set the threshold
 };
 

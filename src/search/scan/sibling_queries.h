@@ -22,6 +22,7 @@ class SiblingQueries {
   bool Has(size_t query) const { return !members_.empty() && members_[query].size > 1; }
   // The query itself included.
   size_t CountOf(size_t query) const { return Has(query) ? members_[query].size : 1; }
+  float ScaleOf(size_t query) const { return Has(query) ? members_[query].scale : 1; }
 
   // Gives each sibling the first one's selection, in its own unit.
   void Spread(std::span<std::unique_ptr<ScanSelection>> selections) const;

@@ -26,9 +26,9 @@ class Explainer {
     if (item != nullptr) Describe(*item);
     const auto place = std::ranges::find(answer_.item_ids, request_.explain_item_id());
     if (place != answer_.item_ids.end()) {
-      it_.set_rank(place - answer_.item_ids.begin() + 1);
-      it_.set_rank_is(Explanation::COUNTED);
-      it_.set_score(answer_.scores[it_.rank() - 1]);
+      const size_t ahead = place - answer_.item_ids.begin();
+      it_.set_score(answer_.scores[ahead]);
+      SetRank(ahead);
       Say(Explanation::RETURNED, "It is in the answer.");
       return std::move(it_);
     }
@@ -97,7 +97,8 @@ class Explainer {
   // Of an item that is eligible, and not in the answer.
   void Rank(const FoundItem& item) {
     constexpr float kTie = 1e-5F;
-    const float tie = it_.score() - (kTie * std::abs(it_.score()));
+    const float margin = kTie * std::abs(it_.score());
+    const float tie = it_.score() - margin;
     const size_t ahead = std::ranges::count_if(answer_.scores, [&](float score) { return score >= tie; });
     const std::span behind = answer_.hits.subspan(ahead);
     const size_t capped = FellowsAmong(answer_.hits.first(ahead), item);
@@ -113,9 +114,7 @@ class Explainer {
           "just "
           "been added or changed.");
     }
-    it_.set_rank(ahead + 1);
-    it_.set_rank_is(Explanation::COUNTED);
-    if (it_.reason() != Explanation::MISSED || request_.has_cap()) EstimateRank();
+    SetRank(std::ranges::count_if(answer_.scores, [&](float score) { return score > it_.score() + margin; }));
   }
 
   // Those that have the item's value of the capped attribute.
@@ -127,14 +126,11 @@ class Explainer {
     });
   }
 
-  void EstimateRank() {
-    Selection uncapped = query_.selection == nullptr ? Selection() : *query_.selection;
-    uncapped.cap.reset();
-    const Query plain{.vector = query_.vector, .excluded = query_.excluded, .selection = &uncapped};
-    const auto [ahead, whole] =
-        SearchBatch(searched_.searcher, {&plain, 1}, searched_.taken_down).EstimateAhead(0, it_.score());
-    it_.set_rank(std::max<uint64_t>(it_.rank(), std::llround(ahead)));
-    it_.set_rank_is(whole ? Explanation::ABOUT : Explanation::BEYOND);
+  void SetRank(uint64_t ahead_in_answer) {
+    const ItemsAhead& ahead = searched_.ahead;
+    it_.set_rank(std::max(ahead.count, ahead_in_answer) + 1);
+    it_.set_rank_is(ahead.other_takedowns ? Explanation::ABOUT : Explanation::COUNTED);
+    if (!ahead.whole) it_.set_rank_is(Explanation::BEYOND);
   }
 
   const std::string& NameOf(uint32_t attribute) const {

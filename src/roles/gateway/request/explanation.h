@@ -3,7 +3,7 @@
 
 #include "genpin/v1/candidates.pb.h"
 #include "search/lookup/found_item.h"
-#include "search/plan/search_batch.h"
+#include "search/plan/rank_count.h"
 
 namespace genpin {
 
@@ -12,10 +12,11 @@ struct Searched {
   std::shared_ptr<const IdSet> taken_down;  // may be null
   const Query& query;
   const Answer& answer;
+  ItemsAhead ahead;  // of the item that is to be explained, as far as they have been counted
 };
 
 // Of the request's `explain_item_id`. `item` is null unless a shard had it, and `unasked` are those that
-// could not tell. For an item far down the ranking, this searches the sample for a millisecond or so.
+// could not tell.
 v1::Explanation Explain(const v1::CandidatesRequest& request, const Searched& searched, const FoundItem* item,
                         std::span<const uint32_t> unasked);
 

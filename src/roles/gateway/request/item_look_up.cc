@@ -121,7 +121,9 @@ void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
       } else {
         const auto found = std::make_shared<const FoundItems>(Read(pin, result));
         if (!result.answers.empty()) path.seen->Note(found->position, BootClock::now());
-        for (Ticket& ticket : asking) ticket.found = found;
+        for (Ticket& ticket : asking) {
+          if (!result.behind || ticket.request->has_explain_item_id()) ticket.found = found;
+        }
       }
       resume(std::move(asking), result.floor);
     });

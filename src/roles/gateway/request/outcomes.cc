@@ -53,7 +53,7 @@ Outcomes::~Outcomes() {
 }
 
 void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer,
-                       uint64_t position) {
+                       uint64_t position, const ItemsAhead& ahead) {
   v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
   response.set_tag(ticket.request->tag());
   response.set_generation(pin.generation->key.id);
@@ -75,7 +75,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   response.mutable_item_vectors()->Add(answer.item_vectors.begin(), answer.item_vectors.end());
   if (const v1::CandidatesRequest& request = *ticket.request; request.has_explain_item_id()) {
     *response.mutable_explanation() =
-        Explain(request, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer},
+        Explain(request, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer, ahead},
                 ticket.found->Find(request.explain_item_id()), ticket.found->missing_shards);
   }
   if (!ticket.request->query_vectors().empty()) NumberAsRequested(*ticket.request, response);

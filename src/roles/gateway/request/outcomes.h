@@ -9,7 +9,7 @@
 #include "roles/gateway/metrics/metrics.h"
 #include "roles/gateway/overload/intake.h"
 #include "roles/node/node.h"
-#include "search/plan/search_batch.h"
+#include "search/plan/rank_count.h"
 
 namespace genpin {
 
@@ -22,7 +22,8 @@ class Outcomes {
   Outcomes& operator=(const Outcomes&) = delete;
   ~Outcomes();
 
-  void Respond(Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer, uint64_t position);
+  void Respond(Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer, uint64_t position,
+               const ItemsAhead& ahead = {});
   void Refuse(Ticket& ticket, const absl::Status& why);
 
  private:

@@ -15,6 +15,7 @@
 #include "roles/gateway/request/item_look_up.h"
 #include "roles/gateway/request/model_choice.h"
 #include "roles/gateway/request/outcomes.h"
+#include "roles/gateway/request/ranked_response.h"
 #include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
 
@@ -331,6 +332,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
     if (result.end == RoundResult::End::kBehind) return GoOnWithoutSelections();
+    behind_ |= result.behind;
     position_ = std::min(position_, PositionOf(result));
     if (rounds_ == 1 && !result.answers.empty()) path_.seen->Note(position_, now);
     SearchBatch::Setbacks setbacks;
@@ -370,6 +372,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     Ticket& ticket = tickets_[request];
     if (const absl::Status late = WhyTooLate(ticket.deadline, now); !late.ok())
       return outcomes.Refuse(ticket, late);
+    if (behind_ && !HasSelection(*ticket.request)) return early_.push_back(std::move(ticket));
     if (answer.missing_shards.size() == generation_.searcher->shards()) {
       return outcomes.Refuse(
           ticket, absl::UnavailableError(
@@ -388,20 +391,24 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[request], answer, position_);
     if (ticket.request->return_item_vectors() && !queries_[request].item_vectors && !answer.item_ids.empty())
       return RespondWithVectors(request, answer);
-    outcomes.Respond(ticket, pin_, queries_[request], answer, position_);
+    Respond(ticket, queries_[request], answer, position_, outcomes);
+  }
+
+  void Respond(Ticket& ticket, const Query& query, const Answer& answer, uint64_t position,
+               Outcomes& outcomes) {
+    if (!NeedsRank(ticket, pin_, query, answer))
+      return outcomes.Respond(ticket, pin_, query, answer, position);
+    RespondWithRank(path_, std::move(ticket), pin_, {shared_from_this(), &query}, answer, position);
   }
 
   // Takes the ticket. The flight goes on meanwhile, so this later reads only what stays as it is.
   void RespondWithVectors(size_t request, const Answer& answer) {
-    const auto copy = [](auto values) { return std::vector(values.begin(), values.end()); };
     Tickets asking;
     asking.push_back(std::move(tickets_[request]));
-    asking[0].wanted_vectors = copy(answer.item_ids);
+    asking[0].wanted_vectors.assign(answer.item_ids.begin(), answer.item_ids.end());
     asking[0].found = nullptr;
     const auto respond = [self = shared_from_this(), request, position = position_,
-                          scores = copy(answer.scores), missing = copy(answer.missing_shards),
-                          vector_index = copy(answer.vector_index),
-                          hits = copy(answer.hits)](Tickets told, uint64_t floor) {
+                          kept = KeptAnswer(answer)](Tickets told, uint64_t floor) {
       if (told.empty()) return;  // It was refused.
       Ticket& ticket = told[0];
       const std::vector<int64_t> ids = std::exchange(ticket.wanted_vectors, {});
@@ -410,9 +417,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
       if (!vectors || ticket.found->position < ticket.request->min_position() ||
           BootClock::now() >= ticket.deadline)
         return Start(self->path_, std::move(told), floor);
-      Outcomes(self->path_.intake, self->path_.metrics)
-          .Respond(ticket, self->pin_, self->queries_[request],
-                   {ids, scores, missing, vector_index, *vectors, hits}, position);
+      Answer whole = kept.view();
+      whole.item_vectors = *vectors;
+      Outcomes outcomes(self->path_.intake, self->path_.metrics);
+      self->Respond(ticket, self->queries_[request], whole, position, outcomes);
     };
     LookUpItems(path_, pin_, asking, nullptr, respond);
   }
@@ -443,7 +451,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::vector<Query> queries_;
   std::optional<SearchBatch> search_;
   uint64_t position_ = UINT64_MAX;  // of the item log; the lowest of any round
-  std::vector<Ticket> early_;       // for their `min_position`; they start again
+  bool behind_ = false;        // a shard is missing for that, and requests without a selection can have it
+  std::vector<Ticket> early_;  // for that, or for their `min_position`; they start again
   int rounds_ = 0;
   Duration queueing_{};  // before the first
   Duration gathering_{};

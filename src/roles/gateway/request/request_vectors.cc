@@ -94,7 +94,8 @@ absl::StatusOr<Query> RequestVectors::QueryOf(const v1::CandidatesRequest& reque
                .count = CountOf(request),
                .excluded = request.exclude_item_ids(),
                .min_per_vector = request.min_per_vector(),
-               .item_vectors = request.return_item_vectors() && are_few};
+               .item_vectors = request.return_item_vectors() && are_few,
+               .from_tower = UsesTower(request)};
 }
 
 absl::StatusOr<Query> RequestVectors::FromLikedItems(const v1::CandidatesRequest& request,

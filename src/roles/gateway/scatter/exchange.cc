@@ -189,7 +189,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       ask.hedges->Failed();
     }
     if (reply != nullptr && reply->header.kind == FrameKind::kDropped) {
-      (DroppedAsBehind(reply->sections) ? behind_ : ask.dropped) = true;
+      if (DroppedAsBehind(reply->sections)) {
+        behind_.push_back(ask.link);
+      } else {
+        ask.dropped = true;
+      }
       return Advance();
     }
     if (reply != nullptr && round_.priority == Priority::kOrdinary)
@@ -219,6 +223,13 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     missing.insert(missing.end(), ask.shards.begin(), ask.shards.end());
   }
 
+  // A copy that is behind is of no more use to this round than a dead one.
+  bool HasFitCopy(uint32_t shard) {
+    return std::ranges::any_of(lane_.RoutesFor(round_).CopiesOf(shard), [&](const auto& copy) {
+      return !copy->silent() && std::ranges::count(behind_, copy) == 0;
+    });
+  }
+
   // Ends the round, unless it is still worth waiting for a live replica. Load is never a reason for a
   // partial answer.
   bool Conclude(Instant now, bool last_chance) {
@@ -228,12 +239,14 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     RoundResult result{.floor = missing.empty() ? 0 : lane_.FloorPast(round_.key.id)};
     if (result.floor != 0) {
       result.end = RoundResult::End::kRetired;
-    } else if (std::ranges::any_of(missing,
-                                   [&](uint32_t shard) { return lane_.RoutesFor(round_).Heard(shard); })) {
+    } else if (std::ranges::any_of(missing, [&](uint32_t shard) { return HasFitCopy(shard); }) ||
+               (answered.empty() && !behind_.empty())) {
       if (!last_chance) return false;
-      result.end = behind_ ? RoundResult::End::kBehind : RoundResult::End::kOverdue;
+      result.end = behind_.empty() ? RoundResult::End::kOverdue : RoundResult::End::kBehind;
       if (!lane_.stalled()) result.queueing = now - round_.planned;
     } else {
+      result.behind =
+          std::ranges::any_of(missing, [&](uint32_t shard) { return lane_.RoutesFor(round_).Heard(shard); });
       result.missing = std::move(missing);
       result.missing.insert(result.missing.end(), round_.skipped.begin(), round_.skipped.end());
       std::ranges::sort(result.missing);
@@ -288,8 +301,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   std::deque<Ask> asks_;       // all others
   const Ask* last_ = nullptr;  // to be answered
   size_t pending_ = 0;
-  bool behind_ = false;  // a replica, in the item log
-  Instant next_;         // when to advance
+  std::vector<std::shared_ptr<ReplicaLink>> behind_;  // in the item log
+  Instant next_;                                      // when to advance
   uint64_t cpu_us_ = 0;
 };
 

@@ -15,7 +15,7 @@ namespace genpin {
 
 struct RoundResult {
   enum class End : uint8_t {
-    kScanned,  // all but the missing shards, which have no replica that is alive
+    kScanned,  // all but the missing shards, which have no replica that is alive and may answer
     kRetired,  // a shard is missing, and a replica has retired the generation
     kOverdue,  // live replicas did not answer in time, or had no room
     kBehind,   // the same, and one has not reached the least position of the item log that a query needs
@@ -40,6 +40,7 @@ struct RoundResult {
   uint64_t floor = 0;             // if retired
   std::vector<Answered> answers;  // hold each covered shard once, and nothing else
   std::vector<uint32_t> missing;  // ascending
+  bool behind = false;            // some of those have live replicas, which are all behind the least position
   Duration queueing{};            // in the lane, the network and the replicas
   uint64_t cpu_us = 0;
   bool lane_has_time = false;  // for merging it, which saves waking a worker

@@ -285,6 +285,21 @@ TEST_F(ScatterTest, CopiesThatAreAllBehindAChangeAreNotTakenForOverloaded) {
   EXPECT_TRUE(Complete());
 }
 
+TEST_F(ScatterTest, AShardWhoseLiveCopiesAreAllBehindAChangeIsMissing) {
+  const std::atomic<uint64_t> reached = 5;
+  const FakeReplica behind([hold = Hold({0}), follow = FollowLog(reached)](Frame& reply, Channel& channel) {
+    return hold(reply, channel) && follow(reply, channel);
+  });
+  const FakeReplica level(Hold({1}));
+  Start({&behind, &level}, /*ready=*/0);
+  shards_ = 2;
+  ASSERT_TRUE(Complete());
+  sections_ = WithPosition({}, SectionId::kLeastPosition, 6);
+  const RoundResult result = Ask();
+  EXPECT_TRUE(result.end == End::kScanned && result.behind);
+  EXPECT_EQ(result.missing, std::vector<uint32_t>{0});
+}
+
 // One gateway of 100, and 40 copies of shard 0. Only those that are `up_` answer.
 class ApertureTest : public ScatterTest {
  protected:
@@ -762,15 +777,17 @@ TEST_F(ScatterTest, WithoutAnyRequestItReportsAReplicaThatAcceptsAndDoesNotAnswe
   EXPECT_TRUE(comes_to({}));
 }
 
-// Whether a hundred rounds, out of ever so many, gave the `wanted` numbers of frames. Hedges add some.
+// Whether a hundred rounds come to give the `wanted` numbers of frames more often than not. Hedges add some.
 bool ComesToScans(std::span<const FakeReplica> replicas, const std::function<void()>& ask,
                   const std::function<bool(int least, int most)>& wanted) {
-  for (int attempt = 0; attempt < 100; ++attempt) {
+  constexpr int kLead = 10;
+  for (int attempt = 0, lead = 0; attempt < 500; ++attempt) {
     std::vector<int> scans;
     for (const FakeReplica& replica : replicas) scans.push_back(-replica.scans());
     for (int i = 0; i < 100; ++i) ask();
     for (size_t i = 0; i < scans.size(); ++i) scans[i] += replicas[i].scans();
-    if (wanted(std::ranges::min(scans), std::ranges::max(scans))) return true;
+    lead = wanted(std::ranges::min(scans), std::ranges::max(scans)) ? lead + 1 : std::max(0, lead - 1);
+    if (lead == kLead) return true;
   }
   return false;
 }
