@@ -43,16 +43,18 @@ def test_a_replica_that_has_gained_shards_restarts(start_cluster, fill):
 
 
 @pytest.mark.parametrize("after_cutover", [False, True])
-def test_a_replica_with_an_empty_disk_copies_from_its_peer(start_cluster, fill, attributed, after_cutover):
+def test_a_replica_with_an_empty_disk_copies_from_its_peer(start_cluster, fill, tmp_path, after_cutover):
     cluster = start_cluster(1, 2)
-    if after_cutover:
-        cluster.publish(attributed[1])
     ids, position = fill(cluster)
     empty, peer = cluster.nodes("replica")
     # No relay has the segments in memory then.
     cluster.kill(empty, peer)
     cluster.restart(peer)
     await_complete(cluster, position)
+    if after_cutover:
+        cluster.restart(empty)
+        cluster.publish(Export(tmp_path / "catalog"), "--exact", "--accept-cost")
+        cluster.kill(cluster.node(empty.name))
     faults.wipe_disk(empty)
     with faults.away(cluster.directory / "store"):
         cluster.restart(empty)
