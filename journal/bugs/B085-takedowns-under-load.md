@@ -1,4 +1,4 @@
-# B85: takedowns overloaded a busy cluster, fixed in part (open)
+# B85: takedowns overloaded a busy cluster
 
 **Found by** models measuring takedowns under load.
 
@@ -52,7 +52,8 @@ Skipping tiles that are wholly taken down saved no visit. We also suspected that
 
 Three more runs with etcd on the serving cores had no refusal. In them 7, 20 and 18% took over 40 ms, and 0, 1 and 4% over 100 ms.
 
-**What remains.** With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). On c38bc63 it was 148 against 84, and 0.5%. A profile shows the cost in looking each hit up in the long list,
+**What remains is speed.** Since the second fix, no run under the stream is known to have had a request refused as overload. Those that fail miss their deadlines, on cores that are full.
+With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). On c38bc63 it was 148 against 84, and 0.5%. A profile shows the cost in looking each hit up in the long list,
 which exactness needs. In a run at 7,000 requests/s, all 34 misses were in the first 50 ms of traffic, and the next 5 s had none. A count of work would show neither fault, so neither has an expected failure.
 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
 the dynamic linker, and 13 to 20% of requests fail. With the commands on other cores, none does. That has no test of its own, since it would be one of speed.

@@ -1,4 +1,4 @@
-# B1760: an overloaded cluster that slowed down answered nearly everything late, fixed in part (open)
+# B1760: an overloaded cluster that slowed down answered nearly everything late
 
 **How it showed.** At three times its highest rate, a cluster of four cores answered 17% of that rate in time on e5d2ca7, while 5.6% was stolen. Shortly before b4579ee it had answered 118%.
 
@@ -25,5 +25,6 @@ And it sinks only by the share that is refused, so it cannot prolong an overload
 
 **Cost.** A replica whose pass takes over 40 ms at any load shares it among fewer queries under overload. We reckon that it may then answer half as many.
 
-**What remains.** With the fix, `bench/peak_faults.py` had 109% with nothing stolen, and 67% with 1.1% stolen. The target is 90%.
+**What remains is speed:** how many requests are answered within 40 ms, of three times what the cluster can take.
+With the fix, `bench/peak_faults.py` had 109% with nothing stolen, and 67% with 1.1% stolen. The target is 90%.
 That run does not tell whether fewer were answered, or as many too late. If the latter, steering by the whole latency is the next thing to try.

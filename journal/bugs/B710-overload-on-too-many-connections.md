@@ -38,3 +38,5 @@ still collapsed, and a gateway whose limit comes from its descriptors has no roo
 
 The last row suggests that the limit is not the whole cause. By reading, `genpin load --http` closes a connection whose request times out, and its idle ones with it, so it connects again whatever the gateway does. That was not measured.
 Refusing the newcomer also lets a flood keep out clients at its own address, and accepting more slowly keeps out all, since an address is known only once it is accepted.
+
+**Still open.** A client with far more connections than the limit loses ones that it is using. `Budgets.AtTheLimitAConnectionInUseIsStillClosed` is expected to fail.

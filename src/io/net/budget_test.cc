@@ -106,6 +106,12 @@ TEST_F(Budgets, AMachineChurnsOnlyWhileItLosesConnectionsThatItUses) {
   EXPECT_FALSE(budget->Churns(1)) << "there is room again";
 }
 
+// An open fault: B710.
+TEST_F(Budgets, AtTheLimitAConnectionInUseIsStillClosed) {
+  for (int i = 0; i < 17; ++i) Open(1).NoteRequest(BootClock::now() + 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(evicted, ElementsAre()), "evicted");
+}
+
 TEST_F(Budgets, AMachinesFloodOfConnectionsClosesItsOwn) {
   Open(1).NoteRequest(BootClock::now());
   for (int i = 0; i < 17; ++i) Open(2).NoteRequest(BootClock::now());

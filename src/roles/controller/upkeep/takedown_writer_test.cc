@@ -5,6 +5,7 @@
 
 #include <bitset>
 #include <numeric>
+#include <set>
 
 #include "absl/time/clock.h"
 #include "roles/controller/cutover/rollout_driver.h"
@@ -208,6 +209,40 @@ TEST_F(TakedownTest, AFewGatewaysHoldUpOneChangeAndAreNamed) {
     EXPECT_THAT(cluster.ChangeTakedowns({.added = {2}})->behind, ElementsAre(HasSubstr("cut-off")));
     EXPECT_EQ(now - began >= 8s, first);
   }
+}
+
+TEST_F(TakedownTest, TheTimeToPassAChangeOnCountsFromItsFirstReader) {
+  gateways["cut-off"] = true;
+  Pass(1s);
+  gateways["gateway"] = gateways["cut-off"] = false;
+  Queue({.added = {2}});
+  Pass(20s);
+  gateways["gateway"] = true;
+  Pass(7s);
+  EXPECT_THAT(Record().takedown_sources(), ElementsAre("gateway"));
+  EXPECT_THAT(List(), ElementsAre(1));
+  Pass(3s);
+  EXPECT_THAT(List(), ElementsAre(1, 2));
+}
+
+TEST_F(TakedownTest, EveryNodeTakesItsTurnAsASourceForAsLongAsAGatewayIsBehind) {
+  for (int i = 0; i < 20; ++i) {
+    gateways[absl::StrCat("gateway", i)] = true;
+    Put(keys::Status(absl::StrCat("replica", i)), sample.AddReplica(absl::StrCat("replica", i), 0));
+  }
+  gateways["gateway"] = false;
+  ASSERT_EQ(Change({.added = {2}}), absl::OkStatus());
+  std::set<std::string> named;
+  for (int second = 0; second < 30; ++second, Pass(1s)) {
+    const pb::Record record = Record();
+    EXPECT_LE(record.takedown_sources_size(), 9);
+    named.insert(record.takedown_sources().begin(), record.takedown_sources().end());
+  }
+  EXPECT_EQ(named.size(), 40);
+  EXPECT_FALSE(named.contains("gateway"));
+  *sample.nodes["gateway"].mutable_takedowns_read() = Record().takedowns_bound();
+  Pass(2s);
+  EXPECT_THAT(Record().takedown_sources(), IsEmpty());
 }
 
 TEST_F(TakedownTest, AListThatIsLostAtAnyStepOfAChangeComesBackWithIt) {
