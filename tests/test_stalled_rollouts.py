@@ -44,17 +44,13 @@ def test_a_gateway_that_cannot_serve_holds_up_no_trial(start_cluster, tmp_path):
     cut = cluster.relaunch(cut, {"--store": link})
     cluster.wait_until_ready()
     link.unlink()
-    # With no room in its cache, the other gateway cannot pass the list on.
-    files = sound.data_dir / "files"
-    aside = files.rename(tmp_path / "files")
-    files.touch()
+    cluster.pause(cut)  # for longer than its permit, which only the store can then renew
     cluster.takedown("add", [8])
-    files.unlink()
-    aside.rename(files)
-    wait_until(lambda: not cut.ready(), "the gateway to lack the list")
+    cluster.resume(cut)
+    wait_until(lambda: not cut.ready(), "the gateway to refuse")
     cluster.wait_for_traffic(cluster.start_load(export, 200, 600))
     cluster.publish(export, "--exact", "--timeout", 120)
-    assert sound.ready()
+    assert sound.ready() and not cut.ready()
 
 
 def test_a_replica_whose_disk_hangs_says_so(start_cluster, tmp_path):

@@ -1,4 +1,4 @@
-# B1624: a gateway that returned with an old disk and without etcd refused a canary's callers, fixed in part (open)
+# B1624: a gateway that returned with an old disk and without etcd refused a canary's callers
 
 **Found by** the same record as B1626.
 
@@ -13,4 +13,5 @@ The 12 s allow for a change of leader, which cannot help a node without etcd. Re
 
 **Tests.** `test_a_gateway_that_returns_empty_and_without_etcd_fetches_the_canary` checks its first answers, and `OnlyAGatewayThatEtcdDoesNotAnswerFetchesWithoutWaitingForAController` the wait.
 
-**What remains.** A node that starts once a retreat is staged does not load the canary. Until the retreat is committed, such a gateway refuses the canary's `min_generation`. `test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation` shows it.
+**In a retreat.** A gateway that started once a retreat was staged did not load the canary, and refused its `min_generation` until the commit. Now it loads the canary first, and the retreat after that.
+No plan has the canary's files by then, so it reads them from the store without a turn. `test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation` checks both.

@@ -1,4 +1,4 @@
-# B2201: a gateway left out a replica that had just answered it, fixed in part (open)
+# B2201: a gateway left out a replica that had just answered it
 
 **Found by** CI, in which `test_replicas_that_are_behind_a_change_fail_only_filtered_requests` failed now and then.
 
@@ -14,4 +14,5 @@
 
 **What failed.** Noting a sighting only once in each upkeep left 1 failure in 30: a lane could learn of an old failure just after it.
 
-**What remains.** A lane whose connection is silent but still open does not dial again, so after a cut of under a second one more answer can be partial. A model testing the fix found it, and `ScatterTest.ALaneWhoseConnectionIsSilentStillLeavesOutAReplicaThatAnotherHears` shows it.
+**A second fix.** A model testing the first found that a lane whose connection was silent but open did not dial again, so after a cut of under a second one more answer was partial.
+Now it does, as does one whose dial hangs. `ScatterTest.ALaneWhoseConnectionIsSilentDialsAReplicaThatAnotherHears` was an expected failure before.

@@ -1,25 +1,10 @@
 """Open bugs of canaries."""
 
-from arms import generation, with_canary
+from arms import with_canary
 from open_bug import shows
 
 from harness import faults
 from harness.program import wait_until
-
-
-@shows("B1624", race=True)
-def test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation(start_cluster, tmp_path):
-    cluster, gateway = with_canary(start_cluster, tmp_path)
-    [replica] = cluster.nodes("replica")
-    cluster.pause(replica)  # It delays the retreat.
-    cluster.kill(gateway)
-    cluster.start_rollback(1)
-    cluster.wait_for_status("the retreat", lambda status: status["staged"] == 3)
-    cluster.restart(gateway)
-    gateway.wait_until_ready()
-    cluster.resume(replica)
-    wait_until(lambda: isinstance(generation(gateway, {}), int), "an answer")
-    assert generation(gateway, {"min_generation": 2}) in (2, 3)
 
 
 @shows("B2106")

@@ -13,15 +13,6 @@ from harness.footprint import fetched_bytes
 from harness.program import wait_until
 
 
-@shows("B2310")
-def test_a_gateway_that_reaches_no_replica_is_not_ready(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(model(tmp_path, 0))
-    cluster.kill(*cluster.nodes("replica"))
-    [gateway] = cluster.nodes("gateway")
-    wait_until(lambda: not gateway.ready(), "a balancer to be told", 30)
-
-
 @shows("B815")
 def test_without_a_controller_one_copy_of_a_shard_reads_the_store(start_cluster, tmp_path):
     cluster = start_cluster(1, 3, "--gateways", 1)

@@ -269,7 +269,8 @@ class RunningController final : public Controller {
   pb::Traffic FollowTraffic(const ClusterState& state) {
     pb::TrafficPeaks peaks = state.peaks;
     const pb::Traffic traffic = TrafficOf(Gateways(GroupsOf(state.nodes, state.record->config())));
-    if (NoteTraffic(recent_traffic_.Sustained(traffic, BootClock::now()), absl::Now(), peaks))
+    const bool of_a_model = model_peaks_.Note(state, BootClock::now(), peaks);
+    if (NoteTraffic(recent_traffic_.Sustained(traffic, BootClock::now()), absl::Now(), peaks) || of_a_model)
       WriteAsLeader({{keys::kPeaks, peaks.SerializeAsString()}}).IgnoreError();
     return std::ranges::max(PeakOf(peaks, absl::Now()), recent_traffic_.AtBestLatency(traffic), {},
                             &pb::Traffic::requests_per_second);
@@ -561,7 +562,8 @@ class RunningController final : public Controller {
   std::map<ModelName, RolloutDriver> drivers_;     // Roll's
   ModelCosts costs_{StoreLayout(rollout_store_)};  // Roll's
   size_t turns_ = 0;                               // Roll's
-  RecentTraffic recent_traffic_;                   // Roll's
+  ModelPeaks model_peaks_;
+  RecentTraffic recent_traffic_;  // Roll's
   const ControllerMetrics metrics_;
 
   absl::Mutex mutex_;

@@ -105,16 +105,24 @@ class Pipeline final : public CandidateSource {
     ThreadShedder().NoteLife(live_.intake.Add(call, node_.request_life()));
   }
 
-  // Sizes the groups for the serving tower and catalog. Thread-safe.
+  // Thread-safe.
+  absl::Status Ready() const {
+    RETURN_IF_ERROR(node_.Ready());
+    if (scatter_.ReachesAReplica()) return absl::OkStatus();
+    return absl::UnavailableError("this gateway reaches no replica; see genpin status");
+  }
+
+  // Sizes the groups for the dearest tower and catalog that answer. Thread-safe.
   void FollowTower() {
-    const std::shared_ptr<const Resident> serving = node_.Find(node_.FloorOf(ModelName::Default()), 0);
-    if (serving == nullptr) return;
-    const auto& generation = static_cast<const GatewayGeneration&>(*serving);
-    const Tower& tower = *generation.tower;
-    live_.intake.ExpectPlanning(
-        absl::ToChronoNanoseconds(absl::Seconds(tower.usual_seconds())) +
-            (static_cast<int>(tower.vectors()) * generation.searcher->sample().CutTime()),
-        scatter_.pooled());
+    Duration most{};
+    for (const std::shared_ptr<const Resident>& answering : Answering()) {
+      const auto& generation = static_cast<const GatewayGeneration&>(*answering);
+      const Tower& tower = *generation.tower;
+      most = std::max<Duration>(
+          most, absl::ToChronoNanoseconds(absl::Seconds(tower.usual_seconds())) +
+                    (static_cast<int>(tower.vectors()) * generation.searcher->sample().CutTime()));
+    }
+    if (most > Duration()) live_.intake.ExpectPlanning(most, scatter_.pooled());
   }
 
   // For the requests in flight. Thread-safe.
@@ -133,21 +141,21 @@ class Pipeline final : public CandidateSource {
     live_.intake.LimitWindow(bytes / ((4 << 10) + (16 * width)));
   }
 
- private:
-  // Every model's serving generation and canary.
+  // Every model's serving generation, and the canaries that it can answer from.
   std::vector<std::shared_ptr<const Resident>> Answering() const {
-    std::vector<ModelName> models(1);
-    if (const auto lineup = node_.PinLineup(); lineup.ok())
-      std::ranges::copy(OtherModels(**lineup), std::back_inserter(models));
+    std::vector<ModelName> models = OtherModels(*node_.lineup());
+    models.push_back(ModelName::Default());
     std::vector<std::shared_ptr<const Resident>> generations;
     for (const ModelName& model : models) {
-      const absl::StatusOr<Pin> pin = node_.PinFloor(model);
-      if (pin.ok()) generations.insert(generations.end(), {pin->generation, pin->canary});
+      generations.push_back(node_.Find(node_.FloorOf(model), 0));
+      if (const absl::StatusOr<Pin> pin = node_.PinWithoutLease(model); pin.ok())
+        generations.push_back(pin->canary);
     }
     std::erase(generations, nullptr);
     return generations;
   }
 
+ private:
   RequestPath LivePath(Priority priority, Intake& intake) {
     return {node_,    [this](const ModelName& model) { return node_.PinFloor(model); },
             intake,   priority,
@@ -192,7 +200,7 @@ class RunningGateway final : public Gateway {
     ASSIGN_OR_RETURN(frontend_, Frontend::Start({.grpc_listen = options.listen,
                                                  .http_listen = options.http_listen,
                                                  .security = options.security,
-                                                 .ready = [this] { return node_->Ready(); },
+                                                 .ready = [this] { return pipeline_->Ready(); },
                                                  .memory_limit = MemoryLimit(options.memory_limit)},
                                                 *pipeline_, registry_));
     sharing_ = std::jthread([this](const std::stop_token& stop) {
@@ -211,7 +219,7 @@ class RunningGateway final : public Gateway {
   bool AnnounceStop() override {
     frontend_->AnnounceStop();
     node_->Drain();
-    return node_->Find(node_->FloorOf(ModelName::Default()), 0) != nullptr;
+    return !pipeline_->Answering().empty();
   }
 
  private:

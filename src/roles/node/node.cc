@@ -57,7 +57,9 @@ std::function<LoadReport()> NotingService(const NodeContext& node, std::function
           first = std::optional<Instant>()]() mutable {
     LoadReport load = report();
     const Instant now = BootClock::now();
-    if (node.serving.PinFloor(ModelName::Default()).ok()) {
+    // No rollout may wait for a lease, whose renewal may be queued behind it.
+    const auto can_serve = [&](const ModelName& model) { return node.serving.PinWithoutLease(model).ok(); };
+    if (absl::c_any_of(node.view.Models(), can_serve)) {
       served = now;
       if (!first) first = now;
     } else {
@@ -130,6 +132,10 @@ absl::StatusOr<Pin> Node::PinFloor(const ModelName& model) const {
   return parts_->context->serving.PinFloor(model);
 }
 
+absl::StatusOr<Pin> Node::PinWithoutLease(const ModelName& model) const {
+  return parts_->context->serving.PinWithoutLease(model);
+}
+
 std::shared_ptr<const pb::Lineup> Node::lineup() const {
   return parts_->context->serving.Get(&Serving::Terms::lineup);
 }
@@ -158,7 +164,7 @@ std::optional<Pin> Node::PinTrial(const ModelName& model) const {
   const ClusterView::Snapshot heard = parts_->context->view.Read(model);
   if (!absl::c_linear_search(heard.trial_gateways, parts_->context->status.incarnation()))
     return std::nullopt;
-  absl::StatusOr<Pin> pin = PinFloor(model);
+  absl::StatusOr<Pin> pin = PinWithoutLease(model);
   if (!pin.ok()) return std::nullopt;
   pin->generation = Find(heard.ids.staged, 0);
   pin->canary = nullptr;
@@ -236,9 +242,10 @@ void Node::Drain() {
   NodeContext& context = *parts_->context;
   context.status.SetDraining();
   // One that is gone before the controller has seen this counts as lost to the trial.
-  if (absl::c_linear_search(context.view.Read(ModelName::Default()).trial_gateways,
-                            context.status.incarnation()))
-    std::this_thread::sleep_for(kTimeToBeSeen);
+  const auto tries = [&](const ModelName& model) {
+    return absl::c_linear_search(context.view.Read(model).trial_gateways, context.status.incarnation());
+  };
+  if (absl::c_any_of(context.view.Models(), tries)) std::this_thread::sleep_for(kTimeToBeSeen);
 }
 
 }  // namespace genpin

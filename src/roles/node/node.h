@@ -201,6 +201,8 @@ class Node {
   // Gateways. Call after the requests to be pinned have arrived. UNAVAILABLE without a permit, or
   // while the floor is not resident. The response must leave within request_life() of this call.
   absl::StatusOr<Pin> PinFloor(const ModelName& model) const;
+  // The same, also once the region's lease has ended. Nothing that comes from it may reach a client.
+  absl::StatusOr<Pin> PinWithoutLease(const ModelName& model) const;
   // Never null. A new pointer means a new version.
   std::shared_ptr<const pb::Lineup> lineup() const;
   // Gateways: the same for requests that have arrived. UNAVAILABLE without a permit, as it may then be old.

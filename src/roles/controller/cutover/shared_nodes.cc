@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "absl/algorithm/container.h"
@@ -23,13 +24,18 @@ double Sum(const Rates& rates) {
   return sum;
 }
 
-// Without any present traffic, `default` has all.
-Rates RatesAt(const pb::Traffic& peak, const ClusterState& state) {
+Rates PresentRates(const ClusterState& state) {
   Rates rates;
   for (const ModelName& model : state.Models()) {
     double& rate = rates[model];
     for (const auto& [name, node] : state.nodes) rate += IsGateway(node) ? RateOf(model, node) : 0;
   }
+  return rates;
+}
+
+// Without any present traffic, `default` has all.
+Rates RatesAt(const pb::Traffic& peak, const ClusterState& state) {
+  Rates rates = PresentRates(state);
   if (Sum(rates) == 0) rates[{}] = 1;
   for (const double all = Sum(rates); auto& [model, rate] : rates) rate *= peak.requests_per_second() / all;
   return rates;
@@ -80,6 +86,20 @@ std::string LacksRoom(const ClusterState& state, const pb::Record& record, bool 
 
 }  // namespace
 
+bool ModelPeaks::Note(const ClusterState& state, Instant now, pb::TrafficPeaks& peaks) {
+  const Rates rates = PresentRates(state);
+  std::erase_if(recent_, [&](const auto& one) { return !rates.contains(one.first); });
+  auto before = std::exchange(*peaks.mutable_models(), {});
+  bool changed = false;
+  for (const auto& [model, rate] : rates) {
+    pb::TrafficPeaks& own = (*peaks.mutable_models())[model.text()] = before[model.text()];
+    pb::Traffic traffic;
+    traffic.set_requests_per_second(rate);
+    changed |= NoteTraffic(recent_[model].Sustained(traffic, now), absl::Now(), own);
+  }
+  return changed || before.size() > rates.size();
+}
+
 Profile ModelCosts::Read(const pb::GenerationRef& generation) {
   if (generation.id() == 0) return {};
   if (profiles_.contains(generation.manifest())) return profiles_.at(generation.manifest());
@@ -109,7 +129,15 @@ Profile ModelCosts::MeanCost(const ClusterState& state, const Rates& rates) {
 }
 
 pb::Traffic ModelCosts::PeakOf(const ClusterState& state, const ModelName& model, const pb::Traffic& peak) {
-  const Rates rates = RatesAt(peak, state);
+  Rates rates = RatesAt(peak, state);
+  // In a lull it has its own peak, and the others what that leaves.
+  if (const auto stored = state.peaks.models().find(model.text());
+      rates.at(model) < 1 && stored != state.peaks.models().end()) {
+    const double had = genpin::PeakOf(stored->second, absl::Now()).requests_per_second();
+    const double all = peak.requests_per_second();
+    for (double& rate : std::views::values(rates)) rate *= had < all ? 1 - (had / all) : 0;
+    rates[model] = had;
+  }
   const pb::Record& record = *state.Of(model).record;
   pb::Traffic own = peak;
   own.set_requests_per_second(rates.at(model));

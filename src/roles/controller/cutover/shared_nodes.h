@@ -7,9 +7,20 @@
 
 #include "roles/controller/cutover/holds.h"
 #include "rollout/record/cluster_state.h"
+#include "rollout/record/fleet/traffic.h"
 #include "rollout/record/store/store_layout.h"
 
 namespace genpin {
+
+// Keeps each model's own peaks, which stand in for its traffic in a lull.
+class ModelPeaks {
+ public:
+  // Call at least once a second. Returns whether `peaks` changed.
+  bool Note(const ClusterState& state, Instant now, pb::TrafficPeaks& peaks);
+
+ private:
+  std::map<ModelName, RecentTraffic> recent_;
+};
 
 // Adds up the models' CPU. Each has as much of the cluster's `peak` as it has of the present traffic. One
 // whose manifest cannot be read costs nothing, so that a broken model holds up no other.

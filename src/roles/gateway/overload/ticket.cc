@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/request_limits.h"
+#include "search/codes/bars.h"
 
 namespace genpin {
 namespace {
@@ -32,8 +33,9 @@ size_t SizeOf(const v1::CandidatesRequest& request, size_t dim) {
     vectors = std::ranges::count(own, own[0].training_run(), &v1::Vector::training_run);
   values += (std::min(vectors, kMaxRequestVectors) - 1) * kTypical * 3 / 4;
   constexpr size_t kReturnedForOne = 64;
+  // Replicas send a vector with each hit, and no search is for fewer than kLeastAnswer.
   if (request.return_item_vectors())
-    values += (request.count() == 0 ? 200 : std::min<size_t>(request.count(), 2000)) * dim / kReturnedForOne;
+    values += std::clamp<size_t>(request.count(), kLeastAnswer, 2000) * dim / kReturnedForOne;
   if (request.return_user_vector()) values += std::min(vectors, kMaxRequestVectors) * dim / kReturnedForOne;
   if (request.has_explain_item_id()) values += 8 * kTypical * std::min(vectors, kMaxRequestVectors);
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;

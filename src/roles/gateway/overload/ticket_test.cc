@@ -39,5 +39,15 @@ TEST(Ticket, ItemVectorsArePricedByTheirValues) {
   EXPECT_GT(ticket(2048).size, 10 * ticket(128).size);
 }
 
+TEST(Ticket, AFewItemVectorsCostWhatTheLeastSearchBrings) {
+  v1::CandidatesRequest request;
+  request.set_return_item_vectors(true);
+  const auto size = [&](uint32_t count) {
+    request.set_count(count);
+    return Ticket(std::make_shared<SilentCall>(), &request, std::chrono::seconds(1), 2048).size;
+  };
+  EXPECT_EQ(size(1), size(200));
+}
+
 }  // namespace
 }  // namespace genpin

@@ -38,7 +38,7 @@ void TellCurrency(const Ticket& ticket, const Pin& pin, Instant arrived, v1::Cur
   currency.set_current_ms(std::max(Duration(), left) / std::chrono::milliseconds(1));
   currency.set_takedown_version(pin.takedown_version);
   currency.set_routes_version(ticket.lineup_version);
-  if (pin.canary != nullptr && pin.canary_percent > 0) currency.set_canary(pin.canary->key.id);
+  if (pin.canary_percent > 0) currency.set_canary(pin.canary_id);
 }
 
 }  // namespace

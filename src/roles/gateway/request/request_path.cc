@@ -37,6 +37,13 @@ bool MakesWay(const RequestPath& path, const Ticket& ticket, Duration waited, In
 
 bool NamesAModel(const Ticket& ticket) { return !ticket.request->model().empty(); }
 
+// Whether the item to explain may be on a shard that the search has reached since.
+bool LookUpMissedAShard(const Ticket& ticket, const Answer& answer) {
+  return ticket.request->has_explain_item_id() &&
+         ticket.found->Find(ticket.request->explain_item_id()) == nullptr &&
+         !std::ranges::includes(answer.missing_shards, ticket.found->missing_shards);
+}
+
 // Requests on their way through one generation. It is pinned once, when the flight is made, and the
 // tower, the sample, every frame and the responses all take the generation from that pin. To
 // change generation, the tickets move to a new flight. One thread at a time has it.
@@ -252,7 +259,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       if (embedded[i].ok()) queries[i]->selection = *selection;
     }
     selections_.Report(path_.metrics.models.Of(generation_.model).attribute_use, began_);
-    if (pin_.canary != nullptr) SettleWithCanary(embedded);
+    if (pin_.canary_id != 0) SettleWithCanary(embedded);
     for (size_t i = 0; i < tickets_.size(); ++i) {
       if (embedded[i].ok()) queries_.push_back(*queries[i]);
     }
@@ -396,6 +403,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   void Respond(Ticket& ticket, const Query& query, const Answer& answer, uint64_t position,
                Outcomes& outcomes) {
+    if (LookUpMissedAShard(ticket, answer)) {
+      ticket.found = nullptr;
+      Tickets again;
+      again.push_back(std::move(ticket));
+      return StartSoon(path_, std::move(again), 0);
+    }
     if (!NeedsRank(ticket, pin_, query, answer))
       return outcomes.Respond(ticket, pin_, query, answer, position);
     RespondWithRank(path_, std::move(ticket), pin_, {shared_from_this(), &query}, answer, position);

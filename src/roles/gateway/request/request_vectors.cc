@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "io/grpc/refusal.h"
 #include "roles/gateway/request/item_look_up.h"
+#include "search/codes/bars.h"
 
 namespace genpin {
 namespace {
@@ -89,7 +90,8 @@ absl::StatusOr<Query> RequestVectors::QueryOf(const v1::CandidatesRequest& reque
         "with return_item_vectors and %d dimensions, the limit on count is %d", dim, most_values / dim));
   }
   const bool are_few =
-      (CountOf(request) + request.exclude_item_ids_size()) * vectors.size() <= kMostValuesWithHits;
+      (std::max<size_t>(CountOf(request), kLeastAnswer) + request.exclude_item_ids_size()) * vectors.size() <=
+      kMostValuesWithHits;
   return Query{.vector = vectors,
                .count = CountOf(request),
                .excluded = request.exclude_item_ids(),

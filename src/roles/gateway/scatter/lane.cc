@@ -13,6 +13,8 @@ namespace {
 constexpr int64_t kLaneBytes = int64_t{4} << 30;
 // From one upkeep to the next. A lane that stops merging is less busy, and should not begin again at once.
 constexpr double kBusyRemembered = 0.99;
+// Without any replica. A shorter lapse is no reason for a balancer to move all traffic.
+constexpr int kUpkeepsUntilOutOfTouch = 30;
 
 }  // namespace
 
@@ -41,6 +43,7 @@ void Lane::Upkeep() {
   standpoint_ = options_.standpoint();
   FollowDirectory();
   const Instant now = BootClock::now();
+  upkeeps_in_touch_ = links_.KeepInTouch() ? kUpkeepsUntilOutOfTouch : std::max(0, upkeeps_in_touch_ - 1);
   links_.Upkeep(now);
   double late = 0;
   double silent = 0;
@@ -82,7 +85,10 @@ bool Lane::HasTimeFor(size_t queries) const {
 }
 
 void Lane::Inquire(const Round& round) {
-  for (ReplicaLink& link : links_.all()) link.Inquire(round.key.id, round.planned);
+  for (ReplicaLink& link : links_.all()) {
+    link.FollowOtherLanes();
+    link.Inquire(round.key.id, round.planned);
+  }
 }
 
 bool Lane::Unproven(const Round& round) const {

@@ -57,6 +57,8 @@ class Lane {
   // Whether rounds wait for a few shards whose copies are all silent. That is no sign of load, as it would be
   // with most shards. Any thread may call this.
   bool stalled() const { return stalled_; }
+  // Whether some replica has answered lately. Any thread may call this.
+  bool in_touch() const { return upkeeps_in_touch_ > 0; }
 
   // How much longer than the shortest ever seen a frame's time in the network is.
   Duration Congestion(Duration transit) {
@@ -97,6 +99,7 @@ class Lane {
   double cpu_seconds_ = 0;  // of the thread, at the last upkeep
   double busy_ = 0;         // the share of its time
   std::atomic<bool> stalled_ = false;
+  std::atomic<int> upkeeps_in_touch_ = 0;
   Duration shortest_transit_ = Duration::max();
 };
 

@@ -1,6 +1,7 @@
 #include "roles/gateway/scatter/link.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <numeric>
 #include <utility>
 
@@ -92,17 +93,27 @@ void ReplicaLink::Probe() {
   if (greeted_ && sent_.empty()) Ping();
 }
 
-void ReplicaLink::Disconnect(bool redial) {
+std::map<uint32_t, ReplicaLink::Sent> ReplicaLink::Close() {
   if (channel_) std::exchange(channel_, nullptr)->Close();
-  closed_at_ = BootClock::now();
-  greeted_ = draining_ = suspected_ = silent_ = false;
+  greeted_ = following_ = draining_ = suspected_ = silent_ = false;
   quiet_upkeeps_ = 0;
   account_.Forgive();
   holdings_.clear();
   told_ = nullptr;
   lagging_generation_ = 0;
   ++context_.changes;
-  const std::map<uint32_t, Sent> failed = std::exchange(sent_, {});
+  return std::exchange(sent_, {});
+}
+
+void ReplicaLink::Fail(const std::map<uint32_t, Sent>& under_way) {
+  for (const auto& [id, sent] : under_way) {
+    if (sent.on_reply) sent.on_reply(nullptr);
+  }
+}
+
+void ReplicaLink::Disconnect(bool redial) {
+  const std::map<uint32_t, Sent> failed = Close();
+  lost_at_ = BootClock::now();
   if (redial) {
     Connect();
   } else {
@@ -110,9 +121,16 @@ void ReplicaLink::Disconnect(bool redial) {
     upkeeps_closed_ = 0;
     needed_ = false;
   }
-  for (const auto& [id, sent] : failed) {
-    if (sent.on_reply) sent.on_reply(nullptr);
-  }
+  Fail(failed);
+}
+
+void ReplicaLink::FollowOtherLanes() {
+  const bool stuck = !channel_ || silent_ || (!greeted_ && quiet_upkeeps_ > 1);
+  if (!stuck || following_ || !SeenSinceLost()) return;
+  // In a task of their own, since the round that calls this may be among them.
+  boost::asio::post(context_.io, [failed = Close()] { Fail(failed); });
+  following_ = true;
+  Connect();
 }
 
 void ReplicaLink::Upkeep() {
@@ -126,6 +144,7 @@ void ReplicaLink::Upkeep() {
   if (!sent_.empty()) ++quiet_upkeeps_;
   if (quiet_upkeeps_ > kQuietLimit)
     return OnClose(absl::DeadlineExceededError("it has been silent for a second"));
+  if (suspected_ && !sent_.empty()) lost_at_ = sent_.begin()->second.at;
   if (std::exchange(silent_, suspected_) != suspected_) ++context_.changes;
   suspected_ = greeted_ && (quiet_upkeeps_ > 1 || account_.Lag(BootClock::now()) > *context_.patience);
   if (suspected_) Ping();
@@ -144,12 +163,11 @@ std::vector<uint32_t> ReplicaLink::ShardsOf(const DataName& name, uint32_t shard
   const auto [known, is_new] = holdings_.try_emplace(name.generation, Holdings{name, shards});
   Holdings& holdings = known->second;
   if (is_new) {
-    const auto listed = entry_->ready.lower_bound(name.generation);
-    const bool known_ready = listed != entry_->ready.end() && listed->first == name.generation;
-    // Nearly all have a later generation by the time that it is asked for, and a wrong guess costs one frame.
-    const bool later = listed == entry_->ready.end();
-    if (known_ready) holdings.shards = listed->second;
-    if (later) holdings.shards.assign(ToHold(shards).begin(), ToHold(shards).end());
+    // Nearly all have a generation when it is asked for, whatever its model, and a wrong guess costs one
+    // frame.
+    const bool known_ready = entry_->ready.contains(name.generation);
+    const std::span<const uint32_t> likely = known_ready ? entry_->ready.at(name.generation) : ToHold(shards);
+    holdings.shards.assign(likely.begin(), likely.end());
     std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
     if (!known_ready || holdings.shards.empty()) Inquire(name.generation, BootClock::now());
   }
@@ -174,7 +192,6 @@ Instant ReplicaLink::Holdings::FreshFrom(Instant since) const {
 
 void ReplicaLink::Inquire(uint64_t generation, Instant since) {
   needed_ = true;
-  if (!channel_ && SeenSinceClosed()) Connect();
   const auto known = holdings_.find(generation);
   if (known == holdings_.end()) return;
   Holdings& holdings = known->second;
@@ -186,7 +203,7 @@ void ReplicaLink::Inquire(uint64_t generation, Instant since) {
 }
 
 bool ReplicaLink::Unproven(uint64_t generation, Instant since) const {
-  if (!greeted_) return dialling() || (channel_ && SeenSinceClosed());
+  if (!greeted_) return dialling() || (channel_ && SeenSinceLost());
   const auto known = holdings_.find(generation);
   if (known == holdings_.end() || silent_) return false;
   const Holdings& holdings = known->second;

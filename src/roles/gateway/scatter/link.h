@@ -49,6 +49,8 @@ class ReplicaLink {
   void Update(const std::shared_ptr<const ReplicaEntry>& entry);
   // Fails what is under way. With `redial`, its callbacks find a new connection on its way.
   void Disconnect(bool redial = false);
+  // Dials again at once, if its connection is of no use and another lane hears the replica.
+  void FollowOtherLanes();
   // Tells its present connection from the earlier ones.
   uint64_t connection() const { return connection_; }
   // Drops its callbacks uncalled, since they may be all that keeps their exchange, and so this link, alive.
@@ -125,8 +127,11 @@ class ReplicaLink {
   Duration LeastArrears() const;
   void Connect();
   int UpkeepsBetweenDials() const;
-  // Whether another lane has heard from it since our last connection ended.
-  bool SeenSinceClosed() const { return last_seen_->load() > closed_at_; }
+  // Whether another lane has heard from it since our connection ended, or began to leave frames unanswered.
+  bool SeenSinceLost() const { return last_seen_->load() > lost_at_; }
+  // Returns what was under way.
+  [[nodiscard]] std::map<uint32_t, Sent> Close();
+  static void Fail(const std::map<uint32_t, Sent>& under_way);
   void OnClose(const absl::Status& status);
   void OnFrame(const Frame& reply);
   void LearnHoldings(const Sent& sent, const Frame& reply);
@@ -136,7 +141,8 @@ class ReplicaLink {
   LinkContext& context_;
   std::shared_ptr<const ReplicaEntry> entry_;
   const std::shared_ptr<Sightings::Last> last_seen_;
-  Instant closed_at_;
+  Instant lost_at_;
+  bool following_ = false;  // FollowOtherLanes made the present connection, and it is yet to be greeted
 
   std::shared_ptr<Channel> channel_;
   uint64_t connection_ = 0;

@@ -155,6 +155,24 @@ void Links::Upkeep(Instant now) {
   for (ReplicaLink& link : all()) link.Upkeep();
 }
 
+bool Links::KeepInTouch() {
+  Held* outside = nullptr;
+  for (Held& held : std::views::values(links_)) {
+    if (!held.link->greeted()) continue;
+    if (held.in_aperture) return true;
+    outside = &held;
+  }
+  if (outside != nullptr) {
+    outside->wanted = BootClock::now();
+  } else if (directory_ != nullptr && !directory_->empty() &&
+             std::ranges::none_of(all(), &ReplicaLink::dialling)) {
+    // A prime, so that all get a turn, and not one zone after another.
+    constexpr size_t kStride = 100'003;
+    Want((*directory_)[++searched_ * kStride % directory_->size()]);
+  }
+  return outside != nullptr;
+}
+
 std::vector<uint64_t> Links::Unreached() const {
   std::vector<uint64_t> unreached;
   for (const Held& held : std::views::values(links_)) {

@@ -25,6 +25,9 @@ class Links {
   std::vector<Routes::Copies> CopiesOf(const DataName& name, uint32_t shards);
   // Call every ReplicaLink::kUpkeepPeriod. Closes the links that have long been unwanted.
   void Upkeep(Instant now);
+  // Call before each Upkeep. While no replica answers, it dials one after another beyond its apertures, since
+  // a gateway that is not ready gets no request that would widen them. Returns whether one answers.
+  bool KeepInTouch();
   // The incarnations to report to the controller.
   std::vector<uint64_t> Unreached() const;
 
@@ -52,6 +55,7 @@ class Links {
   std::shared_ptr<const ReplicaList> directory_;
   Standpoint standpoint_;
   Instant rests_until_;
+  size_t searched_ = 0;  // calls of KeepInTouch that found none
   std::vector<Ring> rings_;
   std::map<Place, Held> links_;
 };

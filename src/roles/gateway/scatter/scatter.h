@@ -43,6 +43,10 @@ class Scatter {
     return std::ranges::any_of(lanes_, [](const LaneThread& thread) { return thread.lane.stalled(); });
   }
 
+  bool ReachesAReplica() const {
+    return std::ranges::any_of(lanes_, [](const LaneThread& thread) { return thread.lane.in_touch(); });
+  }
+
  private:
   struct LaneThread {
     LaneThread(const LaneOptions& options, GatewayMetrics& metrics) : lane(loop.io(), options, metrics) {}

@@ -1,7 +1,6 @@
 // The scatter against scripted replicas on real sockets.
 #include "roles/gateway/scatter/scatter.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -12,6 +11,7 @@
 #include "io/frames/channel.h"
 #include "io/net/event_loop.h"
 #include "io/sections/position.h"
+#include "testing/eventually.h"
 
 namespace genpin {
 namespace {
@@ -230,8 +230,7 @@ TEST_F(ScatterTest, AReplicaThatIsBackForOneLaneIsBackForAll) {
   EXPECT_TRUE(complete_on(1));
 }
 
-// An open fault: B2201.
-TEST_F(ScatterTest, ALaneWhoseConnectionIsSilentStillLeavesOutAReplicaThatAnotherHears) {
+TEST_F(ScatterTest, ALaneWhoseConnectionIsSilentDialsAReplicaThatAnotherHears) {
   const FakeReplica replica([first = static_cast<Channel*>(nullptr)](Frame& reply, Channel& channel) mutable {
     if (first == nullptr && IsScan(reply)) first = &channel;
     return first != &channel;
@@ -240,10 +239,7 @@ TEST_F(ScatterTest, ALaneWhoseConnectionIsSilentStillLeavesOutAReplicaThatAnothe
   Start({&replica});
   while (replica.scans() == 0) Submit(milliseconds(100), 0, std::make_shared<BatchToken>(0)).get();
   while (Submit(seconds(30), 0, std::make_shared<BatchToken>(1)).get().answers.empty()) continue;
-  const RoundResult result = Submit(milliseconds(100), 0, std::make_shared<BatchToken>(0)).get();
-  // On a slow machine, the lane may have given the connection up by now.
-  if (replica.connections() > 2) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(result.answers.empty()), "answers");
+  EXPECT_FALSE(Submit(seconds(30), 0, std::make_shared<BatchToken>(0)).get().answers.empty());
 }
 
 FakeReplica::Script FollowLog(const std::atomic<uint64_t>& position) {
@@ -358,6 +354,17 @@ TEST_F(ApertureTest, NoAnswerIsPartialWhileAnyCopyAnswers) {
   EXPECT_EQ(all_[last]->scans(), 100);
 }
 
+TEST_F(ApertureTest, AGatewayWithoutRequestsFindsTheOnlyReplicaThatItCanReach) {
+  StartAndSettle();
+  const size_t far = Undialled();
+  for (size_t copy = 0; copy < kCopies; ++copy) up_[copy] = false;
+  ASSERT_FALSE(Complete());
+  ASSERT_TRUE(Eventually([&] { return !scatter_->ReachesAReplica(); }));
+  up_[far] = true;
+  Start(all_);
+  EXPECT_TRUE(Eventually([&] { return scatter_->ReachesAReplica(); }));
+}
+
 TEST_F(ApertureTest, AnOldListDoesNotHideAShardThatHasMoved) {
   held_ = {{2, {0}}};
   shards_ = 2;
@@ -371,6 +378,13 @@ TEST_F(ScatterTest, AGenerationAfterTheListedOneIsUsedWithoutWaitingForAnInquiry
   const FakeReplica replica([](Frame& reply, Channel&) { return IsScan(reply) || reply.shards.empty(); });
   held_ = {{1, {0}}};
   Start({&replica}, kKey.id - 1);
+  EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, SoIsAnEarlierOneAsOfAnotherModel) {
+  const FakeReplica replica([](Frame& reply, Channel&) { return IsScan(reply) || reply.shards.empty(); });
+  held_ = {{1, {0}}};
+  Start({&replica}, kKey.id + 1);
   EXPECT_TRUE(Complete());
 }
 

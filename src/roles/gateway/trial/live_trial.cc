@@ -158,10 +158,10 @@ absl::StatusOr<Pin> LiveTrial::Pinned() const {
 
 void LiveTrial::Run(const std::stop_token& stop) {
   for (std::map<ModelName, uint64_t> tried; Pause(stop, kWindow);) {
-    if (!node_.PinFloor(ModelName::Default()).ok()) lapsed_at_ = BootClock::now();
     std::vector<ModelName> models = OtherModels(*node_.lineup());
     models.emplace(models.begin());
     for (const ModelName& model : models) {
+      if (!node_.PinFloor(model).ok()) lapsed_at_[model] = BootClock::now();
       uint64_t asked = 0;
       if (const std::optional<Pin> staged = node_.PinTrial(model)) asked = staged->generation->key.id;
       if (asked == 0 || asked == tried[model]) continue;
@@ -191,8 +191,8 @@ std::optional<pb::TrialReport> LiveTrial::Try(const ModelName& model, uint64_t g
   for (Duration window = kWindow; tally.told() < kEnough && BootClock::now() + window < end;) {
     const auto [requests, novel, places] = Sample(window, stop);
     const std::optional<Pin> staged = node_.PinTrial(model);
-    const absl::StatusOr<Pin> serving = node_.PinFloor(model);
-    if (!serving.ok()) lapsed_at_ = BootClock::now();
+    const absl::StatusOr<Pin> serving = node_.PinWithoutLease(model);
+    if (!serving.ok()) lapsed_at_[model] = BootClock::now();
     if (stop.stop_requested() || !serving.ok() || !staged || staged->generation->key.id != generation)
       return std::nullopt;
     // A rollback's model has served under this limit.
@@ -219,7 +219,8 @@ std::optional<pb::TrialReport> LiveTrial::Try(const ModelName& model, uint64_t g
     if (rollback) continue;
     // A hiccup is given time to pass, and clients that a lapse has sent away time to return.
     const bool lull = 2 * requests.size() <= places && !tally.fails_silently();
-    end = lull ? std::max(began, lapsed_at_ + kClientsReturnWithin) + kLongestInLull : began + kLongestTrial;
+    end = lull ? std::max(began, lapsed_at_[model] + kClientsReturnWithin) + kLongestInLull
+               : began + kLongestTrial;
   }
   tally.Report(report);
   return report;

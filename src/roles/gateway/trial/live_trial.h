@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -50,7 +51,7 @@ class LiveTrial {
   Node& node_;
   const std::function<void(const std::shared_ptr<Call>&)> submit_;
   std::atomic<bool> sampling_ = false;
-  Instant lapsed_at_;  // when the thread last found that the gateway could not serve
+  std::map<ModelName, Instant> lapsed_at_;  // when the thread last found that it could not be served
 
   mutable absl::Mutex mutex_;
   ModelName model_ ABSL_GUARDED_BY(mutex_);  // whose requests are sampled

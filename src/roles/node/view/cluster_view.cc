@@ -79,11 +79,15 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
     if (std::exchange(leaders_stamp_, record.store_stamp()) != record.store_stamp())
       wakeups_.takedown_follower.Notify();
     LearnTakedowns(record);
-    LearnLineup(record.lineup());
+    // Under one number, a copy of the store may have other routes.
+    if (record.lineup().version() > recorded_lineup_ && record.lineup().version() >= lineup_->version())
+      LearnLineup(record.lineup());
+    recorded_lineup_ = std::max(recorded_lineup_, record.lineup().version());
   }
   if (!lines_.contains(model)) return absl::OkStatus();
   Line& line = lines_.at(model);
   Learn(line, FenceOf(record));
+  line.recorded.Raise(FenceOf(record));
   if (wrote) {
     line.etcd_renewed = began;
     Finish(line, {.began = began, .etcd = FenceOf(record)});
@@ -127,7 +131,7 @@ absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence
 absl::Status ClusterView::HearLineup(const pb::ClusterConfig& config, const pb::Lineup& lineup) {
   const absl::MutexLock lock(mutex_);
   RETURN_IF_ERROR(Join(config, "the store"));
-  LearnLineup(lineup);
+  if (lineup.version() > lineup_->version()) LearnLineup(lineup);
   Publish();
   return absl::OkStatus();
 }
@@ -164,12 +168,19 @@ void ClusterView::HearStamp(std::string stamp) {
   if (!own_stamps_.empty() && own_stamps_.back() == stamp) return;
   std::erase_if(own_stamps_, [leaders = leaders_stamp_](const std::string& old) { return old != leaders; });
   own_stamps_.push_back(std::move(stamp));
+  Publish();
   wakeups_.takedown_follower.Notify();
 }
 
 bool ClusterView::OnCopy() const {
   return !leaders_stamp_.empty() && !own_stamps_.empty() &&
          !absl::c_linear_search(own_stamps_, leaders_stamp_);
+}
+
+bool ClusterView::AheadOfEtcd() const {
+  return lineup_->version() > recorded_lineup_ ||
+         std::ranges::any_of(std::views::values(lines_),
+                             [](const Line& line) { return line.fence != line.recorded; });
 }
 
 void ClusterView::HearRoster(const pb::Roster& roster) {
@@ -239,6 +250,9 @@ ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
       .forgotten = line.forgotten,
       .trial_gateways = line.trial_gateways};
   static_cast<Shared&>(snapshot) = SharedPart();
+  // Until its retreat is committed, only the canary meets its callers' `min_generation`. So it comes first.
+  if (gateway_ && serving_.starting() && line.fence.canary.id != 0)
+    snapshot.ids.staged = line.fence.canary.id;
   return snapshot;
 }
 
@@ -287,7 +301,9 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<u
   const Fence& fence = LineFor(id).fence;
   if (id != fence.floor.id && id != fence.canary.id) return std::nullopt;
   const bool without_etcd = gateway_ && Now() - record_heard_ >= kGatewayPatienceWithEtcd;
-  if (!without_etcd && Now() - planner_heard_ < kPlannerPatience) return std::nullopt;
+  const bool retreats = id == fence.canary.id && id != LineFor(id).ids.staged;  // No plan has it any more.
+  if (!without_etcd && !(gateway_ && retreats) && Now() - planner_heard_ < kPlannerPatience)
+    return std::nullopt;
   pb::FetchOrder unplanned;
   unplanned.set_generation(id);
   unplanned.set_bytes_per_second(kUnplannedBytesPerSecond);
@@ -355,7 +371,6 @@ void ClusterView::Learn(Line& line, const Fence& fence) {
 }
 
 void ClusterView::LearnLineup(const pb::Lineup& lineup) {
-  if (lineup.version() <= lineup_->version()) return;
   lineup_ = std::make_shared<const pb::Lineup>(lineup);
   std::erase_if(lines_, [&](const auto& one) { return !CheckHasModel(lineup, one.first.text()).ok(); });
   for (const ModelName& model : OtherModels(lineup)) {
@@ -417,6 +432,7 @@ void ClusterView::Publish() {
   }
   terms.lacks_takedowns = takedowns_stray_ || takedowns_.version < takedowns_acknowledged_ ||
                           takedowns_.key().Contradicts(takedowns_bound_);
+  terms.astray = OnCopy() && AheadOfEtcd();
   if (Now() < rank_due_) terms.rank = rank_;
   terms.list_old_at = record_heard_ + keys::kNodeLease;
   serving_.Set(std::move(terms));

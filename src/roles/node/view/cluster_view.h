@@ -123,6 +123,7 @@ class ClusterView {
     Instant etcd_renewed = Instant::min();
     std::vector<Renewal> waiting_renewals;  // recent ones that have earned no permit
     Fence fence;
+    Fence recorded;  // as far as etcd has named it
     RolloutIds ids;
     std::vector<uint64_t> recent;  // ids, ascending
     GenerationKey staged;
@@ -144,6 +145,8 @@ class ClusterView {
   void Learn(Line& line, const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void LearnTakedowns(const pb::Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool OnCopy() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Whether the store has told of something that etcd has not.
+  bool AheadOfEtcd() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -156,7 +159,8 @@ class ClusterView {
   std::optional<pb::ClusterConfig> config_ ABSL_GUARDED_BY(mutex_);
   std::map<ModelName, Line> lines_ ABSL_GUARDED_BY(mutex_) = {{ModelName(), Line()}};
   std::shared_ptr<const pb::Lineup> lineup_ ABSL_GUARDED_BY(mutex_) = std::make_shared<const pb::Lineup>();
-  pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);                                 // with its orders sorted
+  uint64_t recorded_lineup_ ABSL_GUARDED_BY(mutex_) = 0;  // the highest version that etcd has named
+  pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);             // with its orders sorted
   std::shared_ptr<const pb::Assignment> assignment_ ABSL_GUARDED_BY(mutex_);  // outlasts the plan
   GatewayRank rank_ ABSL_GUARDED_BY(mutex_);                                  // also outlasts it
   Instant rank_due_

@@ -234,5 +234,37 @@ TEST_F(ClusterViewTest, ACopyOfTheLeadersStoreGivesNoPermitWithoutEtcd) {
   EXPECT_EQ(Pinned(), 5);
 }
 
+TEST_F(ClusterViewTest, OnACopyNothingIsServedThatEtcdHasNotNamed) {
+  pb::Record record = NewRecord(config_);
+  record.set_store_stamp("the leader's");
+  *record.mutable_floor() = RefOf(Key(5));
+  const auto pinned_after_etcd = [&] {
+    EXPECT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/true, ModelName::Default()).ok());
+    return Pinned();
+  };
+  view_.HearStamp("a copy's");
+  ASSERT_TRUE(FromStore(5).ok());
+  ASSERT_EQ(pinned_after_etcd(), 5);
+
+  pb::Lineup lineup;
+  lineup.set_version(1);
+  lineup.add_routes()->set_name("the copy's");
+  ASSERT_TRUE(view_.HearLineup(config_, lineup).ok());
+  EXPECT_EQ(pinned_after_etcd(), 0);
+  EXPECT_FALSE(serving_.PinLineup().ok());
+  record.mutable_lineup()->set_version(1);
+  EXPECT_EQ(pinned_after_etcd(), 5);
+  EXPECT_EQ(serving_.PinLineup().value()->routes_size(), 0);
+
+  ASSERT_TRUE(FromStore(6).ok());
+  EXPECT_EQ(pinned_after_etcd(), 0);
+  *record.mutable_floor() = RefOf(Key(6));
+  EXPECT_EQ(pinned_after_etcd(), 6);
+
+  view_.ApplyTakedowns({.version = 1});
+  ASSERT_TRUE(FromStore(6, BootClock::now(), /*takedowns=*/1).ok());
+  EXPECT_EQ(pinned_after_etcd(), 0);
+}
+
 }  // namespace
 }  // namespace genpin

@@ -16,6 +16,11 @@ absl::Status NoPermit() {
       "this gateway cannot confirm which generation is current; check that it reaches etcd and the store");
 }
 
+absl::Status Astray() {
+  return absl::UnavailableError(
+      "this gateway's store is a copy that differs from the cluster's; check its --store");
+}
+
 }  // namespace
 
 void Serving::Set(Terms terms) {
@@ -80,7 +85,14 @@ uint64_t Serving::FloorBeside(uint64_t generation) const {
 }
 
 absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
+  absl::StatusOr<Pin> pin = PinWithoutLease(model);
+  if (pin.ok()) RETURN_IF_ERROR(TakedownLease{pin->lease_until}.CheckHolds());
+  return pin;
+}
+
+absl::StatusOr<Pin> Serving::PinWithoutLease(const ModelName& model) const {
   std::unique_lock lock(mutex_);
+  if (terms_.astray) return Astray();
   if (!model.is_default() && !terms_.others.contains(model))
     return absl::NotFoundError(absl::StrCat("the model ", model.text(), " has been deleted"));
   const ModelTerms& own = model.is_default() ? terms_ : terms_.others.at(model);
@@ -112,13 +124,11 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
   const bool loaded = pin.generation && pin.generation->key == own.floor;
   const uint64_t floor = own.floor.id;
   const bool lacks_takedowns = terms_.lacks_takedowns;
-  const TakedownLease lease = its_lease;
   lock.unlock();
 
   if (lacks_takedowns)
     return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
   if (Now() >= pin.permit_expiry) return NoPermit();
-  RETURN_IF_ERROR(lease.CheckHolds());
   if (floor == 0 && !model.is_default())
     return absl::UnavailableError(
         absl::StrCat("nothing has been published to the model ", model.text(), " yet"));
@@ -135,6 +145,7 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
 absl::StatusOr<std::shared_ptr<const pb::Lineup>> Serving::PinLineup() const {
   const Instant now = Now();
   const std::scoped_lock lock(mutex_);
+  if (terms_.astray) return Astray();
   if (now >= terms_.permit_expiry) return NoPermit();
   return terms_.lineup;
 }

@@ -37,6 +37,7 @@ class Serving {
     Duration request_life = kRequestLife;  // also before joining, or refusals would come too late
     Takedowns takedowns;
     bool lacks_takedowns = false;  // whatever the permit says
+    bool astray = false;           // they may be those of a copy of the store that has gone its own way
     GatewayRank rank;
     Instant list_old_at = Instant::min();
   };
@@ -59,7 +60,8 @@ class Serving {
   bool starting() const { return starting_; }
 
   absl::StatusOr<Pin> PinFloor(const ModelName& model) const;
-  // As in Node.
+  // These two are as in Node.
+  absl::StatusOr<Pin> PinWithoutLease(const ModelName& model) const;
   absl::StatusOr<std::shared_ptr<const pb::Lineup>> PinLineup() const;
   // Whether it is some model's floor or canary.
   bool Serves(uint64_t id) const;
