@@ -48,7 +48,5 @@ The changes were measured together. The right column says which row each was mad
 
 ## What remains
 
-- A generation that kills two different gateways of one zone, and none elsewhere, looks like that zone's loss.
 - With two gateways, losing the first in its trial needs its return or an operator, as the last one is not risked.
 - With two copies, if replicas are replaced faster than one loads a generation, some shard always has a spare that lacks it. The rollout waits, and says `quorum`.
-- A new leader begins the clocks again.

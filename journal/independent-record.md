@@ -41,7 +41,7 @@ The last was `tests/record/run.py 2110 2111 --seconds 390 --rate 950`, and took 
 528,434 answers came from indexes dealt at random, and 248,273 of all were under `--mean-recall`, where omissions are not judged. A route of 70% gave 69.9% of 60,057 keys.
 
 No answer had a wrong item, score or generation. The [bugs](bugs/README.md) are wrong refusals, stalls, a false alarm, and keys on the wrong side for some seconds.
-B1624 and B1627 were not fixed. The manual now excepts them, and so does the checker. It also excepts a gateway that is loading a canary's killed tower again, which moved keys for a second in seed 75.
+B1624 and B1627 were not fixed then, and the manual and the checker excepted them. They also excepted a gateway that is loading a canary's killed tower again, which moved keys for a second in seed 75.
 
 ## Wrong guesses, and what is left
 

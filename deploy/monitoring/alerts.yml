@@ -57,6 +57,7 @@ groups:
         expr: |
           max(genpin_shards) - max(genpin_shards_ready{generation="serving"}) > 0
             and max(genpin_generation{state="serving"}) > 0
+            or max by (model) (genpin_model_missing_shards{model!="default"}) > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -85,7 +86,10 @@ groups:
         annotations:
           summary: A rollout waits for an operator, and `genpin status` says why
       - alert: GenpinCatalogShrank
-        expr: max(genpin_catalog_items) > 0 < 0.5 * max(max_over_time(genpin_catalog_items[1d]))
+        expr: |
+          max(genpin_catalog_items) > 0 < 0.5 * max(max_over_time(genpin_catalog_items[1d]))
+            or max by (model) (genpin_model_catalog_items{model!="default"}) > 0
+              < 0.5 * max by (model) (max_over_time(genpin_model_catalog_items[1d]))
         labels: {severity: ticket}
         annotations:
           summary: "The catalog has {{ $value | humanize }} items, under half of what it had within a day"
@@ -98,7 +102,9 @@ groups:
           summary: "A rollout has been under way for {{ $value | humanizeDuration }}"
       - alert: GenpinGenerationOld
         # Three missed publishes, at one every two hours. Set it to suit your training.
-        expr: max(genpin_generation_age_seconds) > 6 * 3600
+        expr: |
+          (max(genpin_generation_age_seconds)
+            or max by (model) (genpin_model_generation_age_seconds{model!="default"})) > 6 * 3600
         labels: {severity: ticket}
         annotations:
           summary: "The serving generation is {{ $value | humanizeDuration }} old"

@@ -199,3 +199,18 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: The takedown list's lease is not being renewed, and gateways refuse requests when it ends
+
+  - name: another model's lost shard, shrunken catalog and age are alerts too
+    interval: 1m
+    input_series:
+      - {series: 'genpin_model_missing_shards{model="wide"}', values: 2x20}
+      - {series: 'genpin_model_catalog_items{model="wide"}', values: 1000x5 400x15}
+      - {series: 'genpin_model_catalog_items{model="small"}', values: 100x20}
+      - {series: 'genpin_model_generation_age_seconds{model="wide"}', values: 30000x20}
+    promql_expr_test:
+      - expr: count by (alertname, model) (ALERTS{alertname!="GenpinNoController", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="GenpinShardMissing", model="wide"}', value: 1}
+          - {labels: '{alertname="GenpinCatalogShrank", model="wide"}', value: 1}
+          - {labels: '{alertname="GenpinGenerationOld", model="wide"}', value: 1}

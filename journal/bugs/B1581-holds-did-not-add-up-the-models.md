@@ -1,4 +1,4 @@
-# B1581: the holds for cost, and the room for added items, did not add up the models, fixed in part (open)
+# B1581: the holds for cost, and the room for added items, did not add up the models
 
 **Found by** reading. It was never released.
 
@@ -17,4 +17,5 @@ A second model could load into the memory that the first needed for its next rol
 
 **Cost.** With several models, the leader reads each one's manifest once in a rollout. With one, nothing.
 
-**What remains.** Gateways count by model and not by route. So a route is taken to have as many requests as its arms' rates allow, and a new one to get all. That can refuse a change that would fit, and `--accept-cost` then makes it.
+**Changes that would fit** were refused at first, since a route was taken to have as many requests as its arms' rates allow. Gateways now count by route, which costs a routed request one lock. `SharedNodes.ARouteIsJudgedByItsOwnRequests` shows it.
+Nothing can know the future callers of a route that is new, or has under 10 requests a second, so the cautious figure stays for those.

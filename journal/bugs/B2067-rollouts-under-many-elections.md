@@ -1,9 +1,15 @@
-# B2067: a rollout was suspected of never ending under churn and elections (not reproduced)
+# B2067: a rollout never ended if no leader outlasted one of its waits
 
 **Found by** a model reading the history of the tests.
 
-**How it showed.** It never did. The churn simulation had been eased after a failure, to three copies, one election and 150 s, and each new leader starts a rollout's clocks again.
+**How it showed.** At first it did not: `FleetChurn.EveryWaitEnds` passed 200 seeds, but its leaders last at least 30 s. With terms of 8, 15 or 25 s, the simulated rollout never ends if a replica does not load, a gateway does not end its trial, or traffic has ceased.
 
-**What we did.** `FleetChurn.EveryWaitEnds` has its two or three copies, any number of elections, and 120 s again. It passed 200 seeds under each kind of churn, so a later change had mended what made it fail.
+**Cause.** Each new leader began those three waits, of 30 and 60 s, again.
 
-**What that does not show.** Its leaders last at least 30 s, and its churn spares a shard's last copy. A wait that one leader must see whole, such as that for permits, cannot end if none lasts that long. Carrying it over would mean trusting another machine's clock.
+**Fix.** A leader notes in etcd for how long it has waited, every 3 s, and the next goes on from there. Each measures only on its own clock, and time without a leader does not count.
+
+**What lost.** Halving a wait with each new leader needs no writes, but three quick elections would then skip it.
+
+**Test.** `Churn.LeadersThatEachLastLessThanAWaitEndItTogether`.
+
+**Cost.** Up to 20 small writes to etcd in each such wait. One leader must still see the waits for leases and permits whole, which take up to 12 s, and a canary's bake.

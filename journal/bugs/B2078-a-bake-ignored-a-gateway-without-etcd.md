@@ -12,4 +12,7 @@
 
 **Cost.** A promotion takes up to 2 s longer if a gateway is silent.
 
-**What remains.** A model testing the fix found that a gateway is never asked if it lost etcd before the canary opened, or before this leader's term. Nothing keeps such a gateway's address. `Canary.AGatewayThatThisLeaderNeverSawIsStillNotAsked` shows it. At first, one missed probe also ended a gateway's probes.
+**A second attempt.** A model testing the fix found that a gateway was never asked if it had lost etcd before the canary opened, or before this leader's term. At first, one missed probe also ended a gateway's probes.
+The leader now keeps every gateway's address in etcd, until it has announced its stop or been silent for an hour. `Canary.AGatewayThatThisLeaderNeverSawIsAsked` shows that, as does `test_a_canary_fails_on_a_gateway_that_lost_etcd_under_an_earlier_leader`, which fails without it.
+
+**What remains.** Nothing has the address of a gateway that has never reached this etcd, and gateways do not write to the store. `Canary.AGatewayThatEtcdNeverListedIsStillNotAsked` shows it. Nor is a gateway heard that is cut off from both etcd and the leader.

@@ -1,11 +1,13 @@
-# B2106: after a wipe of etcd, `status` has neither the canary nor why it retreated (open)
+# B2106: after a wipe of etcd, `status` had neither the canary nor why it retreated
 
 **Found by** a model testing canaries and models.
 
 **How it showed.** The history had only generations 1 and 3.
 
-**Cause.** Nothing rebuilds a canary's entry from its marker and claim.
+**Cause.** The history was rebuilt from the markers of floors alone, and only etcd held a retreat's reason.
 
-**Fix.** None yet.
+**Fix.** A canary's marker gives it an entry too. The claim of a retreat names its canary and the reason, so a retreat from before the wipe keeps both, also once the clean-up has deleted the marker.
 
-**Test.** `test_status_keeps_why_a_canary_retreated_when_etcd_was_wiped` is expected to fail.
+**Tests.** `Canary.RetreatsAfterEtcdIsWiped`, `TheReasonForARetreatOutlastsEtcd`, and `test_status_keeps_why_a_canary_retreated_when_etcd_was_wiped`, which failed before.
+
+**Cost.** The store now holds the start of a judge's objection. A retreat that 0.6.0 staged has no stored reason.

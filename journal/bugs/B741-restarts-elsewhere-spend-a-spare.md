@@ -1,4 +1,4 @@
-# B741: one replica's restarts let a commit spend another shard's last spare copy, fixed in part (open)
+# B741: one replica's restarts let a commit spend another shard's last spare copy
 
 **Found by** a model testing the nodes.
 
@@ -14,4 +14,7 @@
 
 **What failed.** Nothing was tried in vain. A clock for each replica or set was rejected, since two that restart in turn might never be settled at once.
 
-**Still open.** `Rollout.ACutoverStillTrustsSparesThatAnswerNoProbe` shows what remains, and is expected to fail.
+**Silent spares.** After 12 s of probes in vain, a cutover needed only one copy of each shard. A spare that is just silent loses nothing by that: if it renews its lease its status is true, and if not it is dead. To wait on would let a cut between the leader and one zone stop a rollback.
+But the rule also passed a spare that had restarted, and answered that it had only the serving generation. Now the replies decide after those 12 s: a shard that two replicas answer for needs two that are ready.
+
+`Rollout.ASpareThatAnswersWithoutTheGenerationIsAwaitedHoweverLongOthersWereSilent` shows it. It replaces an expected failure that asked for the opposite of `ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever`.

@@ -1,4 +1,4 @@
-# B816: a lost zone held a sound generation, fixed in part (open)
+# B816: a lost zone held a sound generation
 
 **Found by** a model testing large fleets.
 
@@ -14,4 +14,7 @@ A shortage is a hold only after 30 s without progress. See [cutover-under-churn.
 
 **Cost**. A rollback that lacks copies is reported as held after 30 s, not 5 s. `accept --for copies` works before that too.
 
-**Still open.** `Rollout.AGenerationThatStopsOnlyOneZonesGatewaysStillPasses` shows what remains, and is expected to fail.
+**A generation that killed only one zone's gateways** then passed for the loss of that zone. Now the zone has to bear that out.
+The death of a gateway that appeared after the first loss counts. And while a zone that has lost all of its several gateways has other nodes, the trial waits for one of its gateways. After a minute that is a hold for `stopped-gateways`.
+
+`Rollout.AGenerationThatStopsOnlyOneZonesGatewaysIsHeld` and `Churn.AGenerationThatKillsAZonesGatewaysIsNoLossOfThatZone` show it. If a zone has only gateways and none returns, nothing can tell the two apart.

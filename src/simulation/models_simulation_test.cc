@@ -1,10 +1,11 @@
-// Two models and a route between them, under publishes, rollbacks, takedowns and changes of the shares.
+// Two models and a route between them, under rollouts, canaries, takedowns and changes of the shares.
 // Processes are killed, paused and cut off, and etcd is restored and wiped. Requests take the real pins.
 #include <gmock/gmock.h>
 
 #include <deque>
 
 #include "absl/log/check.h"
+#include "roles/controller/cutover/canary_guard.h"
 #include "roles/controller/cutover/rollout_driver.h"
 #include "roles/controller/upkeep/founding.h"
 #include "roles/controller/upkeep/mend_history.h"
@@ -13,7 +14,9 @@
 #include "roles/controller/upkeep/takedown_writer.h"
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
+#include "rollout/record/canary.h"
 #include "rollout/record/lineup.h"
+#include "rollout/record/store/stored_history.h"
 #include "simulation/model_node.h"
 #include "simulation/test_seeds.h"
 #include "testing/sample_manifest.h"
@@ -24,6 +27,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kSeeds = 300;
+constexpr uint64_t kScripts = 40;
+constexpr int kScriptSteps = 5;
 constexpr Duration kStormy = 70s;
 constexpr Duration kLongestFault = 20s;
 // A publish waits out the notice of a clean-up that was cut off.
@@ -31,7 +36,9 @@ constexpr Duration kTimeToHeal = kSweepLife + 30s;
 
 struct ModelOutcome {
   std::string violation;
-  std::array<int, 2> cutovers{};  // by model
+  std::array<int, 2> cutovers{};     // by model
+  std::array<int, 2> canaries{};     // that have answered
+  std::vector<std::string> results;  // of a script's steps
   int takedowns = 0;
   int routes = 0;
   int restores = 0;
@@ -41,6 +48,17 @@ class ModelRun {
  public:
   static ModelOutcome Simulate(uint64_t seed, ModelBug bug, std::string* trace) {
     return ModelRun(seed, bug, trace).Play();
+  }
+  static ModelOutcome SimulateCanaries(uint64_t seed, ModelBug bug, std::string* trace) {
+    ModelRun run(seed, bug, trace);
+    run.with_canaries_ = true;
+    return run.Play();
+  }
+  // Seeds 2N and 2N + 1 have the same script, for `default` and for the named model.
+  static ModelOutcome SimulateScript(uint64_t seed, ModelBug bug, std::string* trace) {
+    ModelRun run(seed, bug, trace);
+    run.with_canaries_ = run.scripted_ = true;
+    return run.PlayScript(std::mt19937(seed / 2), run.models_[seed % 2]);
   }
   ~ModelRun() { scheduler_.Shutdown(); }
 
@@ -61,11 +79,17 @@ class ModelRun {
 
   ModelOutcome Play() {
     Found();
+    for (const ModelName& model : models_) Start(&ModelRun::Publish, model);
     const Instant calm = scheduler_.now() + kStormy;
     services_.fault_chance = scheduler_.Share() * scheduler_.Share() / 100;
     for (const ModelName& model : models_) {
       scheduler_.Every(30s, calm, [=, this] { Start(&ModelRun::Publish, model); });
       scheduler_.Every(90s, calm, [=, this] { Start(&ModelRun::RollBack, model); });
+      if (!with_canaries_) continue;
+      scheduler_.Every(20s, calm, [=, this] { Start(&ModelRun::OpenCanary, model); });
+      scheduler_.Every(40s, calm, [=, this] {
+        Start(scheduler_.Chance(0.5) ? &ModelRun::Promote : &ModelRun::Retreat, model);
+      });
     }
     scheduler_.Every(30s, calm, [this] { Start(&ModelRun::TakeDown); });
     scheduler_.Every(30s, calm, [this] { Start(&ModelRun::Route); });
@@ -81,9 +105,30 @@ class ModelRun {
     for (const ModelNode* node : nodes_)
       Require(node->serving().Get(&Serving::Terms::lineup)->SerializeAsString() == stored,
               "a node went by an old route for good");
-    for (const ModelName& model : models_) Await(&ModelRun::Publish, model);
+    for (const ModelName& model : models_)
+      Await(with_canaries_ ? &ModelRun::RetreatAndPublish : &ModelRun::Publish, model);
     RunUntil(scheduler_.now() + kTimeToHeal, [this] { return AllAnswer(); });
     Require(AllAnswer(), "an arm did not heal");
+    return outcome_;
+  }
+
+  // One operator sees each step through, so no fault may change its result. The other model stays idle.
+  ModelOutcome PlayScript(std::mt19937 script, const ModelName& model) {
+    Found();
+    Await(&ModelRun::Publish, model);
+    for (int step = 0; step < kScriptSteps; ++step) {
+      Await(&ModelRun::NoteResult, model);
+      const std::vector<std::vector<Command>> choices = {
+          {&ModelRun::Publish},
+          {&ModelRun::Publish, &ModelRun::RollBackOneStep},
+          {&ModelRun::OpenCanary, &ModelRun::Promote},
+          {&ModelRun::OpenCanary, &ModelRun::Retreat},
+          {&ModelRun::OpenCanary, &ModelRun::WipeEtcd, &ModelRun::Recover},
+          {&ModelRun::OpenCanary, &ModelRun::Retreat, &ModelRun::WipeEtcd, &ModelRun::Recover}};
+      for (const Command command : choices[script() % choices.size()])
+        Await(command, command == &ModelRun::Recover ? ModelName::Default() : model);
+    }
+    Await(&ModelRun::NoteResult, model);
     return outcome_;
   }
 
@@ -97,7 +142,6 @@ class ModelRun {
     scheduler_.Every(4s, Instant::max(), [this] { Restart(); });
     scheduler_.Every(400ms, Instant::max(), [this] { SendRequests(); });
     Await(&ModelRun::Route);
-    for (const ModelName& model : models_) Start(&ModelRun::Publish, model);
   }
 
   void Require(bool holds, std::string_view violation) {
@@ -141,7 +185,7 @@ class ModelRun {
       if (process.alive() && !ReachesEtcd(process))
         services_.Execute({.writes = {{keys::Status(process.name())}}});
     });
-    if (scheduler_.Chance(0.2)) {
+    if (!scripted_ && scheduler_.Chance(0.2)) {
       services_.RestoreEtcd();
       ++outcome_.restores;
       scheduler_.After(length / 4, [this] { Start(&ModelRun::Recover); });
@@ -172,11 +216,14 @@ class ModelRun {
     const std::unique_ptr<Etcd> etcd = services_.ConnectEtcd(process);
     const std::unique_ptr<Store> store = services_.ConnectStore(process);
     std::map<ModelName, RolloutDriver> drivers;
+    std::map<ModelName, CanaryGuard> guards;
     ClusterState own;
     const Prober trust_statuses = [&](const auto&, const auto&) { return own.nodes; };
     WhileLeading(process, *etcd, [&](const ClusterState& state, Instant as_of) {
       for (const ModelName& model : state.Models()) {
         own = state.For(model);
+        guards.try_emplace(model, *etcd, model, trust_statuses);
+        guards.at(model).Watch(*own.record, own.nodes, {}, as_of).IgnoreError();
         drivers.try_emplace(model, *etcd, StoreLayout(*store, model), process, trust_statuses);
         const auto wait = drivers.at(model).Advance(own.nodes, {}, {as_of, own.record->epoch()});
         scheduler_.Trace("%s waits for %s", model.text(), wait.ok() ? wait->text : wait.status().ToString());
@@ -196,6 +243,10 @@ class ModelRun {
       writer.Advance(state).IgnoreError();
       KeepModelRecords(*etcd, catalog, state).IgnoreError();
       MendLineup(*etcd, catalog, *state.record).IgnoreError();
+      for (const ModelName& model : state.Models()) {
+        if (const pb::Record& record = *state.Of(model).record; with_canaries_ && LacksHistory(record))
+          MendHistory(*etcd, StoreLayout(*store, model), record).IgnoreError();
+      }
       if (scheduler_.Chance(0.03)) SweepStore(catalog, process, swept).IgnoreError();
     });
   }
@@ -219,6 +270,15 @@ class ModelRun {
   void Await(Command command, ModelName model = {}) {
     const auto done = std::make_shared<bool>();
     Start(command, model, done);
+    if (scripted_) {
+      services_.fault_chance = scheduler_.Share() * scheduler_.Share() / 100;
+      scheduler_.Every(20s, scheduler_.now() + kStormy, [this, done] {
+        if (!*done) Strike();
+      });
+      RunUntil(scheduler_.now() + kStormy, [&] { return *done; });
+      services_.fault_chance = 0;
+      RunUntil(scheduler_.now() + kLongestFault, [&] { return *done; });
+    }
     RunUntil(scheduler_.now() + kTimeToHeal, [&] { return *done; });
     Require(*done, "a command never succeeded, though there was no fault");
   }
@@ -233,15 +293,89 @@ class ModelRun {
     return absl::OkStatus();
   }
 
-  // The models often share files.
   absl::Status Publish(Operator& cluster, Process& process) {
+    return PublishAs(cluster, process, std::nullopt);
+  }
+
+  // The models often share files.
+  absl::Status PublishAs(Operator& cluster, Process& process, const std::optional<pb::CanaryTerms>& canary) {
     const uint64_t tower = scheduler_.Below(6);
     pb::Manifest manifest = SampleManifest(tower, scheduler_.Below(6), 1);
     manifest.set_training_run(absl::StrCat(process.Random()));
     ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(cluster.catalog(), manifest, process));
     ASSIGN_OR_RETURN(const std::string digest, PutSample(cluster.catalog(), manifest));
     published_to_[digest] = cluster.catalog().model();
-    return Follow(cluster, cluster.Stage(digest, {.allow_older = true}));
+    published_in_[digest] = outcome_.results.size();
+    const absl::StatusOr<pb::Claim> claim = cluster.Stage(digest, {.allow_older = true, .canary = canary});
+    return canary ? claim.status() : Follow(cluster, claim);
+  }
+
+  static absl::Status Unless(bool done) {
+    return done ? absl::OkStatus() : absl::UnavailableError("not yet");
+  }
+
+  absl::StatusOr<pb::Record> ReadRecord(Operator& cluster) {
+    ASSIGN_OR_RETURN(pb::Record record, cluster.ReadRecord());
+    if (record.acknowledged() != 0) acknowledged_[cluster.catalog().model()].insert(record.acknowledged());
+    return record;
+  }
+
+  static bool IsAtRest(const pb::Record& record) {
+    return !record.has_staged() && IsAcknowledged(record, FenceOf(record)) && !LacksHistory(record);
+  }
+
+  absl::Status OpenCanary(Operator& cluster, Process& process) {
+    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord(cluster));
+    pb::CanaryTerms terms;
+    terms.set_percent(50);
+    if (!record.has_staged()) RETURN_IF_ERROR(PublishAs(cluster, process, terms));
+    last_canary_ = record.canary().generation().id();
+    return Unless(IsOpenEverywhere(record) && owners_.contains(last_canary_));
+  }
+
+  absl::Status Promote(Operator& cluster, Process& /*process*/) {
+    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord(cluster));
+    if (!record.has_canary()) return absl::OkStatus();
+    return Follow(cluster, cluster.Promote(record.canary().generation().id()));
+  }
+
+  absl::Status Retreat(Operator& cluster, Process& /*process*/) {
+    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord(cluster));
+    if (record.has_canary())
+      RETURN_IF_ERROR(cluster.Retreat(record.canary().generation().id(), "it looks bad").status());
+    return Unless(IsAtRest(record));
+  }
+
+  absl::Status RetreatAndPublish(Operator& cluster, Process& process) {
+    RETURN_IF_ERROR(Retreat(cluster, process));
+    return Publish(cluster, process);
+  }
+
+  absl::Status RollBackOneStep(Operator& cluster, Process& /*process*/) {
+    return Follow(cluster, cluster.StageRollback(last_floor_));
+  }
+
+  absl::Status WipeEtcd(Operator& /*cluster*/, Process& /*process*/) {
+    for (const auto& [key, value] : services_.Execute({.reads = {keys::kAll}}).values)
+      services_.Execute({.writes = {{key}}});
+    return absl::OkStatus();
+  }
+
+  absl::Status NoteResult(Operator& cluster, Process& /*process*/) {
+    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord(cluster));
+    RETURN_IF_ERROR(Unless(IsAtRest(record)));
+    for (const ModelNode* gateway : nodes_ | std::views::drop(1)) {
+      ASSIGN_OR_RETURN(const Pin pin, gateway->serving().PinFloor(cluster.catalog().model()));
+      RETURN_IF_ERROR(Unless(pin.generation->key == KeyOf(record.floor()) && pin.canary_id == 0));
+    }
+    std::string result = absl::StrCat("step ", published_in_.at(record.floor().manifest()), " serves");
+    if (const pb::HistoryEntry* canary = FindInHistory(record, std::exchange(last_canary_, 0))) {
+      absl::StrAppend(&result, "; ", pb::HistoryEntry::Outcome_Name(canary->outcome()), " ",
+                      canary->retreat_reason());
+    }
+    outcome_.results.push_back(result);
+    last_floor_ = record.floor().id();
+    return absl::OkStatus();
   }
 
   absl::Status RollBack(Operator& cluster, Process& /*process*/) {
@@ -313,7 +447,9 @@ class ModelRun {
 
     const absl::StatusOr<Pin> pin = gateway.serving().PinFloor(model);
     if (!pin.ok()) return;
-    const GenerationKey& key = pin->generation->key;
+    const bool by_canary = pin->canary != nullptr && scheduler_.Chance(pin->canary_percent / 100);
+    const GenerationKey& key = (by_canary ? pin->canary : pin->generation)->key;
+    if (by_canary && !owners_.contains(key.id)) ++outcome_.canaries[model.is_default() ? 0 : 1];
     Require(published_to_.at(key.manifest) == model, "an arm was answered by another model");
     Require(owners_.try_emplace(key.id, model).first->second == model, "two models used one id");
     requests_.push_back({gateway.process().TrueTime(gateway.process().Now() + kRequestLife), model, key.id,
@@ -328,6 +464,8 @@ class ModelRun {
   }
 
   const ModelBug bug_;
+  bool with_canaries_ = false;
+  bool scripted_ = false;
   const std::array<ModelName, 2> models_ = {ModelName(), *ModelName::Parse("exp")};
   Services services_;
   Scheduler& scheduler_ = services_.scheduler;
@@ -339,6 +477,9 @@ class ModelRun {
   // What operators have been told.
   std::map<std::string, ModelName> published_to_;  // by manifest
   std::map<ModelName, std::set<uint64_t>> acknowledged_;
+  std::map<std::string, size_t> published_in_;  // the step of the script, by manifest
+  uint64_t last_floor_ = 0;                     // before the present step
+  uint64_t last_canary_ = 0;
   uint64_t taken_down_ = 0;
   uint64_t routed_ = 0;  // a version of the lineup
   // What callers have seen.
@@ -367,6 +508,34 @@ TEST(ModelSimulation, EachArmKeepsEveryPromiseAndHeals) {
   EXPECT_GT(std::min({total.cutovers[0], total.cutovers[1], total.takedowns, total.routes}),
             2 * outcomes.size());
   EXPECT_GT(total.restores, outcomes.size());
+}
+
+TEST(ModelSimulation, SoDoTheirCanaries) {
+  const auto outcomes =
+      Play(ModelRun::SimulateCanaries, 0, Setting("GENPIN_SEEDS").value_or(kSeeds / 2), ModelBug::kNone);
+  std::array<size_t, 2> canaries{};
+  for (size_t seed = 0; seed < outcomes.size(); ++seed) {
+    EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
+    for (const size_t model : {0, 1}) canaries[model] += outcomes[seed].canaries[model];
+  }
+  std::cout << outcomes.size() << " runs: " << canaries[0] << " and " << canaries[1]
+            << " canaries answered\n";
+  if (outcomes.size() < kSeeds / 2) return;
+  EXPECT_GT(std::ranges::min(canaries), outcomes.size() / 5);
+}
+
+TEST(ModelSimulation, RolloutsEndInANamedModelAsTheyDoInDefault) {
+  const auto outcomes =
+      Play(ModelRun::SimulateScript, 0, Setting("GENPIN_SEEDS").value_or(2 * kScripts), ModelBug::kNone);
+  std::vector<std::string> all;
+  for (size_t seed = 0; seed < outcomes.size(); ++seed) {
+    EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
+    EXPECT_EQ(outcomes[seed].results, outcomes[seed - (seed % 2)].results) << "seed " << seed;
+    all.insert(all.end(), outcomes[seed].results.begin(), outcomes[seed].results.end());
+  }
+  if (outcomes.size() < 2 * kScripts) return;
+  for (const char* end : {"ACKNOWLEDGED ", "RETREATED it looks bad", "RETREATED etcd had forgotten it"})
+    EXPECT_THAT(all, testing::Contains(testing::EndsWith(end)));
 }
 
 TEST(ModelSimulation, FindsPlantedBugs) {

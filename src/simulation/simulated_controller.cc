@@ -86,8 +86,12 @@ void SimulatedController::GuardCanary() {
     guard_.emplace(*etcd_, ModelName(), prober_,
                    [this](const std::string& url, const pb::JudgeQuestion&) { return Judge(url); });
   }
-  if (world_.record())
-    guard_->Watch(*ParseRecord(*world_.record()), Misread(world_.Statuses()), Now()).IgnoreError();
+  if (!world_.record()) return;
+  const pb::Record record = *ParseRecord(*world_.record());
+  const LiveNodes nodes = Misread(world_.Statuses());
+  if (record.has_canary())
+    known_gateways_ = Remembering(known_gateways_, nodes, record.config(), absl::UnixEpoch());
+  guard_->Watch(record, nodes, Unlisted(known_gateways_, nodes), Now()).IgnoreError();
 }
 
 void SimulatedController::WriteTakedowns() {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "roles/controller/cutover/canary_guard.h"
+#include "roles/controller/cutover/known_gateways.h"
 #include "roles/controller/cutover/rollout_driver.h"
 #include "simulation/world.h"
 
@@ -44,6 +45,7 @@ class SimulatedController final : private Environment {
   LiveNodes seen_;
   const Prober prober_;
   RolloutDriver driver_;
+  pb::KnownGateways known_gateways_;
   std::optional<CanaryGuard> guard_;  // while it leads
 };
 

@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from arms import asking, model
+from arms import model
 from open_bug import shows
 from test_artifacts import forget_artifacts
 from test_stored_formats import STORED, publish_flags, unpack
@@ -26,16 +26,6 @@ def test_without_a_controller_one_copy_of_a_shard_reads_the_store(start_cluster,
     for replica in replicas:
         replica.wait_until_ready()
     assert sum(fetched_bytes([replica], "store") > 100_000 for replica in replicas) == 1
-
-
-@shows("B1622", race=True)
-def test_a_models_status_lists_only_its_own_refusals(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    cluster.publish(model(tmp_path, 0))
-    cluster.run("model create", "wide")
-    with asking(cluster.nodes("gateway")[0], lambda _: {"min_generation": 9}):
-        wait_until(lambda: "min_generation" in cluster.run("status").stdout, "the refusals to be listed")
-        assert "min_generation" not in cluster.run("status", "--model", "wide").stdout
 
 
 @shows("B87")

@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "commands/cli/operate.h"
 #include "roles/controller/cutover/attribute_hold.h"
+#include "roles/controller/cutover/known_gateways.h"
 #include "roles/controller/cutover/shared_nodes.h"
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/lineup.h"
@@ -84,7 +85,8 @@ absl::Status CheckMovedKeysCanFilter(const StoreLayout& catalog, const ClusterSt
   }
   for (const auto& [from, serving] : shrinking) {
     for (const auto& [to, next] : growing) {
-      const std::string why = FiltersWouldDiffer({serving, next}, state.For(from).nodes);
+      const std::string why = FiltersWouldDiffer({serving, next}, state.For(from).nodes,
+                                                 AttributesInUse(state.known_gateways, from));
       if (why.empty()) continue;
       return absl::FailedPreconditionError(absl::StrCat("keys would move from the model ", from.text(),
                                                         " to ", to.text(), ", which ", why,

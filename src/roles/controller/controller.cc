@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <thread>
@@ -19,6 +20,7 @@
 #include "io/store/deadline.h"
 #include "io/tls/asio.h"
 #include "roles/controller/cutover/canary_guard.h"
+#include "roles/controller/cutover/known_gateways.h"
 #include "roles/controller/cutover/prober.h"
 #include "roles/controller/cutover/rollout_driver.h"
 #include "roles/controller/duty_store.h"
@@ -105,7 +107,7 @@ class RunningController final : public Controller {
          {&RunningController::Lead, &RunningController::KeepReporting, &RunningController::Plan,
           &RunningController::Roll, &RunningController::GuardCanaries, &RunningController::Sweep,
           &RunningController::KeepTakedowns, &RunningController::ListReplicas, &RunningController::CheckStore,
-          &RunningController::CheckEtcd, &RunningController::KeepModels}) {
+          &RunningController::CheckEtcd, &RunningController::KeepModels, &RunningController::KnowGateways}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
@@ -123,9 +125,27 @@ class RunningController final : public Controller {
     return unknown;
   }
 
+  // Whether etcd shows that this controller has the --store and the --replicas of the last leader.
+  bool IsLikeLastLeader() {
+    const absl::StatusOr<Etcd::Result> shown =
+        etcd_->Run({.reads = {keys::kRecord, keys::kStoreUrl}}, kEtcdTimeout);
+    if (!shown.ok() || shown->Find(keys::kStoreUrl) != Sha256Of(options_.store)) return false;
+    const absl::StatusOr<pb::Record> record = ParseRecord(shown->Find(keys::kRecord).value_or(""));
+    return record.ok() && (options_.replicas == 0 || options_.replicas == record->config().replicas());
+  }
+
+  // Placement and the guard of canaries need no store, so its outage must not leave the cluster without a
+  // leader. The jobs that do need it check whose it is.
   absl::Status Join() {
-    const absl::Status status =
+    const bool known = !joined_ && IsLikeLastLeader();
+    std::optional<StoreDeadline> deadline;
+    if (known) deadline.emplace(kStoreTimeout);
+    absl::Status status =
         EnsureCluster(*etcd_, catalog_, RealEnvironment(), options_.shards, options_.replicas);
+    if (known && !status.ok() && !IsWrongStore(status)) {
+      LOG(WARNING) << "joining without the store: " << status.message();
+      status = absl::OkStatus();
+    }
     LOG_IF(INFO, status.ok() && !joined_) << "joined the cluster, with a row width of " << options_.row_width;
     joined_ = joined_ || status.ok();
     return status;
@@ -294,8 +314,9 @@ class RunningController final : public Controller {
   step::Wait RollModel(const ClusterState& state, const pb::Traffic& peak, ViewDate date,
                        const Crowding& crowding = {}) {
     date.epoch = state.record->epoch();
-    const absl::StatusOr<step::Wait> advanced =
-        DriverOf(state.model).Advance(state.nodes, peak, date, crowding);
+    RolloutDriver& driver = DriverOf(state.model);
+    driver.Recall({AttributesInUse(state.known_gateways, state.model), state.waited});
+    const absl::StatusOr<step::Wait> advanced = driver.Advance(state.nodes, peak, date, crowding);
     step::Wait wait = advanced.value_or(
         step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
     if (wait.for_view) return wait;
@@ -306,6 +327,9 @@ class RunningController final : public Controller {
                      {keys::WaitReason(state.model), pb::WaitReason_Name(wait.reason)}})
           .IgnoreError();
     }
+    if (const std::string waited = driver.Waited().SerializeAsString();
+        advanced.ok() && waited != state.waited.SerializeAsString())
+      WriteAsLeader({{keys::Waited(state.model), waited}}).IgnoreError();
     return wait;
   }
 
@@ -351,6 +375,28 @@ class RunningController final : public Controller {
     }
   }
 
+  void KnowGateways(const std::stop_token& stop) {
+    while (const auto term = NextTerm(stop)) {
+      LiveNodes replies;
+      Instant next_probe;
+      During(*term, stop, kIdleInterval, [&](const ClusterState& state, Instant /*as_of*/) {
+        if (BootClock::now() >= next_probe) {
+          replies = prober_(Unlisted(state.known_gateways, state.nodes), {});
+          next_probe = BootClock::now() + kUnlistedProbeInterval;
+        }
+        LiveNodes heard = replies;
+        for (const auto& [name, node] : state.nodes) {
+          if (IsGateway(node)) heard[name] = node;
+        }
+        const std::string known =
+            Remembering(state.known_gateways, heard, state.record->config(), absl::Now()).SerializeAsString();
+        if (known != state.known_gateways.SerializeAsString())
+          WriteAsLeader({{keys::kKnownGateways, known}}).IgnoreError();
+        return true;
+      });
+    }
+  }
+
   void GuardCanaries(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
       std::map<ModelName, CanaryGuard> guards;
@@ -360,7 +406,9 @@ class RunningController final : public Controller {
           if (!state.Of(model).record->has_canary()) continue;
           const ClusterState own = state.For(model);
           CanaryGuard& guard = guards.try_emplace(model, *etcd_, model, prober_).first->second;
-          bakes[model] = guard.Watch(*own.record, own.nodes, as_of).value_or("");
+          bakes[model] =
+              guard.Watch(*own.record, own.nodes, Unlisted(state.known_gateways, state.nodes), as_of)
+                  .value_or("");
         }
         const absl::MutexLock lock(mutex_);
         bakes_ = std::move(bakes);

@@ -93,6 +93,14 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
     missing.Add({{"model", model.name()}})
         .Set(model.serving() == 0 ? 0 : model.shards() - model.shards_ready());
   }
+  auto& ages = GaugeFamily(registry, "genpin_model_generation_age_seconds", "Time since that was published.");
+  auto& items = GaugeFamily(registry, "genpin_model_catalog_items", "Items in it.");
+  for (const ModelName& model : state->Models()) {
+    const pb::Record& own = *state->Of(model).record;
+    const prometheus::Labels label = {{"model", std::string(model.text())}};
+    ages.Add(label).Set(AgeOf(own, own.floor().id()));
+    items.Add(label).Set(static_cast<double>(Described(state->nodes, own.floor()).items()));
+  }
   auto& arms = GaugeFamily(registry, "genpin_route_percent", "Each model's share of a route's keys.");
   for (const pb::ClusterStatus::Route& route : status.routes()) {
     for (const auto& [model, percent] : route.percent())

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "roles/controller/cutover/canary_guard.h"
+#include "roles/controller/cutover/known_gateways.h"
 #include "roles/controller/cutover/rollout_driver.h"
 #include "roles/controller/upkeep/founding.h"
 #include "roles/controller/upkeep/mend_history.h"
@@ -75,7 +76,8 @@ class TestCluster : public testing::Test, protected Environment {
   void GuardCanary() {
     LiveNodes listed = Nodes();
     listed.erase(unlisted);
-    bake = guard->Watch(Record(), listed, Now()).value();
+    known_gateways = Remembering(known_gateways, listed, Record().config(), time);
+    bake = guard->Watch(Record(), listed, Unlisted(known_gateways, listed), Now()).value();
   }
   void WriteTakedowns() {
     ClusterState state;
@@ -149,6 +151,7 @@ class TestCluster : public testing::Test, protected Environment {
   std::optional<RolloutDriver> driver;  // none while no controller runs
   std::optional<CanaryGuard> guard;
   std::string bake;
+  pb::KnownGateways known_gateways;
   std::string unlisted;  // a node that the guard can only probe
   std::optional<TakedownKeeper> takedown_keeper;
   std::optional<TakedownWriter> takedown_writer;

@@ -144,6 +144,7 @@ struct LoadReport {
   bool refusing = false;             // these two are set by the node, as in its status
   bool just_ready = false;
   std::map<ModelName, ModelLoad> models;
+  std::map<std::string, double> route_rates;
 };
 
 struct MemoryRoom {

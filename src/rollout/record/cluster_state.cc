@@ -30,6 +30,8 @@ void ApplyTo(ModelState& state, const ModelName& model, const Etcd::Entry& entry
     if (!pb::WaitReason_Parse(value, &state.wait_reason)) state.wait_reason = pb::WAIT_NOTHING;
   } else if (entry.key == keys::RollbackTargets(model)) {
     if (!state.rollback_targets.ParseFromString(value)) state.rollback_targets.Clear();
+  } else if (entry.key == keys::Waited(model)) {
+    if (!state.waited.ParseFromString(value)) state.waited.Clear();
   }
 }
 
@@ -42,14 +44,15 @@ absl::Status NoRecordError() {
 }
 
 std::vector<std::string> ModelState::Keys(const ModelName& model) {
-  return {keys::Record(model), keys::WaitingFor(model), keys::WaitReason(model),
-          keys::RollbackTargets(model)};
+  return {keys::Record(model), keys::WaitingFor(model), keys::WaitReason(model), keys::RollbackTargets(model),
+          keys::Waited(model)};
 }
 
 std::vector<std::string> ClusterState::Keys() {
   std::vector<std::string> all = ModelState::Keys({});
-  all.insert(all.end(), {keys::kLeader, keys::kPeaks, keys::kStatuses, keys::kPlans, keys::kControllers,
-                         keys::kTakedownObstacle, absl::StrCat(keys::kTakedownQueue, keys::kTickets)});
+  all.insert(all.end(), {keys::kLeader, keys::kPeaks, keys::kKnownGateways, keys::kStatuses, keys::kPlans,
+                         keys::kControllers, keys::kTakedownObstacle,
+                         absl::StrCat(keys::kTakedownQueue, keys::kTickets)});
   return all;
 }
 
@@ -69,6 +72,8 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     leader.resize(std::min(leader.size(), leader.rfind('#')));
   } else if (key == keys::kPeaks) {
     if (!peaks.ParseFromString(entry.value.value_or(""))) peaks.Clear();
+  } else if (key == keys::kKnownGateways) {
+    if (!known_gateways.ParseFromString(entry.value.value_or(""))) known_gateways.Clear();
   } else if (key == keys::kTakedownObstacle) {
     takedown_obstacle = entry.value.value_or("");
   } else if (absl::ConsumePrefix(&key, keys::kTakedownQueue) && absl::ConsumePrefix(&key, keys::kTickets)) {
@@ -125,6 +130,11 @@ double RateOf(const ModelName& model, const pb::NodeStatus& gateway) {
 
 void NarrowTo(const ModelName& model, pb::NodeStatus& node) {
   if (IsGateway(node)) node.set_requests_per_second(RateOf(model, node));
+  auto& refusals = *node.mutable_refusals();
+  const auto is_anothers = [&](const pb::Refusals& one) {
+    return !one.model().empty() && one.model() != model.text();
+  };
+  refusals.erase(std::remove_if(refusals.begin(), refusals.end(), is_anothers), refusals.end());
   if (model.is_default()) return;
   const auto found = std::ranges::find(node.models(), model.text(), &pb::ModelStatus::name);
   const pb::ModelStatus& own = found == node.models().end() ? pb::ModelStatus::default_instance() : *found;

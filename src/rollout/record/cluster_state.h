@@ -11,6 +11,7 @@
 
 #include "absl/status/statusor.h"
 #include "genpin/internal/control.pb.h"
+#include "genpin/internal/leader.pb.h"
 #include "io/etcd/etcd.h"
 #include "rollout/record/keys.h"
 
@@ -31,6 +32,7 @@ struct ModelState {
   std::string waiting_for;
   pb::WaitReason wait_reason = pb::WAIT_NOTHING;
   pb::GenerationIds rollback_targets;
+  pb::Waited waited;
 };
 
 // Its base is the state of `model`.
@@ -50,9 +52,10 @@ struct ClusterState : ModelState {
 
   ModelName model;
   std::map<ModelName, ModelState> others;
-  bool others_answer = false;  // set by For, as gateways do not count their refusals by model
+  bool others_answer = false;  // set by For, as some refusals are of no known model
   std::string leader;          // a controller's name; empty if none leads
   pb::TrafficPeaks peaks;
+  pb::KnownGateways known_gateways;
   std::set<std::string> queued_takedowns;  // their digests
   std::string takedown_obstacle;
   std::vector<std::string> alarms;  // etcd's own, which are under no key

@@ -23,6 +23,8 @@ inline std::string WaitingFor(const ModelName& model) { return OfModel(model, "w
 inline std::string WaitReason(const ModelName& model) { return OfModel(model, "wait_reason"); }
 // The GenerationIds of RollbackTargets, written by the leader before each clean-up of the store.
 inline std::string RollbackTargets(const ModelName& model) { return OfModel(model, "rollback_targets"); }
+// The Waited, written by the leader every few seconds of such a wait.
+inline std::string Waited(const ModelName& model) { return OfModel(model, "waited"); }
 
 // All models share the rest.
 
@@ -37,6 +39,8 @@ inline constexpr char kModelsStamp[] = "/genpin/default/models_stamp";
 inline constexpr char kLeader[] = "/genpin/default/leader";
 // The TrafficPeaks, written by the leader.
 inline constexpr char kPeaks[] = "/genpin/default/peaks";
+// The KnownGateways, written by the leader.
+inline constexpr char kKnownGateways[] = "/genpin/default/known_gateways";
 // StoreLayout::ReadStamp of the leader's store. It outlasts the leader that wrote it.
 inline constexpr char kStoreStamp[] = "/genpin/default/store_stamp";
 // The SHA-256 of that store's URL, written with the stamp. It lets new nodes join while the store is away.

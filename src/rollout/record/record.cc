@@ -49,6 +49,7 @@ void RestoreCanary(pb::Record& record, const GenerationKey& canary) {
   *record.mutable_canary()->mutable_generation() = RefOf(canary);
   if (!record.has_staged()) *record.mutable_staged() = RefOf(canary);
   SetOutcome(record, canary.id, pb::HistoryEntry::CANARY);
+  if (FindInHistory(record, canary.id) == nullptr) record.set_history_stale(true);
   OrderRetreat(record, "etcd had forgotten it");
 }
 

@@ -33,16 +33,18 @@ bool IsInUse(std::string_view name, const LiveNodes& nodes) {
 
 }  // namespace
 
-std::string LacksAttributes(const Profiles& profiles, const LiveNodes& nodes, const pb::Record& record) {
+std::string LacksAttributes(const Profiles& profiles, const LiveNodes& nodes,
+                            const std::vector<std::string>& remembered, const pb::Record& record) {
   std::vector<std::string> all;
   std::vector<std::string> in_use;
   for (const pb::Attribute& attribute : profiles.serving.attributes) {
     const std::string fault = FaultOf(attribute, profiles);
     if (fault.empty()) continue;
     all.push_back(fault);
-    if (IsInUse(attribute.name(), nodes)) in_use.push_back(fault + ", which requests use");
+    if (IsInUse(attribute.name(), nodes) || std::ranges::count(remembered, attribute.name()) > 0)
+      in_use.push_back(fault + ", which requests use");
   }
-  // Gateways forget when they restart, and that must not end a hold.
+  // Only an operator ends a hold.
   const bool held = std::ranges::count(record.objections(), objection::kAttributes) > 0;
   return absl::StrJoin(in_use.empty() && held ? all : in_use, ", and ");
 }
@@ -57,8 +59,9 @@ std::string DropsRequiredFilters(const Profiles& profiles) {
                       ", which the serving one has");
 }
 
-std::string FiltersWouldDiffer(const Profiles& profiles, const LiveNodes& nodes) {
-  const std::string lacking = LacksAttributes(profiles, nodes, {});
+std::string FiltersWouldDiffer(const Profiles& profiles, const LiveNodes& nodes,
+                               const std::vector<std::string>& remembered) {
+  const std::string lacking = LacksAttributes(profiles, nodes, remembered, {});
   return lacking.empty() ? DropsRequiredFilters(profiles) : lacking;
 }
 

@@ -10,11 +10,14 @@ namespace genpin {
 
 // Among the attributes that gateways have lately seen in requests: one is gone, has another type, or has
 // lost most of its values.
-std::string LacksAttributes(const Profiles& profiles, const LiveNodes& nodes, const pb::Record& record);
+// Those in use are what `nodes` report, and what AttributesInUse has `remembered`.
+std::string LacksAttributes(const Profiles& profiles, const LiveNodes& nodes,
+                            const std::vector<std::string>& remembered, const pb::Record& record);
 
 std::string DropsRequiredFilters(const Profiles& profiles);
 
 // The same two for keys that a route moves from one model to another. `nodes` are narrowed to the first.
-std::string FiltersWouldDiffer(const Profiles& profiles, const LiveNodes& nodes);
+std::string FiltersWouldDiffer(const Profiles& profiles, const LiveNodes& nodes,
+                               const std::vector<std::string>& remembered);
 
 }  // namespace genpin

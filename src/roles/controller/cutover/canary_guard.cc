@@ -2,6 +2,7 @@
 
 #include "absl/log/log.h"
 #include "base/status.h"
+#include "roles/controller/cutover/known_gateways.h"
 #include "rollout/record/canary.h"
 #include "rollout/record/keys.h"
 
@@ -9,43 +10,36 @@ namespace genpin {
 namespace {
 
 constexpr std::chrono::seconds kEtcdTimeout{3};
-constexpr std::chrono::seconds kProbeInterval{5};
 
 }  // namespace
 
 absl::StatusOr<std::string> CanaryGuard::Watch(const pb::Record& record, const LiveNodes& nodes,
-                                               Instant as_of) {
+                                               const std::vector<pb::Member>& unlisted, Instant as_of) {
   const GenerationKey open = OpenPercent(record) > 0 ? KeyOf(record.canary().generation()) : GenerationKey();
   if (open != watched_.canary) watched_ = {open};
   if (open.id == 0) return "";
 
-  for (const auto& [name, node] : nodes) {
-    if (!IsGateway(node) || !BelongsTo(node, record.config())) continue;
-    watched_.gateways[name] = node.member();
-  }
   Bake& bake = watched_.bake;
   bake.Observe(record, nodes, as_of);
-  if (as_of >= watched_.next_probe) {
-    AskGateways(record, as_of, [&](const std::string& name) { return !nodes.contains(name); });
-  }
+  if (as_of >= watched_.next_probe) AskGateways(record, as_of, unlisted);
   ConsultJudge(record);
 
   const pb::Canary::Course course = record.canary().course();
-  if (course == pb::Canary::UNDECIDED && bake.Decide(record).course == pb::Canary::PROMOTION)
-    AskGateways(record, as_of, [](const std::string&) { return true; });
+  if (course == pb::Canary::UNDECIDED && bake.Decide(record).course == pb::Canary::PROMOTION) {
+    std::vector<pb::Member> all = unlisted;
+    for (const auto& [name, node] : nodes) {
+      if (IsGateway(node)) all.push_back(node.member());
+    }
+    AskGateways(record, as_of, all);
+  }
   const Bake::Decision decision = bake.Decide(record);
   if (decision.course == pb::Canary::UNDECIDED) return decision.text;
   if (decision.course != course) RETURN_IF_ERROR(Order(decision));
   return "";
 }
 
-void CanaryGuard::AskGateways(const pb::Record& record, Instant as_of,
-                              absl::FunctionRef<bool(const std::string&)> asks) {
-  watched_.next_probe = as_of + kProbeInterval;
-  std::vector<pb::Member> asked;
-  for (const auto& [name, member] : watched_.gateways) {
-    if (asks(name)) asked.push_back(member);
-  }
+void CanaryGuard::AskGateways(const pb::Record& record, Instant as_of, const std::vector<pb::Member>& asked) {
+  watched_.next_probe = as_of + kUnlistedProbeInterval;
   if (asked.empty()) return;
   LiveNodes replies = prober_(asked, {});
   for (auto& [name, reply] : replies) {

@@ -4,8 +4,8 @@
 
 #include <functional>
 #include <future>
-#include <map>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/environment.h"
@@ -25,19 +25,19 @@ class CanaryGuard {
       : etcd_(etcd), model_(model), prober_(std::move(prober)), ask_judge_(std::move(ask_judge)) {}
 
   // Takes the model's record and nodes as of `as_of`. Returns what the canary waits for, if anything. Call it
-  // again soon.
-  absl::StatusOr<std::string> Watch(const pb::Record& record, const LiveNodes& nodes, Instant as_of);
+  // again soon. `unlisted` are the known gateways that etcd does not list.
+  absl::StatusOr<std::string> Watch(const pb::Record& record, const LiveNodes& nodes,
+                                    const std::vector<pb::Member>& unlisted, Instant as_of);
 
  private:
   struct Watched {
     GenerationKey canary;
     Bake bake;
-    std::map<std::string, pb::Member> gateways;  // all that etcd has listed meanwhile, by name
     Instant next_probe;
   };
 
   // A gateway that has lost etcd serves on, so its report has to be fetched.
-  void AskGateways(const pb::Record& record, Instant as_of, absl::FunctionRef<bool(const std::string&)> asks);
+  void AskGateways(const pb::Record& record, Instant as_of, const std::vector<pb::Member>& asked);
   // Never waits for the judge.
   void ConsultJudge(const pb::Record& record);
   absl::Status Order(const Bake::Decision& decision);

@@ -69,6 +69,13 @@ class Canary : public TestCluster {
     return std::string(status.message());
   }
 
+  std::string ReasonInHistory() const {
+    const pb::Record record = Record();
+    const pb::HistoryEntry* entry = FindInHistory(record, 3);
+    return entry != nullptr && entry->outcome() == pb::HistoryEntry::RETREATED ? entry->retreat_reason()
+                                                                               : "none";
+  }
+
   pb::CanaryReport each_second = Figures(Arm(100), Arm(900));
 };
 
@@ -207,9 +214,19 @@ TEST_F(Canary, ABakeAsksEveryGatewayAtItsEnd) {
   EXPECT_THAT(Retreat(claim), HasSubstr("failed on a live request"));
 }
 
-// An open fault: B2078.
-TEST_F(Canary, AGatewayThatThisLeaderNeverSawIsStillNotAsked) {
+TEST_F(Canary, AGatewayThatThisLeaderNeverSawIsAsked) {
   unlisted = "gb";
+  RestartController(*store);
+  Open();
+  canary_report.set_failed_alone(1);
+  Pass(12s);
+  EXPECT_EQ(OpenPercent(Record()), 0);
+}
+
+// An open fault: B2078.
+TEST_F(Canary, AGatewayThatEtcdNeverListedIsStillNotAsked) {
+  unlisted = "gb";
+  known_gateways.Clear();
   Open();
   canary_report.set_failed_alone(1);
   Pass(12s);
@@ -223,6 +240,21 @@ TEST_F(Canary, RetreatsAfterEtcdIsWiped) {
   Pass(20s);
   EXPECT_EQ(Record().acknowledged(), 4);
   EXPECT_EQ(ServingRun(), "run-2");
+  EXPECT_EQ(ReasonInHistory(), "etcd had forgotten it");
+}
+
+TEST_F(Canary, TheReasonForARetreatOutlastsEtcd) {
+  const KeyValues before = etcd->values;
+  Open();
+  const KeyValues meanwhile = etcd->values;
+  ASSERT_EQ(cluster.Retreat(3, "it looks bad").status(), absl::OkStatus());
+  Pass(20s);
+  for (const KeyValues& snapshot : {KeyValues(), before, meanwhile}) {
+    etcd->values = snapshot;
+    ASSERT_EQ(cluster.Recover().status(), absl::OkStatus());
+    Pass(20s);
+    EXPECT_EQ(ReasonInHistory(), "it looks bad");
+  }
 }
 
 TEST_F(Canary, ARestoredOneDoesNotUndoWhatCameAfterIt) {

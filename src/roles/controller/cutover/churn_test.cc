@@ -57,7 +57,10 @@ class Fleet : public SampleCluster {
     }
     return names;
   }
-  void LoseController() { memory_ = {}; }
+  void LoseController() { memory_ = {.recalled = {.waited = memory_.Waited()}}; }
+  // It runs on, but never loads the generation or, if it is a gateway, never ends its trial.
+  void Wedge(const std::string& name) { lives_[name].wedged = true; }
+  bool WasAsked(const std::string& name) { return lives_[name].asked != kNever; }
 
   // Calls `events` every second, from half a minute before the staging.
   int SecondsToCommit(const std::function<void(int)>& events) {
@@ -73,18 +76,21 @@ class Fleet : public SampleCluster {
       do {
         memory_.Observe(record, nodes, now);
       } while (std::visit([this](const auto& step) { return Do(step); },
-                          NextStep(record, nodes, {}, memory_, now)));
+                          NextStep(record, nodes, peak, memory_, now)));
       if (record.floor().id() == 2) return second_;
       if (!record.objections().empty()) return kNever;
     }
     return kGivingUp;
   }
 
+  pb::Traffic peak;
+
  private:
   struct Life {
     int began = -kNever;
     int asked = kNever;
     int died = kNever;
+    bool wedged = false;
   };
 
   void Begin(const std::string& name, const std::string& zone) {
@@ -104,7 +110,9 @@ class Fleet : public SampleCluster {
       Set(name, 1, second_ >= life.began + 2 ? State::READY : State::LOADING);
       if (second_ >= 0)
         Set(name, 2, second_ >= std::max(life.began + 2, 0) + 2 ? State::READY : State::LOADING);
-      if (second_ >= life.asked + (rollback_ ? 1 : 4)) node.mutable_trial()->set_generation(2);
+      if (life.wedged && !IsGateway(node)) Set(name, 2, State::LOADING);
+      if (!life.wedged && second_ >= life.asked + (rollback_ ? 1 : 4))
+        node.mutable_trial()->set_generation(2);
     }
   }
 
@@ -191,6 +199,35 @@ TEST(Churn, AZoneIsLostAtAnyMomentAndAtAnyPace) {
       }
     });
     EXPECT_LE(seconds, 60) << "seed " << seed;
+  }
+}
+
+TEST(Churn, LeadersThatEachLastLessThanAWaitEndItTogether) {
+  for (const std::string trouble : {"replica-0", "gateway-5", "a lull"}) {
+    for (const int term : {8, 15, 25}) {
+      Fleet fleet(3, 12, /*rollback=*/false);
+      fleet.Wedge(trouble);
+      const int seconds = fleet.SecondsToCommit([&](int second) {
+        if (second % term == 0) fleet.LoseController();
+        if (trouble != "a lull") return;
+        fleet.peak.set_requests_per_second(1000);
+        for (auto& [name, node] : fleet.nodes) node.clear_requests_per_second();
+      });
+      EXPECT_GE(seconds, 30) << trouble << ", terms of " << term << " s";
+      EXPECT_LE(seconds, 100) << trouble << ", terms of " << term << " s";
+    }
+  }
+}
+
+TEST(Churn, AGenerationThatKillsAZonesGatewaysIsNoLossOfThatZone) {
+  for (const int gateways : {6, 9, 143}) {
+    Fleet fleet(3, gateways, /*rollback=*/false);
+    const int seconds = fleet.SecondsToCommit([&](int /*second*/) {
+      for (const std::string& name : fleet.Zone("1")) {
+        if (fleet.WasAsked(name)) fleet.Kill(name);
+      }
+    });
+    EXPECT_EQ(seconds, kNever) << gateways << " gateways";
   }
 }
 

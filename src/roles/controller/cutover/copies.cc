@@ -1,6 +1,7 @@
 #include "roles/controller/cutover/copies.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -29,21 +30,45 @@ bool HasAllShards(const pb::NodeStatus& replica, const pb::GenerationRef& genera
          std::ranges::all_of(shards, [&](uint32_t shard) { return IsReady(replica, generation, shard); });
 }
 
+// The replicas that serve and lack the staged generation, where some gateway reaches no other copy of their
+// shard. Its answers are whole now, and would be partial after the cutover.
+Group OnlyCopiesInReach(const pb::Record& record, const std::vector<Group>& groups) {
+  const auto serves = [&](const pb::NodeStatus* node) { return HasAllShards(*node, record.floor(), record); };
+  Group needed;
+  for (const pb::NodeStatus* gateway : Gateways(groups)) {
+    const std::set<uint64_t> unreached(gateway->unreached().begin(), gateway->unreached().end());
+    for (uint32_t shard = 0; !unreached.empty() && shard < ShardGroups(groups).size(); ++shard) {
+      Group reached = groups[shard];
+      std::erase_if(reached, [&](const pb::NodeStatus* node) {
+        return unreached.contains(node->member().incarnation());
+      });
+      if (CountReady(reached, record.staged(), shard) == 0)
+        std::ranges::copy_if(reached, std::back_inserter(needed), serves);
+    }
+  }
+  return needed;
+}
+
 }  // namespace
 
-void LoadWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
+void LoadWatch::Observe(const pb::Record& record, const LiveNodes& nodes, const LiveNodes& listed,
+                        Instant now) {
   const pb::GenerationRef& staged = record.staged();
   std::vector<Group> groups = GroupsOf(nodes, record.config(), staged);
   if (!covered_at_ && Lacking(groups, staged, OneOfEach(groups)).empty()) {
-    covered_at_ = now;
+    covered_at_ = now - waited_;
     for (const auto& [name, node] : nodes) awaited_.insert(node.member().incarnation());
   }
-  overdue_ = now - covered_at_.value_or(now) >= (StagedIsRollback(record) ? kRollbackPatience : kPatience);
+  if (covered_at_) waited_ = now - *covered_at_;
+  overdue_ = covered_at_ && waited_ >= (StagedIsRollback(record) ? kRollbackPatience : kPatience);
 
   const Quorum quorum = record.fewer_copies_accepted() ? OneOfEach(groups) : WithoutStragglers(nodes, record);
   shortage_ = Lacking(groups, staged, quorum);
-  NoteProgress(record, groups, now);
+  const std::vector<Group> all = GroupsOf(listed, record.config(), staged);
+  NoteProgress(record, all, now);
   NoteShortages(staged, groups, quorum, now);
+  NoteNeeded(record,
+             covered_at_ && !record.fewer_copies_accepted() ? OnlyCopiesInReach(record, all) : Group(), now);
 
   // Others scan for a replica that is left behind, but a gateway refuses its callers.
   for (Group& group : groups | std::views::take(ShardGroups(groups).size())) {
@@ -55,10 +80,10 @@ void LoadWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Instan
 
 void LoadWatch::NoteProgress(const pb::Record& record, const std::vector<Group>& groups, Instant now) {
   std::map<std::string, Progress> before = std::exchange(progress_, {});
-  for (size_t index = 0; index < groups.size(); ++index) {
-    for (const pb::NodeStatus* node : groups[index]) {
+  for (const Group& group : groups) {
+    for (const pb::NodeStatus* node : group) {
       const std::string& name = node->member().name();
-      if (IsReady(*node, record.staged(), index) || progress_.contains(name)) continue;
+      if (progress_.contains(name)) continue;
       const uint64_t done = WorkDone(*node, record);
       progress_[name] = done > before[name].furthest ? Progress{done, now} : before[name];
     }
@@ -80,6 +105,17 @@ void LoadWatch::NoteShortages(const pb::GenerationRef& staged, const std::vector
     }
     stalled_ = stalled_ || now - moved >= kPatience;
   }
+}
+
+void LoadWatch::NoteNeeded(const pb::Record& record, const Group& needed, Instant now) {
+  if (needed.empty()) return needed_since_.reset();
+  if (!needed_since_) needed_since_ = now;
+  if (!shortage_.empty()) return;
+  Instant moved = *needed_since_;
+  for (const pb::NodeStatus* node : needed) moved = std::max(moved, progress_.at(node->member().name()).at);
+  stalled_ = now - moved >= kPatience;
+  shortage_ = absl::StrCat(needed.front()->member().name(), " to be ready on generation ",
+                           record.staged().id(), ", as a gateway reaches no other copy of its shards");
 }
 
 void LeaseWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {

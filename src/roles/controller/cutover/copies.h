@@ -23,9 +23,15 @@ inline constexpr std::chrono::seconds kRollbackPatience{5};
 // Follows the nodes as they load one staged generation. Its answers are as of the last call to Observe.
 class LoadWatch {
  public:
-  // Call with each record that is read, and the nodes that a commit may count on.
-  void Observe(const pb::Record& record, const LiveNodes& nodes, Instant now);
+  LoadWatch() = default;
+  // Earlier leaders have `waited` for stragglers.
+  explicit LoadWatch(Duration waited) : waited_(waited) {}
 
+  // Call with each record that is read, the `nodes` that a commit may count on, and all that are `listed`.
+  void Observe(const pb::Record& record, const LiveNodes& nodes, const LiveNodes& listed, Instant now);
+
+  // For stragglers.
+  Duration waited() const { return waited_; }
   // Whether the time for stragglers is over.
   bool is_overdue() const { return overdue_; }
   // These two complete "waiting for ...", or are empty. The commit may not go without a shortage. It goes
@@ -46,10 +52,15 @@ class LoadWatch {
   void NoteShortages(const pb::GenerationRef& staged, const std::vector<Group>& groups,
                      const std::vector<size_t>& quorum, Instant now);
 
+  // Waits for `needed`, which only a minority of gateways may reach.
+  void NoteNeeded(const pb::Record& record, const Group& needed, Instant now);
+
+  Duration waited_{};
   std::optional<Instant> covered_at_;
   std::set<uint64_t> awaited_;                // the incarnations that ran then
-  std::map<std::string, Progress> progress_;  // of nodes that are not ready; by name, so a restart is none
+  std::map<std::string, Progress> progress_;  // by name, so a restart is none
   std::map<size_t, Instant> short_since_;     // by group
+  std::optional<Instant> needed_since_;
   bool overdue_ = false;
   bool stalled_ = false;
   std::string shortage_;

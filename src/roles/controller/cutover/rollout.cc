@@ -23,7 +23,11 @@ namespace {
 constexpr std::chrono::milliseconds kProbeRetry{1500};
 // By then, those that were dead at the first probe have long left etcd. A spare that is silent still has died
 // since, or is cut off from this controller alone. It was ready, so the cutover takes nothing from it.
+// One that answers without the generation is awaited for as long as it does.
 constexpr Duration kLongestWaitForSpares = 2 * keys::kNodeLease;
+// Each new value of a wait is a write to etcd. No wait that ends by itself is longer than this.
+constexpr std::chrono::seconds kWaitStep{3};
+constexpr std::chrono::seconds kLongestNotedWait{60};
 
 // A node only learns of a fence that was committed, so one that is ahead of etcd shows a restore.
 Fence HighestCommitted(const pb::Record& record, const LiveNodes& nodes, const RolloutMemory& memory) {
@@ -74,6 +78,7 @@ struct Candidate {
   const RolloutMemory::Staged& memory;
   const Instant now;
   const LeaseWatch& leases;
+  const std::vector<std::string>& attributes_in_use;
 
   bool is_judged() const { return record.floor().id() != 0; }
 };
@@ -106,7 +111,8 @@ std::vector<Objection> Costs(const Candidate& it, const pb::TrialReport& trial) 
 std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& trial) {
   std::vector<Objection> found;
   if (!it.record.cost_accepted()) found = Costs(it, trial);
-  found.push_back({objection::kAttributes, LacksAttributes(*it.memory.profiles, it.nodes, it.record)});
+  found.push_back({objection::kAttributes,
+                   LacksAttributes(*it.memory.profiles, it.nodes, it.attributes_in_use, it.record)});
   found.push_back({objection::kRequiredFilter, DropsRequiredFilters(*it.memory.profiles)});
   found.push_back({objection::kRefusals, RefusesMore(trial)});
   if (!StagedIsRollback(it.record)) {
@@ -199,7 +205,7 @@ std::optional<Step> HoldIfUnfit(const Candidate& it) {
 std::optional<Step> HoldPromotion(const Candidate& it) {
   if (!StagedIsCanary(it.record) || IsAccepted(it.record, objection::kAttributes)) return std::nullopt;
   if (!it.memory.profiles) return step::ReadProfiles{};
-  const std::string lacking = LacksAttributes(*it.memory.profiles, it.nodes, it.record);
+  const std::string lacking = LacksAttributes(*it.memory.profiles, it.nodes, it.attributes_in_use, it.record);
   if (lacking.empty()) return std::nullopt;
   return Hold(it, {{objection::kAttributes, lacking}});
 }
@@ -269,9 +275,9 @@ std::optional<size_t> FirstUnconfirmed(const LiveNodes& replies, const pb::Recor
 std::optional<Step> ConfirmByProbe(const Candidate& it) {
   const pb::Record& record = it.record;
   if (const auto& probe = it.memory.probe; probe) {
-    const bool needs_spares =
-        !record.fewer_copies_accepted() && it.memory.probed_in_vain <= kLongestWaitForSpares;
-    const Quorum quorum = needs_spares ? KeepingSpares(it.nodes, record) : OneOfEach(it.groups);
+    const LiveNodes& alive = it.memory.probed_in_vain <= kLongestWaitForSpares ? it.nodes : probe->replies;
+    const Quorum quorum =
+        record.fewer_copies_accepted() ? OneOfEach(it.groups) : KeepingSpares(alive, record);
     const std::optional<size_t> unheard = FirstUnconfirmed(probe->replies, record, OneOfEach(it.groups));
     const std::optional<size_t> index = unheard ? unheard : FirstUnconfirmed(probe->replies, record, quorum);
     if (!index && it.now - probe->began < kProbeLife) return std::nullopt;
@@ -357,7 +363,7 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
   if (staged.id == 0) return;
   staged.trial.Observe(record, nodes, now);
   const LiveNodes usable = Dependable(nodes, record);
-  staged.loading.Observe(record, usable, now);
+  staged.loading.Observe(record, usable, nodes, now);
   if (auto& probe = staged.probe; probe && !std::exchange(probe->observed, true)) {
     staged.probed_in_vain += probe->ended - probe->began + kProbeRetry;
     if (!FirstUnconfirmed(probe->replies, record, KeepingSpares(usable, record))) staged.probed_in_vain = {};
@@ -368,14 +374,31 @@ void RolloutMemory::Wrote(const pb::Record& before, const pb::Record& after) {
   if (epoch != before.epoch()) {
     marks.clear();
     staged.probe.reset();
-    // Time in which another led is no time that we have waited for anyone.
+    // Of the time in which another led, only what it says that it has waited counts.
+    const pb::Waited& waited = recalled.waited;
+    const bool same = waited.generation() == staged.id && waited.floor() == staged.floor;
     staged.probed_in_vain = {};
-    staged.loading = {};
-    staged.trial = {};
+    staged.loading = LoadWatch(std::chrono::seconds(same ? waited.for_stragglers() : 0));
+    staged.trial = TrialWatch(same ? waited : pb::Waited());
   }
   epoch = after.epoch();
   stamped = FenceOf(after);
   std::erase_if(marks, [&](const Mark& mark) { return IsAcknowledged(after, mark.fence); });
+}
+
+pb::Waited RolloutMemory::Waited() const {
+  const auto rounded = [](Duration time) {
+    return static_cast<uint32_t>(std::min<Duration>(time, kLongestNotedWait) / kWaitStep * kWaitStep.count());
+  };
+  pb::Waited waited;
+  waited.set_for_stragglers(rounded(staged.loading.waited()));
+  waited.set_for_traffic(rounded(staged.trial.age_since_outage()));
+  waited.set_for_reports(rounded(staged.trial.waited()));
+  if (waited.ByteSizeLong() == 0) return waited;
+  waited.set_generation(staged.id);
+  waited.set_floor(staged.floor);
+  waited.set_attempt(staged.trial.attempt());
+  return waited;
 }
 
 Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffic& peak,
@@ -394,7 +417,8 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
     if (in_doubt) return step::Wait{pb::WAIT_SPARE, "the nodes to report to etcd again"};
     const LiveNodes usable = Dependable(nodes, record);
     return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
-                          PeakToCarry(record, peak), memory.staged, now, memory.leases});
+                          PeakToCarry(record, peak), memory.staged, now, memory.leases,
+                          memory.recalled.attributes_in_use});
   }
   if (!IsAcknowledged(record, FenceOf(record))) {
     return step::Wait{pb::WAIT_PERMITS,

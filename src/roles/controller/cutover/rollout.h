@@ -21,6 +21,12 @@ namespace genpin {
 // How long after it began a probe still counts.
 inline constexpr std::chrono::seconds kProbeLife{3};
 
+// What etcd holds of a model beside its record, from this leader or an earlier one.
+struct Recollection {
+  std::vector<std::string> attributes_in_use;
+  pb::Waited waited;
+};
+
 // What one controller has done and found out. It is lost with the process, which only costs time.
 struct RolloutMemory {
   // A marker that this controller has seen in the store, and when.
@@ -52,6 +58,8 @@ struct RolloutMemory {
   void Observe(const pb::Record& record, const LiveNodes& nodes, Instant now);
   // Call when `after` has replaced `before` in etcd.
   void Wrote(const pb::Record& before, const pb::Record& after);
+  // For the next leader. It is empty until a wait has lasted some seconds.
+  pb::Waited Waited() const;
 
   // Each write draws a new epoch. So while etcd shows this one, it has shown `stamped` or higher
   // ever since: a restored snapshot would have an older epoch.
@@ -61,6 +69,7 @@ struct RolloutMemory {
   Fence in_store;           // the highest marker at the last look
   LeaseWatch leases;
   Staged staged;
+  Recollection recalled;
 };
 
 namespace step {

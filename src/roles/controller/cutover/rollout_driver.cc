@@ -289,6 +289,8 @@ absl::Status RolloutDriver::Do(const step::Retreat& /*step*/) {
     *claim.mutable_generation() = record_.floor();
     claim.set_rollback_of(record_.floor().id());
     claim.clear_undone_by();
+    claim.set_ended_canary(record_.canary().generation().id());
+    claim.set_retreat_reason(record_.canary().retreat_reason());
     claim.set_token(environment_.Random());
     claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
     ASSIGN_OR_RETURN(retreat_, catalog_.ClaimId(claim, HighestId(record_)));

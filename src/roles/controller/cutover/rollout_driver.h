@@ -52,6 +52,9 @@ class RolloutDriver {
   // `crowding` is what CrowdsOthersOut says of the same view.
   absl::StatusOr<step::Wait> Advance(const LiveNodes& nodes, const pb::Traffic& peak,
                                      const ViewDate& date = {}, const Crowding& crowding = {});
+  // Call before Advance.
+  void Recall(Recollection recalled) { memory_.recalled = std::move(recalled); }
+  pb::Waited Waited() const { return memory_.Waited(); }
 
  private:
   bool MayActOn(const ViewDate& date, Instant now) const;

@@ -97,7 +97,8 @@ class Rollout : public testing::Test, protected SampleCluster {
   }
 
   RolloutMemory memory;
-  std::set<std::string> silent;  // their leases run, but they answer no probe
+  std::set<std::string> silent;     // their leases run, but they answer no probe
+  std::set<std::string> restarted;  // their leases run, but they answer with the floor alone
   Duration probe_takes{};
   std::set<std::string> deaf;  // their leases run, but they read no record
   Verdict verdict = Verdict::kCleared;
@@ -122,7 +123,9 @@ class Rollout : public testing::Test, protected SampleCluster {
     memory.staged.probe = {now, now + probe_takes};
     now += probe_takes;
     for (const pb::Member& node : step.nodes) {
-      if (!silent.contains(node.name())) memory.staged.probe->replies[node.name()] = nodes.at(node.name());
+      if (silent.contains(node.name())) continue;
+      pb::NodeStatus& reply = memory.staged.probe->replies[node.name()] = nodes.at(node.name());
+      if (restarted.contains(node.name())) reply.mutable_generations()->RemoveLast();
     }
     return "probe";
   }
@@ -879,12 +882,17 @@ TEST_F(Rollout, ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
-// An open fault: B741.
-TEST_F(Rollout, ACutoverStillTrustsSparesThatAnswerNoProbe) {
+TEST_F(Rollout, ASpareThatAnswersWithoutTheGenerationIsAwaitedHoweverLongOthersWereSilent) {
   StageReady(2);
-  silent = {"1b", "1c"};
+  silent = {"0a", "0b", "0c"};
   for (int probes = 0; probes < 20; ++probes, now += 1500ms) Advance();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.floor().id(), 1), "Which is: 2");
+  // etcd lists a process until its lease ends, and its successor serves by then.
+  silent = {"1c"};
+  restarted = {"1b"};
+  for (int probes = 0; probes < 20; ++probes, now += 1500ms) Advance();
+  EXPECT_EQ(record.floor().id(), 1);
+  restarted.clear();
+  EXPECT_EQ(Advance(), kCutover);
 }
 
 TEST_F(Rollout, ACutoverWaitsForAZoneThatIsCutOff) {
@@ -898,8 +906,24 @@ TEST_F(Rollout, ACutoverWaitsForAZoneThatIsCutOff) {
   EXPECT_EQ(record.floor().id(), 2);
 }
 
-// An open fault: B816.
-TEST_F(Rollout, AGenerationThatStopsOnlyOneZonesGatewaysStillPasses) {
+TEST_F(Rollout, ACutoverWaitsForTheOnlyCopyThatAGatewayReaches) {
+  AddGateway("gc");
+  StageReady(2);
+  Set("0a", 2, State::LOADING);
+  for (const char* name : {"0b", "0c"}) nodes["ga"].add_unreached(nodes[name].member().incarnation());
+  for (int second = 0; second < 60; ++second, now += 1s) {
+    Set("0a", 2, State::LOADING).set_bytes_done(second);
+    ASSERT_THAT(Advance(), StartsWith("wait: 0a to be ready on generation 2"));
+  }
+  // The cut goes both ways.
+  for (const char* name : {"gb", "gc"}) nodes[name].add_unreached(nodes["0a"].member().incarnation());
+  now += kPatience;
+  EXPECT_THAT(Advance(), HasSubstr("`genpin accept 2 --for copies`"));
+  Set("0a", 2, State::READY);
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AGenerationThatStopsOnlyOneZonesGatewaysIsHeld) {
   SetRate(1000);
   StageReady(2);
   nodes["gb"].mutable_member()->set_zone("fatal");
@@ -913,7 +937,7 @@ TEST_F(Rollout, AGenerationThatStopsOnlyOneZonesGatewaysStillPasses) {
     nodes[name] = successor;
   }
   nodes.erase("gd");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Advance(), HasSubstr(Held("stopped-gateways"))), "committed");
+  EXPECT_THAT(Advance(), HasSubstr(Held("stopped-gateways")));
 }
 
 TEST_F(Rollout, AGenerationThatStopsOneGatewayTwiceIsHeldThoughAnotherHasPassed) {

@@ -17,6 +17,8 @@ namespace {
 using Rates = std::map<ModelName, double>;
 
 constexpr size_t kMostProfiles = size_t{4} * kMostModels;
+// Fewer requests a second may be an operator's, who tries the route before its callers come.
+constexpr double kLeastRateOfRoute = 10;
 
 double Sum(const Rates& rates) {
   double sum = 0;
@@ -45,10 +47,22 @@ double ShareOf(const pb::Route& route, const ModelName& model) {
   return static_cast<double>(PlacesOf(route)[std::string(model.text())]) / kRoutePlaces;
 }
 
-// Gateways count by model, and a model may have other callers too. So this is the most that the route can
-// have.
-double RateOfRoute(const pb::Route& route, const Rates& rates) {
-  double most = Sum(rates);
+// Of the present requests. One that has none may yet get all.
+double PartOfTraffic(const pb::Route& route, const LiveNodes& nodes) {
+  double routed = 0;
+  double all = 0;
+  for (const pb::NodeStatus& node : std::views::values(nodes)) {
+    if (!IsGateway(node)) continue;
+    all += node.requests_per_second();
+    if (!node.counts_routes()) routed += node.requests_per_second();
+    if (node.route_rates().contains(route.name())) routed += node.route_rates().at(route.name());
+  }
+  return routed < kLeastRateOfRoute || routed >= all ? 1 : routed / all;
+}
+
+// The most that the route can have. A model may have other callers too.
+double RateOfRoute(const pb::Route& route, const Rates& rates, const LiveNodes& nodes) {
+  double most = Sum(rates) * PartOfTraffic(route, nodes);
   for (const auto& [model, rate] : rates) {
     if (const double share = ShareOf(route, model); rate > 0 && share > 0)
       most = std::min(most, rate / share);
@@ -154,7 +168,7 @@ std::string ModelCosts::RouteDoesNotFit(const ClusterState& state, const pb::Rou
                                         const pb::Traffic& peak) {
   Rates staying = RatesAt(peak, state);
   const pb::Route* const before = FindRoute(state.record->lineup(), route.name());
-  const double routed = before == nullptr ? Sum(staying) : RateOfRoute(*before, staying);
+  const double routed = before == nullptr ? Sum(staying) : RateOfRoute(*before, staying, state.nodes);
   Rates lost;
   Rates gained;
   for (auto& [model, rate] : staying) {

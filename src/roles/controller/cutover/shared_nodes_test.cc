@@ -87,6 +87,20 @@ TEST_F(SharedNodes, TwoRolloutsCannotBothTakeTheSpareCores) {
   EXPECT_EQ(Hold({}), "");
 }
 
+TEST_F(SharedNodes, ARouteIsJudgedByItsOwnRequests) {
+  *ExpRecord().mutable_floor() = Costing(2, 3000);
+  SetRates(5000, 0);
+  ASSERT_EQ(Ramp(0), "");
+  pb::NodeStatus& gateway = state.nodes["ga"];
+  gateway.set_counts_routes(true);
+  for (const double too_much_or_unknown : {0, 1, 400}) {
+    (*gateway.mutable_route_rates())["feed"] = too_much_or_unknown;
+    EXPECT_NE(Ramp(50), "");
+  }
+  (*gateway.mutable_route_rates())["feed"] = 50;
+  EXPECT_EQ(Ramp(50), "");
+}
+
 TEST_F(SharedNodes, ADearArmGrowsOnlyAsFarAsThePeakFits) {
   *ExpRecord().mutable_floor() = Costing(2, 3000);
   SetRates(5000, 0);

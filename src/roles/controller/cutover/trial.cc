@@ -156,7 +156,8 @@ bool CountsAsStopped(const pb::Trial::Gateway& gone, const pb::Trial& trial, con
   });
   return !watch.WasToldToStop(gone.incarnation()) &&
          std::ranges::count(trial.stopped(), gone.incarnation(), &pb::Trial::Gateway::incarnation) == 0 &&
-         !(passed_elsewhere && HasLostANeighbour(trial, gone.name(), gone.zone()));
+         !(passed_elsewhere && !watch.CameAfterAStop(gone.incarnation()) &&
+           HasLostANeighbour(trial, gone.name(), gone.zone()));
 }
 
 std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& ready, const LiveNodes& nodes,
@@ -235,6 +236,30 @@ Outstanding FindOutstanding(const pb::Trial& trial, const LiveNodes& nodes, cons
   return found;
 }
 
+bool AnyIsMissing(const pb::Trial& trial, const LiveNodes& nodes) {
+  return std::ranges::any_of(trial.gateways(),
+                             [&](const auto& asked) { return Find(asked, nodes) == nullptr; });
+}
+
+// A zone that has lost all of its several gateways in the trial, while other nodes of it run on. If the zone
+// itself is going down, they will follow. If not, the generation may fail on what only its callers send.
+std::optional<std::string> ZoneWithoutGateways(const pb::Trial& trial, const LiveNodes& nodes,
+                                               const Group& ready, const TrialWatch& watch) {
+  std::map<std::string, std::set<uint64_t>> lost;
+  for (const auto* gateways : {&trial.gateways(), &trial.stopped()}) {
+    for (const pb::Trial::Gateway& one : *gateways) {
+      if (Find(one, nodes) == nullptr && !watch.reports().contains(one.incarnation()) &&
+          !watch.WasToldToStop(one.incarnation()))
+        lost[one.zone()].insert(one.incarnation());
+    }
+  }
+  for (const pb::NodeStatus* gateway : ready) lost.erase(gateway->member().zone());
+  for (const auto& [name, node] : nodes) {
+    if (lost[node.member().zone()].size() > kMostStopped) return node.member().zone();
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void TrialWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
@@ -245,6 +270,10 @@ void TrialWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Insta
     unsure_since_ = now;
   }
   if (!record.has_trial()) return;
+  const bool after_a_stop = began_ && (stopped_ > 0 || AnyIsMissing(record.trial(), nodes));
+  for (const auto& [name, node] : nodes) {
+    if (IsGateway(node)) came_after_a_stop_.try_emplace(node.member().incarnation(), after_a_stop);
+  }
   std::vector<uint64_t> asked;
   for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
     asked.push_back(gateway.incarnation());
@@ -263,6 +292,8 @@ void TrialWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Insta
   if (!began_ || asked != asked_) asked_at_ = now;
   asked_ = std::move(asked);
   if (!began_) began_ = now;
+  if (attempt() != earlier_.attempt()) earlier_.Clear();
+  if (out) earlier_.clear_for_traffic();
   // Every write draws an epoch, so under a stream of takedowns a gateway seldom has the newest.
   if (epochs_.empty() || epochs_.back().value != record.epoch()) epochs_.push_back({record.epoch(), now});
   while (epochs_.size() > 1 && now - epochs_[1].seen >= kLongestEcho) epochs_.pop_front();
@@ -289,6 +320,13 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
   if (outstanding.trying.size() > dispensable) {
     const std::string what = ToTry(outstanding.trying.front()->member().name(), record);
     if (std::optional<TrialStep> wait = WaitFor(what, record, watch.waited())) return wait;
+  }
+  if (const auto zone = ZoneWithoutGateways(trial, nodes, ready, watch);
+      zone && !IsAccepted(record, objection::kStoppedGateways)) {
+    std::string what = absl::StrCat(ToTry("a gateway of zone " + *zone, record),
+                                    ", as all of them stopped during the trial");
+    if (watch.waited() < kLongestReport) return what;
+    return Obstacle{objection::kStoppedGateways, std::move(what)};
   }
   // The next attempt is for those that have come back or taken their place. Reports stand, so it loses nobody
   // who has passed.

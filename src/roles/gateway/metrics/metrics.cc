@@ -70,8 +70,8 @@ void GatewayMetrics::Time(Step step, Duration took) {
   steps_[static_cast<size_t>(step)]->Observe(std::chrono::duration<double>(took).count());
 }
 
-void GatewayMetrics::CountRefusals(const absl::Status& why, size_t count) {
-  rates_.CountRefusals(why, count);
+void GatewayMetrics::CountRefusals(const absl::Status& why, size_t count, std::string_view model) {
+  rates_.CountRefusals(why, count, model);
   refused.Increment(static_cast<double>(count));
   refusals_.Add({{"code", absl::StatusCodeToString(why.code())}}).Increment(static_cast<double>(count));
 }

@@ -50,7 +50,9 @@ class GatewayMetrics {
 
   void Time(Step step, Duration took);
   // `why` stands for all `count` of them, which have its code.
-  void CountRefusals(const absl::Status& why, size_t count);
+  // These two are as in OutcomeRates.
+  void CountRouted(const std::string& route) { rates_.CountRouted(route); }
+  void CountRefusals(const absl::Status& why, size_t count, std::string_view model = "");
   // How many queries go round again for each Setback.
   void CountSetbacks(std::span<const uint32_t, kSetbackNames.size()> queries);
   void NoteReplicas(Duration latency, double late, double silent);

@@ -20,11 +20,16 @@ std::string WithoutQuotation(std::string_view message) {
 
 }  // namespace
 
-void OutcomeRates::CountRefusals(const absl::Status& why, size_t count) {
+void OutcomeRates::CountRefusals(const absl::Status& why, size_t count, std::string_view model) {
   const absl::MutexLock lock(mutex_);
-  Tally& tally = tallies_[why.code()];
+  Tally& tally = tallies_[{why.code(), model}];
   tally.count += count;
   tally.example = why;
+}
+
+void OutcomeRates::CountRouted(const std::string& route) {
+  const absl::MutexLock lock(mutex_);
+  ++routed_[route];
 }
 
 void OutcomeRates::Report(double partial, Instant now, LoadReport& report) {
@@ -32,16 +37,20 @@ void OutcomeRates::Report(double partial, Instant now, LoadReport& report) {
   if (const double seconds = std::chrono::duration<double>(now - since_).count(); seconds >= 1) {
     since_ = now;
     partial_per_second_ = (partial - std::exchange(partial_before_, partial)) / seconds;
+    route_rates_ = std::exchange(routed_, {});
+    for (auto& [route, rate] : route_rates_) rate /= seconds;
     refusals_.clear();
-    for (const auto& [code, tally] : std::exchange(tallies_, {})) {
+    for (const auto& [key, tally] : std::exchange(tallies_, {})) {
       pb::Refusals& refusals = refusals_.emplace_back();
-      refusals.set_code(absl::StatusCodeToString(code));
+      refusals.set_code(absl::StatusCodeToString(key.first));
+      refusals.set_model(key.second);
       refusals.set_per_second(static_cast<double>(tally.count) / seconds);
       refusals.set_example(ValidUtf8(WithoutQuotation(tally.example.message()).substr(0, kLongestExample)));
     }
   }
   report.partial_per_second = partial_per_second_;
   report.refusals = refusals_;
+  report.route_rates = route_rates_;
 }
 
 }  // namespace genpin

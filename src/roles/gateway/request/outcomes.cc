@@ -102,8 +102,13 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& cause) {
       refusal.set_reason(v1::Refusal::MODEL);
   }
   refusal.set_message(ValidUtf8(why.message()));
-  if (why.code() != refusal_.code()) {
+  // One that is refused before it has been given a model counts for all.
+  std::string_view model;
+  if (ticket.model != nullptr) model = ticket.model->name.text();
+  if (ticket.request->model().empty()) model = metrics_.models.Of(ModelName::Default()).name.text();
+  if (why.code() != refusal_.code() || model != refused_model_) {
     CountRefusals();
+    refused_model_ = model;
     refusal_ = why;
   }
   ++refusals_;
@@ -126,7 +131,7 @@ void Outcomes::Deliver() {
 }
 
 void Outcomes::CountRefusals() {
-  if (refusals_ > 0) metrics_.CountRefusals(refusal_, std::exchange(refusals_, 0));
+  if (refusals_ > 0) metrics_.CountRefusals(refusal_, std::exchange(refusals_, 0), refused_model_);
 }
 
 }  // namespace genpin

@@ -44,7 +44,8 @@ class Outcomes {
   LatencyTally latencies_;
   ModelTally* answered_ = nullptr;  // the model of the answers, if there are any
   absl::Status refusal_;
-  size_t refusals_ = 0;  // in a row, with its code
+  std::string_view refused_model_;
+  size_t refusals_ = 0;  // in a row, with that code and model
 };
 
 }  // namespace genpin

@@ -130,6 +130,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
       const absl::StatusOr<ModelName> model = lineup.ok() ? ModelFor(*ticket.request, **lineup) : ModelName();
       if (model.ok()) ticket.model = &path.metrics.models.Of(*model);
       if (NamesAModel(ticket)) ticket.lineup_version = (*lineup)->version();
+      if (model.ok() && NamesAModel(ticket) && model->text() != ticket.request->model())
+        path.metrics.CountRouted(ticket.request->model());
       return model.status();
     });
     std::vector<Ticket> rest;
@@ -160,11 +162,13 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   // Takes the calls of the tickets that the canary could not embed, for the floor. If that can, it is proof
   // against the canary, even if the caller takes no answer of so old a generation.
-  void SettleWithCanary(std::span<absl::Status> embedded) {
+  void SettleWithCanary(std::span<const absl::StatusOr<Query>> queries, std::span<absl::Status> embedded) {
     std::vector<Ticket> again;
     for (size_t i = 0; i < tickets_.size(); ++i) {
       Ticket& ticket = tickets_[i];
       if (pin_.generation == pin_.canary) {
+        // A caller who asks for the canary without a key has to meet its terms for filters.
+        if (queries[i].ok() && ticket.request->routing_key().empty()) continue;
         if (FallsBack(ticket, embedded[i])) again.push_back(std::move(ticket));
       } else if (embedded[i].ok() && absl::IsInvalidArgument(ticket.canary_refusal)) {
         path_.metrics.models.Of(generation_.model).canary.FailedAlone(ticket.canary_refusal.message());
@@ -259,7 +263,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       if (embedded[i].ok()) queries[i]->selection = *selection;
     }
     selections_.Report(path_.metrics.models.Of(generation_.model).attribute_use, began_);
-    if (pin_.canary_id != 0) SettleWithCanary(embedded);
+    if (pin_.canary_id != 0) SettleWithCanary(queries, embedded);
     for (size_t i = 0; i < tickets_.size(); ++i) {
       if (embedded[i].ok()) queries_.push_back(*queries[i]);
     }

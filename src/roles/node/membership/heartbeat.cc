@@ -50,6 +50,7 @@ std::string NewsIn(pb::NodeStatus status) {
   status.clear_live_recall();
   status.clear_partial_per_second();
   status.clear_refusals();
+  status.clear_route_rates();
   return status.SerializeAsString();
 }
 

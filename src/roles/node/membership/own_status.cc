@@ -137,6 +137,8 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
   status_.mutable_refusals()->Assign(load.refusals.begin(), load.refusals.end());
   status_.set_answers_under_floor(load.answers_under_floor);
   loads_ = load.models;
+  *status_.mutable_route_rates() = {load.route_rates.begin(), load.route_rates.end()};
+  status_.set_counts_routes(status_.member().role() == pb::GATEWAY);
   status_.set_refusing(load.refusing);
   status_.set_just_ready(load.just_ready);
 }

@@ -192,16 +192,6 @@ void AddTraffic(const ClusterState& state, pb::ClusterStatus& status) {
   }
 }
 
-// Any node's status of the generation that tells of its manifest, or else an empty one.
-const pb::GenerationStatus& Described(const LiveNodes& nodes, const pb::GenerationRef& generation) {
-  for (const auto& [name, node] : nodes) {
-    for (const pb::GenerationStatus& held : node.generations()) {
-      if (held.generation().id() == generation.id() && held.items() > 0) return held;
-    }
-  }
-  return pb::GenerationStatus::default_instance();
-}
-
 // A node learns its size only when its turn comes, and until then counts as the mean of its like.
 void AddBytes(std::span<const Group> alike, const pb::GenerationRef& generation,
               pb::ClusterStatus::Rollout& rollout) {
@@ -371,6 +361,15 @@ pb::ClusterStatus StatusOfOneModel(const ClusterState& state) {
 }
 
 }  // namespace
+
+const pb::GenerationStatus& Described(const LiveNodes& nodes, const pb::GenerationRef& generation) {
+  for (const auto& [name, node] : nodes) {
+    for (const pb::GenerationStatus& held : node.generations()) {
+      if (held.generation().id() == generation.id() && held.items() > 0) return held;
+    }
+  }
+  return pb::GenerationStatus::default_instance();
+}
 
 pb::ClusterStatus BuildStatus(const ClusterState& state, const ModelName& model) {
   const bool alone = model.is_default() && state.others.empty();

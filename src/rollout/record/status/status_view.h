@@ -18,4 +18,7 @@ std::string StatusJson(const pb::ClusterStatus& status);
 std::string ModelsText(const pb::ClusterStatus& status);
 std::string StatusText(const pb::ClusterStatus& status);
 
+// Any node's status of the generation that tells of its manifest, or else an empty one.
+const pb::GenerationStatus& Described(const LiveNodes& nodes, const pb::GenerationRef& generation);
+
 }  // namespace genpin
