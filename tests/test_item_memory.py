@@ -149,13 +149,18 @@ def test_a_rollback_target_takes_no_more_than_a_rollback_can_load(start_cluster,
         wait_until(lambda: added_items(cluster) == added, "the additions")
 
 
-def test_a_load_whose_additions_do_not_fit_waits_for_more_memory(start_cluster, exports):
+@pytest.mark.parametrize("past", ["another run", "a refresh"])
+def test_a_load_whose_additions_do_not_fit_waits_for_more_memory(start_cluster, exports, tmp_path, past):
+    """The log is filled under no limit, as 0.6.0 would have let it be."""
     cluster = start_cluster(1, 1)
     old = cluster.publish(exports[0])
-    cluster.publish(exports[1])
+    if past == "another run":
+        cluster.publish(exports[1])
     with Writer.local(cluster.directory) as writer:
         for first in range(0, 30 * STEP, STEP):
             add(writer, exports[0].training_run, first)
+    if past == "a refresh":
+        publish_at_end(cluster, catalog(exports[0], tmp_path / "after", members=0))
     with within_limit(cluster, 128 << 20):
         cluster.wait_until_ready()
         rollback = cluster.start_rollback(old)

@@ -5,7 +5,7 @@ from genpin import Writer
 from harness import faults
 
 
-@shows("B2061: changes of attributes are never trimmed, so each load reads them all")
+@shows("B2061: the last value of each changed attribute is never trimmed, and each load reads them all")
 def test_a_replica_fetches_no_change_that_its_export_reflects(start_cluster, attributed, tmp_path):
     cluster, export = start_cluster(1, 1), attributed[0]
     cluster.publish(export)
