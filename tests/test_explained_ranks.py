@@ -9,6 +9,7 @@ from outcomes import wait_for_missing
 
 from genpin import SeenFilter, Writer
 from harness.bloom import may_hold
+from harness.cable import Cable
 from harness.program import wait_until
 
 BUILT, ADDED, DIM = 30_000, 10_000, 24
@@ -95,3 +96,22 @@ def test_a_rank_goes_by_the_shards_that_answer_and_is_a_bound_once_counting_stop
     wait_for_missing(cluster, [0])
     returned = wait_until(lambda: cluster.query(request)[1].get("itemIds"), "an answer")
     assert int(explanation(cluster, request | {"count": 10}, returned[-1])["rank"]) == 2000
+
+
+def test_a_copy_that_lacks_the_answers_additions_does_not_count(start_cluster, tmp_path):
+    cluster, built = start_cluster(1, 2, "--gateways", 1), 2000
+    vectors, ids = topical(np.random.default_rng(1), 2 * built, DIM), np.arange(2 * built)
+    publish_catalog(cluster, tmp_path, vectors[:built], ids[:built], {"group": ids[:built]})
+    (link := tmp_path / "link").symlink_to(cluster.directory / "store")
+    with Cable() as cable, Writer.local(cluster.directory) as writer:
+        etcd = ",".join(cable.lead_to(member.grpc) for member in cluster.nodes("etcd"))
+        cluster.relaunch(cluster.nodes("replica")[0], {"--etcd": etcd, "--store": link}).wait_until_ready()
+        cable.cut()
+        link.unlink()
+        writer.add_unsealed("run", ids[built:], vectors[built:])
+        item = np.argsort(-vectors @ vectors[0])[599]
+        request = {
+            "query_vectors": [{"training_run": "run", "values": vectors[0].tolist()}],
+            "min_position": 1,
+        }
+        assert {explanation(cluster, request, item)["rank"] for _ in range(300)} == {"600"}

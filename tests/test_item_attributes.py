@@ -154,7 +154,9 @@ def test_replicas_that_are_behind_a_change_fail_only_filtered_requests(start_clu
         code, answer = cluster.query(MARKED)
         assert code == 503 and "change of attributes at position 1" in str(answer)
         item = int(np.load(attributed[0].ids)[9])
-        code, answer = cluster.query({"like_item_ids": [item], "explain_item_id": item})
+        explained = {"like_item_ids": [item], "explain_item_id": item}
+        assert cluster.query(explained)[1]["explanation"]["reason"] == "EXCLUDED"
+        code, answer = cluster.query(explained | MARKED)
         assert code == 503 and "change of attributes at position 1" in str(answer)
         (tmp_path / "marked.jsonl").write_text(json.dumps(attributed[0].first_requests(1)[0] | MARKED))
         patient = "--timeout-ms", 1000
@@ -191,9 +193,12 @@ def test_filters_are_answered_in_part_if_the_reader_of_a_change_dies(start_clust
         assert code == 200 and answer["missingShards"] == [0], answer
         assert set() < set(map(int, answer["itemIds"])) < set(ids)
         assert cluster.query(MARKED | {"require_complete": True})[0] == 503
+        for item in ids.tolist():
+            told = cluster.query({"like_item_ids": [item], "explain_item_id": item})[1]
+            assert "shard" in told.get("explanation", {}), told
 
         request = attributed[0].first_requests(1)[0]
-        lines = [request | MARKED, request | {"explain_item_id": int(ids[0])}]
+        lines = [request | MARKED, request | MARKED | {"explain_item_id": int(ids[0])}]
         (tmp_path / "others.jsonl").write_text("\n".join(map(json.dumps, lines[:1] * 9 + lines[1:])))
         (tmp_path / "liked.jsonl").write_text(json.dumps({"like_item_ids": ids[:8].tolist()}))
         patient = "--timeout-ms", 1000

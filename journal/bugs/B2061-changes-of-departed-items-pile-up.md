@@ -17,6 +17,7 @@ without the values that later objects replace. No format changes. It goes only b
 It holds 3M ids at most, and reads the stream again for more. A running replica swaps the segments on its disk for such packs, which it did only at a load.
 
 `ChangeCompactor.TheStoreStopsGrowingAndKeepsEveryLastValue` and `ReplacedValuesLeaveTheDiskWithoutALoad` show that. `CompactionLosesNoLastValueEvenInARestoredCopy` adds it to the simulation of losses, repairs and restores.
+The first two fail without the fix. The simulation still passed with the six hours left out, so `ACopyThatTookItsLastEntryHoursBeforeItsPacksLosesNothing` tests those, and does fail then. No test runs it in the real programs.
 Its cost: if a repair gives up an item's last value, the one before may be gone too, and the export's then holds until the change is repeated.
 
 | Option, not built | Why not |

@@ -11,4 +11,4 @@ What etcd names is safe in any store, as the names hold the digests.
 
 **Test.** Both forms of `test_a_replica_on_a_drills_store_does_not_serve_its_additions` failed before the fix.
 
-**Cost.** Each replica watches one more key. If an old etcd and a newer backup are restored together, replicas load only once a controller leads.
+**Cost.** A load reads the record once more. If an old etcd and a newer backup are restored together, replicas load only once a controller leads.

@@ -6,8 +6,9 @@
 
 **Cause.** B2091's fix looked for a peer in the listings, which have only the floor of `default`, under the id at which its shards last changed. And it turned to a peer only after the store had failed as unavailable.
 
-**Fix.** It looks in the nodes' statuses, and does so however the store fails. A replica with an empty disk first gives the store 2 s to answer.
+**Fix.** It looks in the nodes' statuses, and does so at once if the store fails a small read, or takes 2 s over it.
+That alone did not help with a silent store, which the load then asked for the ids of a shard that was yet to be fetched. After a copy from a peer, the load now gives up on the store in 2 s, and tries again later.
 
 **Test.** `test_a_replica_with_an_empty_disk_copies_from_its_peer` now also runs after a cutover, and that failed before the fix.
 
-**Cost.** One more small read from the store in a load with nothing on the disk. In an outage, each such load reads all statuses from etcd.
+**Cost.** One more small read from the store in each load. In an outage, each load reads all statuses from etcd.

@@ -55,5 +55,24 @@ TEST(ChangeCompactor, TheStoreStopsGrowingAndKeepsEveryLastValue) {
   }
 }
 
+TEST(ChangeCompactor, ACopyThatTookItsLastEntryHoursBeforeItsPacksLosesNothing) {
+  TestLog items;
+  ChangeCompactor compactor(items.log, 6h, {.pack_bytes = 2000});
+  const auto set_all = [&](int64_t value) {
+    for (int64_t first = 0; first < 1000; first += 20) items.Write("", first, 20, "views", value);
+    compactor.Look(items.Head(), items.now);
+  };
+  set_all(1);
+  set_all(2);
+  items.now += 1h;
+  const pb::ItemLogHead copied = items.Head();
+  const LastValues due = ReadAll(items.log, copied);
+  set_all(3);
+  compactor.Look(items.Head(), items.now += 5h);
+  CHECK_OK(compactor.Compact(items.Head()));
+  EXPECT_FALSE(items.log.ListStored("", SegmentName::kPack)->empty());
+  EXPECT_TRUE(ReadAll(items.log, copied) == due);
+}
+
 }  // namespace
 }  // namespace genpin

@@ -51,7 +51,7 @@ ItemsAhead SumCounts(std::span<const ScanReply> replies, size_t shards) {
       CountedAhead counted;
       if (query != 0 || !Consume(bytes, &counted)) continue;
       ahead.count += counted.items;
-      ahead.other_takedowns |= counted.other_takedowns != 0;
+      ahead.other_items |= counted.other_takedowns != 0;
       if (counted.items < kMostCounted) covered += reply.shards.size();
     }
   }

@@ -21,8 +21,8 @@ CountRequest PlanCount(const Searcher& searcher, const Query& query, int64_t id,
 
 struct ItemsAhead {
   uint64_t count = 0;
-  bool whole = false;            // or else there may be more
-  bool other_takedowns = false;  // as in CountedAhead
+  bool whole = false;        // or else there may be more
+  bool other_items = false;  // were counted than the answer went by
 };
 
 // `replies` should cover so many shards, each once.

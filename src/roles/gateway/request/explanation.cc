@@ -129,7 +129,7 @@ class Explainer {
   void SetRank(uint64_t ahead_in_answer) {
     const ItemsAhead& ahead = searched_.ahead;
     it_.set_rank(std::max(ahead.count, ahead_in_answer) + 1);
-    it_.set_rank_is(ahead.other_takedowns ? Explanation::ABOUT : Explanation::COUNTED);
+    it_.set_rank_is(ahead.other_items ? Explanation::ABOUT : Explanation::COUNTED);
     if (!ahead.whole) it_.set_rank_is(Explanation::BEYOND);
   }
 

@@ -7,9 +7,14 @@
 #include "io/sections/position.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/request/outcomes.h"
+#include "roles/gateway/request/selections.h"
 
 namespace genpin {
 namespace {
+
+bool NeedsAttributes(const Ticket& ticket) {
+  return ticket.request->has_explain_item_id() && HasSelection(*ticket.request);
+}
 
 bool NeedsLookUp(const Ticket& ticket, const Pin& pin) {
   const v1::CandidatesRequest& request = *ticket.request;
@@ -29,7 +34,7 @@ Round RoundFor(const Pin& pin, const Tickets& tickets) {
     ids.insert(request.like_item_ids().begin(), request.like_item_ids().end());
     ids.insert(ticket.wanted_vectors.begin(), ticket.wanted_vectors.end());
     if (request.has_explain_item_id()) ids.insert(request.explain_item_id());
-    needs_attributes |= request.has_explain_item_id();
+    needs_attributes |= NeedsAttributes(ticket);
   }
   std::string bytes;
   for (const int64_t id : ids) Append(bytes, &id);
@@ -71,11 +76,11 @@ FoundItems Read(const Pin& pin, const RoundResult& result) {
   return found;
 }
 
-// Only those go by attributes. The tickets that are left have merely shared their frame, and can ask again.
+// Those that go by attributes. The tickets that are left have merely shared their frame, and can ask again.
 void RefuseExplanations(const RequestPath& path, Tickets& tickets, const absl::Status& why) {
   Outcomes outcomes(path.intake, path.metrics);
   for (Ticket& ticket : tickets) {
-    if (ticket.request->has_explain_item_id()) outcomes.Refuse(ticket, why);
+    if (NeedsAttributes(ticket)) outcomes.Refuse(ticket, why);
   }
   std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
 }
@@ -122,7 +127,7 @@ void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
         const auto found = std::make_shared<const FoundItems>(Read(pin, result));
         if (!result.answers.empty()) path.seen->Note(found->position, BootClock::now());
         for (Ticket& ticket : asking) {
-          if (!result.behind || ticket.request->has_explain_item_id()) ticket.found = found;
+          if (!result.behind || NeedsAttributes(ticket)) ticket.found = found;
         }
       }
       resume(std::move(asking), result.floor);

@@ -14,14 +14,14 @@ std::vector<T> CopyOf(std::span<const T> values) {
   return {values.begin(), values.end()};
 }
 
-Round RoundFor(const Ticket& ticket, const Pin& pin, const Query& query) {
+Round RoundFor(const Ticket& ticket, const Pin& pin, const Query& query, uint64_t position) {
   const FoundItem& item = *ticket.found->Find(ticket.request->explain_item_id());
   CountRequest count = PlanCount(*GatewayGeneration::Of(pin).searcher, query, item.id, item.vector);
   Round round = GatewayGeneration::EmptyRound(pin);
   round.request = std::move(count.bytes);
   round.queries = count.queries;
   round.sections = WithPosition(std::move(count.sections), SectionId::kLeastPosition,
-                                query.selection == nullptr ? 0 : pin.item_position);
+                                std::max(position, query.selection == nullptr ? 0 : pin.item_position));
   round.give_up = round.deadline = GiveUpTime(round.planned, ticket.deadline);
   return round;
 }
@@ -45,7 +45,7 @@ bool NeedsRank(const Ticket& ticket, const Pin& pin, const Query& query, const A
 
 void RespondWithRank(const RequestPath& path, Ticket ticket, const Pin& pin,
                      std::shared_ptr<const Query> query, const Answer& answer, uint64_t position) {
-  Round round = RoundFor(ticket, pin, *query);
+  Round round = RoundFor(ticket, pin, *query, position);
   round.priority = path.priority;
   round.skipped = CopyOf(answer.missing_shards);
   const size_t shards = round.shards - round.skipped.size();
@@ -56,9 +56,10 @@ void RespondWithRank(const RequestPath& path, Ticket ticket, const Pin& pin,
       return outcomes.Refuse(ticket, late);
     outcomes.Respond(ticket, pin, *query, kept.view(), position, ahead);
   };
-  round.done = [&path, shards, respond = std::move(respond)](const RoundResult& result) mutable {
-    path.workers.PostShort(path.priority,
-                           std::bind_front(std::move(respond), SumCounts(result.Replies(), shards)));
+  round.done = [&path, shards, position, respond = std::move(respond)](const RoundResult& result) mutable {
+    ItemsAhead ahead = SumCounts(result.Replies(), shards);
+    ahead.other_items |= PositionOf(result) < position;
+    path.workers.PostShort(path.priority, std::bind_front(std::move(respond), ahead));
   };
   path.scatter.Submit(std::move(round));
 }

@@ -55,7 +55,7 @@ ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsCo
                  "How long it has known of a position of the item log that it has not reached.")),
       items_(
           Gauge(registry, "genpin_added_items", "Items in memory that were added after an index was built.")),
-      mirror_(etcd, {ItemLog::kHeadKey, keys::kStoreStamp}, std::bind_front(&ItemFollower::Hear, this)),
+      mirror_(etcd, {ItemLog::kHeadKey}, std::bind_front(&ItemFollower::Hear, this)),
       follower_(std::bind_front(&ItemFollower::Follow, this)),
       merger_(std::bind_front(&ItemFollower::KeepMerging, this)) {}
 
@@ -83,12 +83,11 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
     ASSIGN_OR_RETURN(const Allowance allowance, AllowanceFor(files, together));
     return Blame(added->Advance(end, takedowns_(), allowance));
   };
-  // A silent store would take minutes to fail.
-  if (LacksShelves(files, shards, head) && !StoreAnswers()) CopyFromPeer(files);
+  // A silent store would take minutes to fail, in which the node fetches no other shard.
+  std::optional<StoreDeadline> deadline;
+  if (head.position() > 0 && !StoreAnswers() && CopyFromPeer(files)) deadline.emplace(kStoreTimeout);
   absl::Status level = read(head);
-  const bool lacks_store =
-      absl::IsUnavailable(level) || (!level.ok() && !absl::IsResourceExhausted(level) && !StoreAnswers());
-  if (lacks_store && CopyFromPeer(files)) level = read(head);
+  if (absl::IsUnavailable(level) && CopyFromPeer(files)) level = read(head);
   // The store may have gone between the newest entry's commit and its reading. Then no replica has that one.
   if (absl::IsUnavailable(level)) level = read(WithoutNewestEntry(head));
   RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
@@ -100,16 +99,6 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
   }
   follower_wakeup_.Notify();
   return added;
-}
-
-bool ItemFollower::LacksShelves(const LocalGeneration& files, const std::vector<uint32_t>& shards,
-                                const pb::ItemLogHead& head) const {
-  const pb::IndexDescription& index = files.manifest->index();
-  const bool has_additions = LastSegmentOf(StreamOf(head, index.training_run())).position > index.position();
-  const bool has_changes = !index.attributes().empty() && LastSegmentOf(StreamOf(head, "")).position > 0;
-  return (has_additions &&
-          SegmentShelf::Find(data_dir_, LabelOfAdditions(index, shards), files.shard).Files().empty()) ||
-         (has_changes && SegmentShelf(data_dir_, {}).Files().empty());
 }
 
 bool ItemFollower::StoreAnswers() const {
@@ -158,9 +147,8 @@ absl::StatusOr<Allowance> ItemFollower::AllowanceFor(const LocalGeneration& file
 
 // Either of etcd and the store will do. The store is asked once, since etcd may have been restored.
 absl::StatusOr<pb::ItemLogHead> ItemFollower::ReadHead() {
-  const absl::StatusOr<Etcd::Result> found =
-      etcd_.Run({.reads = {ItemLog::kHeadKey, keys::kStoreStamp}}, kEtcdTimeout);
-  if (found.ok()) leaders_store_.Hear(found->Find(keys::kStoreStamp));
+  const absl::StatusOr<Etcd::Result> found = etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout);
+  if (found.ok()) leaders_store_.Ask(etcd_, kEtcdTimeout);
   ASSIGN_OR_RETURN(pb::ItemLogHead head,
                    ItemLog::ParseHead(found.ok() ? found->Find(ItemLog::kHeadKey) : std::nullopt));
   if (!found.ok()) {
@@ -241,10 +229,6 @@ void ItemFollower::Raise(pb::ItemLogHead head) {
 
 void ItemFollower::Hear(const EtcdMirror::News& news) {
   for (const Etcd::Entry& change : news.changes) {
-    if (change.key == keys::kStoreStamp) {
-      leaders_store_.Hear(change.value);
-      continue;
-    }
     absl::StatusOr<pb::ItemLogHead> head = ItemLog::ParseHead(change.value);
     LOG_IF_EVERY_N_SEC(WARNING, !head.ok(), kSecondsBetweenWarnings) << head.status().message();
     if (!head.ok()) continue;
@@ -291,6 +275,7 @@ absl::Status ItemFollower::FindHead() {
   }
   // A store that is not there must not pass for one with an empty log.
   RETURN_IF_ERROR(log_.catalog().ReadConfig().status());
+  leaders_store_.Ask(etcd_, kEtcdTimeout);
   RETURN_IF_ERROR(leaders_store_.Check(log_.catalog()));
   ASSIGN_OR_RETURN(pb::ItemLogHead newest, log_.ReadNewest());
   const absl::MutexLock again(mutex_);

@@ -56,9 +56,6 @@ class ItemFollower {
   void Hear(const EtcdMirror::News& news);
   absl::StatusOr<pb::ItemLogHead> ReadHead();
   pb::ItemLogHead KnownHead() const;
-  // Whether the disk has nothing of a stream that these shards must read.
-  bool LacksShelves(const LocalGeneration& files, const std::vector<uint32_t>& shards,
-                    const pb::ItemLogHead& head) const;
   bool StoreAnswers() const;
   // Returns whether some peer has given its shelves for that shard.
   bool CopyFromPeer(const LocalGeneration& files);

@@ -2,11 +2,11 @@
 // way, under the same positions, so its log counts only as far as etcd names it.
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "absl/synchronization/mutex.h"
 #include "base/file.h"
+#include "io/etcd/etcd.h"
 #include "rollout/record/store/store_layout.h"
 
 namespace genpin {
@@ -17,8 +17,8 @@ class LeadersStore {
   // It keeps the stamp in `data_dir`, if there is one, for a start without etcd.
   explicit LeadersStore(const Path& data_dir);
 
-  // Takes the value of keys::kStoreStamp.
-  void Hear(const std::optional<std::string>& stamp);
+  // Takes the leader's stamp from etcd, if that answers.
+  void Ask(Etcd& etcd, Duration timeout);
   // FAILED_PRECONDITION if `own` is known to be another store.
   absl::Status Check(const StoreLayout& own) const;
 
