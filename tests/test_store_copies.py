@@ -1,5 +1,6 @@
 """A copy of the store becomes a cluster of its own, and until then is no part of the original."""
 
+import os
 import shutil
 
 import pytest
@@ -15,8 +16,10 @@ def original(start_cluster, exports):
     return cluster
 
 
-def copy_store(cluster, to):
-    return shutil.copytree(cluster.directory / "store", to, ignore=shutil.ignore_patterns(".*", "room-check"))
+def copy_store(cluster, to, **options):
+    return shutil.copytree(
+        cluster.directory / "store", to, ignore=shutil.ignore_patterns(".*", "room-check"), **options
+    )
 
 
 def id_of(cluster):
@@ -50,3 +53,20 @@ def test_neither_a_new_replica_nor_a_controller_on_a_copy_takes_part(original, t
     original.relaunch(replica, on_copy | {"--name": "stray", "--data-dir": tmp_path / "stray"})
     wait_until(lambda: "a copy that no cluster uses" in log.read_text(), "its refusal")
     assert "stray" not in [node["name"] for node in original.status()["nodes"]]
+
+
+def test_a_controller_on_a_copy_of_hard_links_stays_out_though_no_gateway_runs(original, tmp_path):
+    original.kill(*original.nodes("gateway"))
+    original.wait_for_status("no gateway", lambda status: not status["rollout"]["gateways_live"])
+    links = copy_store(original, tmp_path / "copy", copy_function=os.link)
+    wrong = original.relaunch(original.nodes("controller")[0], {"--store": links})
+    refusal = f"{wrong.name}: cannot use the store: this store is a copy"
+    original.wait_for_status("the copy", lambda status: refusal in str(status["problems"]))
+
+
+def test_a_change_of_owner_does_not_make_the_store_a_copy(original):
+    original.kill(*original.nodes("etcd"))
+    os.chown(original.directory / "store/default/cluster.json", os.getuid(), os.getgid())
+    gateway = original.relaunch(original.nodes("gateway")[0], {})
+    gateway.wait_until_ready()
+    wait_until(lambda: gateway.query({"require_complete": True})[0] == 200, "a complete answer")

@@ -82,9 +82,13 @@ def main() -> None:
             if versions != {program.genpin("--version").stdout.strip()}:
                 raise SystemExit(f"status lists no further node, but they run {', '.join(versions)}")
             cluster.rollback(generation)
-            # The release before has the same record format, so its command must still work.
-            take_down(cluster, earlier)
-            take_down(cluster, this)
+            program.GENPIN = earlier
+            program.wait_until(
+                lambda: "format version" in cluster.run("takedown list", check=False).stderr,
+                "the earlier command to be refused",
+            )
+            program.GENPIN = this
+            take_down(cluster, earlier, this)
         sent, complete = (load.summary()[key] for key in ("sent", "complete"))
     print(f"{complete} of {sent} requests got a complete answer, and the checker passed")
     raise SystemExit(complete != sent)

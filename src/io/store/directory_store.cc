@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <tuple>
 
+#include "absl/base/call_once.h"
 #include "absl/cleanup/cleanup.h"
 #include "absl/random/random.h"
 #include "absl/strings/match.h"
@@ -47,6 +49,14 @@ void HandOver(const Path& directory, const struct stat& parent) {
   if (made.ok()) std::ignore = fchown(made->descriptor(), parent.st_uid, parent.st_gid);
 }
 
+std::optional<absl::Time> BirthOf(const Path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0 ||
+      status.stx_btime.tv_sec == 0)
+    return std::nullopt;
+  return absl::FromUnixSeconds(status.stx_btime.tv_sec) + absl::Nanoseconds(status.stx_btime.tv_nsec);
+}
+
 class DirectoryStore final : public Store {
  public:
   explicit DirectoryStore(Path root) : root_(std::move(root)) {}
@@ -65,6 +75,7 @@ class DirectoryStore final : public Store {
     RETURN_IF_ERROR(StoreDeadline::Check());
     const absl::StatusOr<File> file = File::Open(root_ / key, O_RDONLY);
     if (file.ok()) {
+      NoteLandmark(key);
       return ReadPieces(*file, offset, piece_bytes, [&](std::string_view chunk) {
         RETURN_IF_ERROR(StoreDeadline::Check());
         return sink(chunk);
@@ -135,8 +146,20 @@ class DirectoryStore final : public Store {
  private:
   absl::Status CheckPresent() const {
     std::error_code error;
-    if (fs::is_directory(root_, error)) return absl::OkStatus();
-    return absl::UnavailableError(absl::StrCat("the store's directory ", root_.string(), " is not there"));
+    if (!fs::is_directory(root_, error))
+      return absl::UnavailableError(absl::StrCat("the store's directory ", root_.string(), " is not there"));
+    if (!has_landmark_ || fs::is_directory(root_ / landmark_, error)) return absl::OkStatus();
+    return absl::UnavailableError(
+        absl::StrCat("the store holds no cluster any more; check that ", root_.string(), " is mounted"));
+  }
+
+  // Nothing deletes a folder of the store. So if one is gone, what is left is a mount point.
+  void NoteLandmark(std::string_view key) const {
+    if (!absl::StrContains(key, '/')) return;
+    absl::call_once(landmark_once_, [&] {
+      landmark_ = key.substr(0, key.find('/'));
+      has_landmark_ = true;
+    });
   }
 
   absl::Status Failure(std::string_view action, const Path& path, int error) const {
@@ -149,15 +172,17 @@ class DirectoryStore final : public Store {
     return errno == ENOENT ? CheckPresent() : Failure("delete", path, errno);
   }
 
-  // Makes the directories above `key`, but never the root. Each is synced even if it was there,
-  // since whoever made it may not have got that far.
+  // Makes the directories above `key`, but never the root or the landmark. Each is synced even if it was
+  // there, since whoever made it may not have got that far.
   absl::Status MakeParents(std::string_view key) const {
     Path directory = root_;
     for (const Path& part : Path(key).parent_path()) {
       const Path child = directory / part;
       struct stat parent{};
       if (stat(directory.c_str(), &parent) != 0) return Failure("create", child, errno);
-      if (mkdir(child.c_str(), 0755) == 0) {
+      if (has_landmark_ && child == root_ / landmark_) {
+        if (access(child.c_str(), F_OK) != 0) return Failure("create", child, errno);
+      } else if (mkdir(child.c_str(), 0755) == 0) {
         HandOver(child, parent);
         // In a store that a group shares, its other members must be able to write here too.
         RETURN_IF_ERROR(Allow(child, 0755 | (parent.st_mode & S_IWGRP)));
@@ -175,7 +200,9 @@ class DirectoryStore final : public Store {
                      absl::FunctionRef<absl::Status(const File&)> fill) const {
     RETURN_IF_ERROR(CheckKey(key));
     RETURN_IF_ERROR(StoreDeadline::Check());
+    RETURN_IF_ERROR(CheckPresent());
     RETURN_IF_ERROR(MakeParents(key));
+    NoteLandmark(key);
     const Path path = root_ / key;
     const Path temporary =
         path.parent_path() / absl::StrCat(kUploadPrefix, absl::Hex(absl::Uniform<uint64_t>(absl::BitGen())));
@@ -198,6 +225,7 @@ class DirectoryStore final : public Store {
   absl::StatusOr<std::vector<StoredObject>> ListFiles(std::string_view prefix) const {
     RETURN_IF_ERROR(StoreDeadline::Check());
     const std::string_view directory = prefix.substr(0, prefix.rfind('/') + 1);
+    const std::optional<absl::Time> made = BirthOf(root_ / directory);
     std::vector<StoredObject> files;
     std::error_code error;
     fs::recursive_directory_iterator entry(root_ / directory, error);
@@ -217,7 +245,8 @@ class DirectoryStore final : public Store {
       files.push_back({.key = std::move(key),
                        .bytes = static_cast<uint64_t>(status.st_size),
                        .modified = absl::TimeFromTimespec(status.st_mtim),
-                       .arrived = absl::TimeFromTimespec(status.st_ctim)});
+                       .arrived = absl::TimeFromTimespec(status.st_ctim),
+                       .folder_made = made});
     }
     if (error) return Failure("list", root_ / directory, error.value());
     RETURN_IF_ERROR(CheckPresent());
@@ -225,6 +254,9 @@ class DirectoryStore final : public Store {
   }
 
   const Path root_;
+  mutable absl::once_flag landmark_once_;
+  mutable Path landmark_;  // the first folder that it has used
+  mutable std::atomic<bool> has_landmark_ = false;
 };
 
 }  // namespace

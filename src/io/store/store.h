@@ -20,6 +20,7 @@ struct StoredObject {
   absl::Time modified;  // by the store's clock
   absl::Time arrived;   // in this store. A copy can keep `modified`, but not this. A change of mode moves it.
   std::string tag;      // S3's ETag, which tells apart two versions of one second
+  std::optional<absl::Time> folder_made;  // of the directory that was listed, if its file system tells
 };
 
 // Thread-safe, and every call ends in bounded time. A write is durable and whole when it returns

@@ -163,7 +163,7 @@ class RunningController final : public Controller {
   void Report() {
     pb::ControllerReport report;
     report.set_name(options_.name);
-    report.set_record_format(kRecordFormat);
+    report.set_record_format(kNewestRecordFormat);
     report.set_unfit(fitness_.Unfit(BootClock::now()));
     if (const absl::Status usable = watched_tls_ ? CheckExpiry(*watched_tls_) : absl::OkStatus();
         !usable.ok())
@@ -530,7 +530,8 @@ class RunningController final : public Controller {
 
   // For commands, which cannot else tell a copy of the store that is level.
   absl::Status ShowStoreStamp() {
-    ASSIGN_OR_RETURN(const std::string stamp, catalog_.ReadStamp());
+    ASSIGN_OR_RETURN(const std::string whole, catalog_.ReadStamp());
+    const std::string stamp(ArrivalIn(whole));
     const std::string url = Sha256Of(options_.store);
     ASSIGN_OR_RETURN(const Etcd::Result shown,
                      etcd_->Run({.reads = {keys::kStoreStamp, keys::kStoreUrl}}, kEtcdTimeout));

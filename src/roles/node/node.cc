@@ -42,7 +42,7 @@ pb::Member NewMember(const NodeOptions& options) {
   release.set_version(GENPIN_VERSION);
   release.set_frames(gateway ? kFrameVersion : kOldestFrameVersion);
   release.set_newest_frames(kFrameVersion);
-  release.set_record_format(kRecordFormat);
+  release.set_record_format(kNewestRecordFormat);
   release.set_oldest_index_format(kOldestIndexFormat);
   release.set_newest_index_format(kIndexFormat);
   return member;

@@ -135,7 +135,7 @@ absl::Status Operator::CheckNoCopy() {
   const std::optional<std::string> leaders = result.Find(keys::kStoreStamp);
   if (!leaders) return absl::OkStatus();  // controllers before 0.5.0 write none
   ASSIGN_OR_RETURN(const std::string ours, catalog().ReadStamp());
-  if (ours == *leaders) return absl::OkStatus();
+  if (IsSameStore(ours, *leaders)) return absl::OkStatus();
   ASSIGN_OR_RETURN(const ClusterState state, ReadState());
   if (HasOlderLeader(state)) return absl::OkStatus();  // nor do they renew one
   return absl::FailedPreconditionError(

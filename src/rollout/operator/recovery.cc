@@ -91,11 +91,13 @@ absl::Status RestoreClaims(const StoreLayout& catalog, const std::vector<pb::His
 }
 
 // 0.6.0 stored no milestone, but it allowed a canary or a lease only after the upgrade.
-absl::StatusOr<bool> WasUpgraded(const StoreLayout& catalog, const Fence& fence, const TakedownKey& list) {
-  ASSIGN_OR_RETURN(const bool noted, catalog.HasReached(Milestone::kUpgraded));
-  if (noted || fence.canary.id != 0) return true;
+absl::StatusOr<uint32_t> FormatReached(const StoreLayout& catalog, const Fence& fence,
+                                       const TakedownKey& list) {
+  ASSIGN_OR_RETURN(const uint32_t noted, catalog.ReadRecordFormat());
+  if (noted > kControlFormat) return noted;
+  if (fence.canary.id != 0) return kRecordFormat;
   ASSIGN_OR_RETURN(const pb::TakedownTerms terms, TakedownLog(catalog).NewestTerms(list));
-  return terms.lease_until() != 0;
+  return terms.lease_until() != 0 ? kRecordFormat : kControlFormat;
 }
 
 // Brings a store that is behind up to etcd.
@@ -173,6 +175,7 @@ absl::Status Operator::AwaitUpgrade(std::string_view what) {
 }
 
 absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
+  if (IsLost(catalog().ReadConfig().status())) RETURN_IF_ERROR(catalog().MendConfig());
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
   if (adopt_store) {
     ASSIGN_OR_RETURN(const ClusterState state, ReadAllRecords());
@@ -189,13 +192,13 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   const TakedownLog log(catalog(), config.cluster_id());
   ASSIGN_OR_RETURN(const TakedownKey whole_list, log.NewestWhole());
   ASSIGN_OR_RETURN(const TakedownKey list, log.Identify({std::max(fence.takedowns, whole_list.version)}));
-  ASSIGN_OR_RETURN(const bool upgraded, WasUpgraded(catalog(), fence, list));
+  ASSIGN_OR_RETURN(const uint32_t format, FormatReached(catalog(), fence, list));
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(catalog()));
   ASSIGN_OR_RETURN(const std::string stamp, catalog().ReadStamp());
   // A store that has not been led in this place is a copy, and the cluster that it is from may run on.
   const absl::StatusOr<pb::Roster> roster = RosterReader(catalog()).Read();
   if (!IsLost(roster.status())) RETURN_IF_ERROR(roster.status());
-  const std::string public_id = roster.ok() && roster->store_stamp() == stamp
+  const std::string public_id = roster.ok() && IsSameStore(roster->store_stamp(), stamp)
                                     ? roster->public_id()
                                     : NewClusterId(environment_->Random());
   ASSIGN_OR_RETURN(const pb::Record drains, ReadStoredDrains(catalog()));
@@ -207,14 +210,14 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     if (rebuilt) {
       record = NewRecord(config);
       // Until the leader has seen which releases the nodes run.
-      if (!upgraded) record->set_format(kControlFormat);
+      record->set_format(format);
       CatchUp(*record, {fence.floor, list.version, fence.canary});
       SetTakedownsInForce(*record, list);
-      record->set_store_stamp(stamp);
       record->set_public_id(public_id);
     }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
+    if (rebuilt || adopt_store) record->set_store_stamp(stamp);
     if (rebuilt) noted = NoteRecovery(catalog(), environment_->Random());
     // Before a leader can take them over. If they stay, they cost no answer.
     if (!value) DeleteRosters(catalog()).IgnoreError();

@@ -51,7 +51,7 @@ std::vector<std::string> ModelState::Keys(const ModelName& model) {
 std::vector<std::string> ClusterState::Keys() {
   std::vector<std::string> all = ModelState::Keys({});
   all.insert(all.end(), {keys::kLeader, keys::kPeaks, keys::kKnownGateways, keys::kStatuses, keys::kPlans,
-                         keys::kControllers, keys::kTakedownObstacle,
+                         keys::kControllers, keys::kStoreStamp, keys::kTakedownObstacle,
                          absl::StrCat(keys::kTakedownQueue, keys::kTickets)});
   return all;
 }
@@ -74,6 +74,8 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     if (!peaks.ParseFromString(entry.value.value_or(""))) peaks.Clear();
   } else if (key == keys::kKnownGateways) {
     if (!known_gateways.ParseFromString(entry.value.value_or(""))) known_gateways.Clear();
+  } else if (key == keys::kStoreStamp) {
+    store_arrival = entry.value.value_or("");
   } else if (key == keys::kTakedownObstacle) {
     takedown_obstacle = entry.value.value_or("");
   } else if (absl::ConsumePrefix(&key, keys::kTakedownQueue) && absl::ConsumePrefix(&key, keys::kTickets)) {
@@ -161,8 +163,8 @@ absl::StatusOr<std::map<ModelName, pb::Record>> ReadOtherRecords(Etcd& etcd, con
   return records;
 }
 
-bool AllAreUpgraded(const ClusterState& state) {
-  const auto reads_it = [](const auto& program) { return program.record_format() >= kRecordFormat; };
+bool AllAreUpgraded(const ClusterState& state, uint32_t format) {
+  const auto reads_it = [&](const auto& program) { return program.record_format() >= format; };
   return std::ranges::all_of(std::views::values(state.controllers), reads_it) &&
          std::ranges::all_of(std::views::values(state.nodes),
                              [&](const pb::NodeStatus& node) { return reads_it(node.member().release()); });

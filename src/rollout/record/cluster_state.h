@@ -14,6 +14,7 @@
 #include "genpin/internal/leader.pb.h"
 #include "io/etcd/etcd.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/record.h"
 
 namespace genpin {
 
@@ -58,6 +59,7 @@ struct ClusterState : ModelState {
   pb::KnownGateways known_gateways;
   std::set<std::string> queued_takedowns;  // their digests
   std::string takedown_obstacle;
+  std::string store_arrival;        // keys::kStoreStamp, which leaders before 0.7 write too
   std::vector<std::string> alarms;  // etcd's own, which are under no key
   LiveNodes nodes;
   Plans plans;
@@ -79,8 +81,8 @@ absl::StatusOr<std::map<ModelName, pb::Record>> ReadOtherRecords(Etcd& etcd, con
 // gone.
 bool HasOlderLeader(const ClusterState& state);
 
-// Whether every node and controller that is listed can read a record of kRecordFormat.
-bool AllAreUpgraded(const ClusterState& state);
+// Whether every node and controller that is listed can read a record of this format.
+bool AllAreUpgraded(const ClusterState& state, uint32_t format = kRecordFormat);
 
 // What a queued takedown waits for, in words that complete "waiting for ...".
 std::string TakedownsWaitFor(const ClusterState& state);

@@ -155,8 +155,8 @@ absl::StatusOr<pb::Record> ParseRecord(std::string_view value) {
   if (!record.ParseFromString(value)) {
     return absl::DataLossError("the record in etcd is damaged; run `genpin recover`");
   }
-  if (record.format() != kControlFormat)
-    RETURN_IF_ERROR(CheckFormat("the record in etcd", record.format(), kRecordFormat));
+  if (record.format() != kControlFormat && record.format() != kRecordFormat)
+    RETURN_IF_ERROR(CheckFormat("the record in etcd", record.format(), kNewestRecordFormat));
   // A command from before 0.3.0 does not know these two, and leaves them to the next generation that it
   // stages.
   if (const pb::HistoryEntry* staged = FindInHistory(record, record.staged().id());

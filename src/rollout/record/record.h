@@ -15,9 +15,11 @@ namespace genpin {
 
 // The version of the catalog's objects, and of a record that releases before 0.6 may still have to read.
 inline constexpr uint32_t kControlFormat = 1;
-// The version of any other record. Its fields are the same, but those releases refuse it, and so cannot
-// append to the takedown log behind the leader's back.
+// The version of a record that 0.6 may still have to read. Its fields are the same, but those releases refuse
+// it, and so cannot append to the takedown log behind the leader's back.
 inline constexpr uint32_t kRecordFormat = 2;
+// That of `default`'s record once no node runs 0.6, whose `items repair` and `publish` can lose additions.
+inline constexpr uint32_t kNewestRecordFormat = 3;
 inline constexpr int kHistoryLength = 16;
 
 struct CanaryShare {

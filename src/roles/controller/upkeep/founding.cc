@@ -41,6 +41,7 @@ absl::StatusOr<std::string> CreateRecord(Etcd& etcd, const StoreLayout& catalog,
   if (has_past) return NoRecordError();
   RETURN_IF_ERROR(catalog.WriteMarker({}));
   pb::Record record = NewRecord(config);
+  record.set_format(kNewestRecordFormat);
   ASSIGN_OR_RETURN(*record.mutable_store_stamp(), catalog.ReadStamp());
   const std::string ours = record.SerializeAsString();
   ASSIGN_OR_RETURN(
@@ -57,6 +58,7 @@ absl::Status EnsureCluster(Etcd& etcd, const StoreLayout& catalog, Environment& 
   ASSIGN_OR_RETURN(const Etcd::Result reading, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
   std::optional<std::string> value = reading.Find(keys::kRecord);
   if (!value) {
+    if (IsLost(catalog.ReadConfig().status())) RETURN_IF_ERROR(catalog.MendConfig());
     absl::StatusOr<pb::ClusterConfig> config = catalog.ReadConfig();
     if (absl::IsNotFound(config.status()) && shards != 0)
       config = catalog.CreateConfig(NewConfig(environment, shards, replicas));

@@ -74,7 +74,7 @@ absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record
   RETURN_IF_ERROR(catalog.store().Sync(StoreLayout::NumberedKey(StoreLayout::kLineups, lineup->version())));
   absl::Status recorded;
   const absl::Status amended = Amend(etcd, keys::kRecord, seen, [&](pb::Record& record) {
-    record.set_format(kRecordFormat);
+    record.set_format(std::max(record.format(), kRecordFormat));
     recorded = RecordLineup(*lineup, record);
     return recorded.ok();
   });
@@ -98,12 +98,15 @@ absl::Status MendDrains(Etcd& etcd, const StoreLayout& catalog, const ClusterSta
 }
 
 absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
-  ASSIGN_OR_RETURN(const bool stored, catalog.HasReached(Milestone::kUpgraded));
-  if (stored == (seen.format() >= kRecordFormat)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const uint32_t stored, catalog.ReadRecordFormat());
+  if (stored == seen.format()) return absl::OkStatus();
   RETURN_IF_ERROR(CheckCurrentStore(catalog, seen));
-  if (!stored) return catalog.Note(Milestone::kUpgraded);
-  return Amend(etcd, keys::kRecord, seen, [](pb::Record& record) {
-    record.set_format(kRecordFormat);
+  if (stored < seen.format()) {
+    if (seen.format() == kNewestRecordFormat) RETURN_IF_ERROR(catalog.Note(Milestone::kUpgradedAgain));
+    return catalog.Note(Milestone::kUpgraded);
+  }
+  return Amend(etcd, keys::kRecord, seen, [&](pb::Record& record) {
+    record.set_format(std::max(record.format(), stored));
     return true;
   });
 }

@@ -21,7 +21,7 @@ absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record
 // Brings the drained names of the record and of the store together. See stored_drains.h.
 absl::Status MendDrains(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state);
 
-// Once either the record or the store says that releases before 0.6 are locked out, has the other say so too.
+// Once either the record or the store says that earlier releases are locked out, has the other say so too.
 absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
 // Tells the nodes, through the record, which store the leader uses.

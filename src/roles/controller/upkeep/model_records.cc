@@ -19,6 +19,18 @@ absl::Status CreateRecord(Etcd& etcd, const StoreLayout& catalog, const pb::Clus
   return etcd.Run({.expect = {{key}}, .writes = {{key, record.SerializeAsString()}}}, kEtcdTimeout).status();
 }
 
+// A command with `--model` reads only that model's record, so each must lock earlier releases out.
+absl::Status RaiseFormat(Etcd& etcd, const ModelName& model, uint32_t format) {
+  const std::string key = keys::Record(model);
+  ASSIGN_OR_RETURN(const Etcd::Result found, etcd.Run({.reads = {key}}, kEtcdTimeout));
+  const std::optional<std::string> value = found.Find(key);
+  ASSIGN_OR_RETURN(pb::Record record, value ? ParseRecord(*value) : NoRecordError());
+  if (record.format() >= format) return absl::OkStatus();
+  record.set_format(format);
+  return etcd.Run({.expect = {{key, value}}, .writes = {{key, record.SerializeAsString()}}}, kEtcdTimeout)
+      .status();
+}
+
 absl::Status DeleteForeignMarkers(const StoreLayout& catalog, const pb::Record& record) {
   std::vector<std::string> foreign;
   RETURN_IF_ERROR(catalog.ReadFence(record.config().cluster_id(), FenceOf(record), &foreign).status());
@@ -36,6 +48,8 @@ absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const Clus
   const pb::Lineup& lineup = state.record->lineup();
   absl::Status status;
   for (const ModelName& model : OtherModels(lineup)) {
+    if (const auto& own = state.Of(model).record; own.ok() && own->format() < state.record->format())
+      status.Update(RaiseFormat(etcd, model, state.record->format()));
     if (!absl::IsNotFound(state.Of(model).record.status())) continue;
     RETURN_IF_ERROR(CheckCurrentStore(catalog, *state.record));
     status.Update(CreateRecord(etcd, StoreLayout(catalog.store(), model), state.record->config()));

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "roles/controller/test_cluster.h"
+#include "roles/controller/upkeep/model_records.h"
 #include "roles/controller/upkeep/sweep.h"
+#include "rollout/record/lineup.h"
 #include "rollout/record/status/status_view.h"
 
 namespace genpin {
@@ -131,14 +133,35 @@ TEST_F(Retention, NeitherIsConfirmedWhileAnEarlierReleaseMayLead) {
   EXPECT_EQ(Record().format(), kControlFormat);
 }
 
+TEST_F(Retention, TheClustersSettingsOutlastTheirFileAndEtcd) {
+  const std::string id = Record().config().cluster_id();
+  ASSERT_TRUE(store->Replace("default/cluster.json", "damaged").ok());
+  EXPECT_THAT(cluster.ReadConfig().status().message(), HasSubstr("run `genpin recover`"));
+  etcd->values.clear();
+  ASSERT_EQ(cluster.Recover().status(), absl::OkStatus());
+  ASSERT_TRUE(store->Delete("default/cluster.json").ok());
+  etcd->values.clear();
+  EnsureCluster(*etcd, catalog, *this, 1, 1).IgnoreError();
+  EXPECT_EQ(catalog.ReadConfig()->cluster_id(), id);
+}
+
+TEST_F(Retention, EveryModelsRecordLocksEarlierReleasesOut) {
+  ClusterState state{{.record = Record()}};
+  ASSERT_EQ(AddModel(*state.record->mutable_lineup(), "exp"), absl::OkStatus());
+  const std::string key = keys::Record(ModelName::Parse("exp").value());
+  state.Apply({key, etcd->values[key] = NewRecord(Record().config()).SerializeAsString()});
+  ASSERT_EQ(KeepModelRecords(*etcd, catalog, state), absl::OkStatus());
+  EXPECT_EQ(ParseRecord(etcd->values[key])->format(), kNewestRecordFormat);
+}
+
 TEST_F(Retention, TheEndOfAnUpgradeOutlastsEtcd) {
   WipeEtcd();
   pb::Record restored = Record();
-  EXPECT_EQ(restored.format(), kRecordFormat);
+  EXPECT_EQ(restored.format(), kNewestRecordFormat);
   restored.set_format(kControlFormat);
   etcd->values[keys::kRecord] = restored.SerializeAsString();
   ASSERT_EQ(MendFormat(*etcd, catalog, restored), absl::OkStatus());
-  EXPECT_EQ(Record().format(), kRecordFormat);
+  EXPECT_EQ(Record().format(), kNewestRecordFormat);
 }
 
 }  // namespace

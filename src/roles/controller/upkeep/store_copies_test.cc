@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "roles/controller/test_cluster.h"
+#include "rollout/record/store/own_store.h"
 #include "rollout/record/store/past.h"
 #include "rollout/record/takedowns/test_log.h"
 
@@ -99,6 +100,22 @@ TEST_F(StoreCopies, TheStampOfALeaderThatHasGoneDoesNotOutliveAnEarlierReleasesL
   EXPECT_THAT(cluster.Abort().status().message(), HasSubstr("one of the two is a copy"));
   etcd->values.erase(report_key);
   EXPECT_EQ(cluster.Abort().status(), absl::OkStatus());
+}
+
+TEST_F(StoreCopies, AControllerMovesToAnotherStoreOnlyAfterAllNodes) {
+  ClusterState state{{.record = Record()}};
+  state.leader = "leader";
+  const auto may_lead = [&] { return CheckCurrentStore(catalog, state).ok(); };
+  EXPECT_TRUE(may_lead());
+  state.record->clear_store_stamp();
+  state.store_arrival = "the original, as 0.6.0 knew it";
+  EXPECT_FALSE(may_lead());
+  state.record->set_store_stamp("the original");
+  state.nodes["moved"].set_store_stamp(*catalog.ReadStamp());
+  state.nodes["not yet"].set_store_stamp("the original");
+  EXPECT_FALSE(may_lead());
+  state.nodes.erase("not yet");
+  EXPECT_TRUE(may_lead());
 }
 
 // As a copy of hard links, or a volume's snapshot, does.

@@ -38,7 +38,9 @@ absl::Status TakedownKeeper::Keep(const pb::Record& record, Instant now) {
     checked_.Update(KeepMarker(catalog_, record));
     if (checked_.ok()) checked_ = KeepLogShort(log, record);
   }
-  return followed_.ok() ? checked_ : followed_;
+  if (!absl::IsDataLoss(followed_)) return followed_.ok() ? checked_ : followed_;
+  return absl::DataLossError(
+      absl::StrCat(followed_.message(), ". Or give the whole list to `genpin takedown replace`"));
 }
 
 absl::Status TakedownKeeper::Follow(const TakedownLog& log, const pb::Record& record) {

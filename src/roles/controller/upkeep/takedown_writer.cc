@@ -71,7 +71,7 @@ absl::Status TakedownWriter::Advance(const ClusterState& state) {
   if (MayRaiseFormat(state)) {
     LOG_EVERY_N_SEC(INFO, 1) << "the upgrade is complete; earlier releases can no longer use this cluster";
     pb::Record record = *state.record;
-    record.set_format(kRecordFormat);
+    record.set_format(common_format_);
     return Rewrite(state, record);
   }
   if (const auto& sources = sources_.Choose(state, environment_.Now());
@@ -85,12 +85,14 @@ absl::Status TakedownWriter::Advance(const ClusterState& state) {
   return outcome_;
 }
 
-// Commands of earlier releases append by themselves, and some then take a number for a success. Only a record
+// Commands of earlier releases write to the store by themselves, and not all of them rightly. Only a record
 // that they cannot read stops them, and it would stop the nodes of those releases too.
 bool TakedownWriter::MayRaiseFormat(const ClusterState& state) {
   const Instant now = environment_.Now();
   const bool watched = std::exchange(last_step_, now) + keys::kNodeLease > now;
-  if (!watched || state.record->format() >= kRecordFormat || !AllAreUpgraded(state)) {
+  uint32_t format = kNewestRecordFormat;
+  while (!AllAreUpgraded(state, format)) --format;
+  if (std::exchange(common_format_, format) != format || !watched || state.record->format() >= format) {
     upgraded_since_ = now;
     return false;
   }

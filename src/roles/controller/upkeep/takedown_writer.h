@@ -45,6 +45,7 @@ class TakedownWriter {
   Instant next_append_ = Instant::min();
   Instant next_look_ = Instant::min();  // at the store, while nothing is queued
   Instant last_step_ = Instant::min();
+  uint32_t common_format_ = 0;  // the newest that every node can read
   Instant upgraded_since_;
 };
 

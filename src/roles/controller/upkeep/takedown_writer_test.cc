@@ -105,9 +105,9 @@ class TakedownTest : public testing::Test, public Environment {
     record.set_format(kControlFormat);
     Put(keys::kRecord, record);
   }
-  void FinishUpgrade() {
+  void FinishUpgrade(uint32_t format = kRecordFormat) {
     for (auto& [name, node] : sample.nodes)
-      node.mutable_member()->mutable_release()->set_record_format(kRecordFormat);
+      node.mutable_member()->mutable_release()->set_record_format(format);
   }
   void LeaveAsAnEarlierCommand(uint64_t version, const IdChanges& changes) const {
     ASSERT_TRUE(store
@@ -511,6 +511,9 @@ TEST_F(TakedownTest, EarlierReleasesAreLockedOutOnceNoneOfThemRuns) {
   EXPECT_EQ(format_after_a_minute(), 1);
   ASSERT_TRUE(etcd->Run({.writes = {{keys::Plan("absent")}}}).ok());
   EXPECT_EQ(format_after_a_minute(), 2);
+  EXPECT_EQ(format_after_a_minute(), 2);
+  FinishUpgrade(kNewestRecordFormat);
+  EXPECT_EQ(format_after_a_minute(), 3);
 }
 
 TEST_F(TakedownTest, WhatAnEarlierCommandLeftNeverTakesEffect) {

@@ -1,6 +1,7 @@
 #include "roles/node/view/cluster_view.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -12,6 +13,7 @@
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/lineup.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 namespace {
@@ -132,8 +134,14 @@ absl::Status ClusterView::HearLineup(const pb::ClusterConfig& config, const pb::
   const absl::MutexLock lock(mutex_);
   RETURN_IF_ERROR(Join(config, "the store"));
   if (lineup.version() > lineup_->version()) LearnLineup(lineup);
+  lineup_missed_ = false;
   Publish();
   return absl::OkStatus();
+}
+
+void ClusterView::MissLineup() {
+  const absl::MutexLock lock(mutex_);
+  lineup_missed_ = true;
 }
 
 void ClusterView::HearPlan(pb::NodePlan plan) {
@@ -166,7 +174,7 @@ void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
 void ClusterView::HearStamp(std::string stamp) {
   const absl::MutexLock lock(mutex_);
   if (!own_stamps_.empty() && own_stamps_.back() == stamp) return;
-  std::erase_if(own_stamps_, [leaders = leaders_stamp_](const std::string& old) { return old != leaders; });
+  std::erase_if(own_stamps_, std::not_fn(std::bind_front(IsSameStore, leaders_stamp_)));
   own_stamps_.push_back(std::move(stamp));
   Publish();
   wakeups_.takedown_follower.Notify();
@@ -174,7 +182,7 @@ void ClusterView::HearStamp(std::string stamp) {
 
 bool ClusterView::OnCopy() const {
   return !leaders_stamp_.empty() && !own_stamps_.empty() &&
-         !absl::c_linear_search(own_stamps_, leaders_stamp_);
+         absl::c_none_of(own_stamps_, std::bind_front(IsSameStore, leaders_stamp_));
 }
 
 bool ClusterView::AheadOfEtcd() const {
@@ -375,7 +383,7 @@ void ClusterView::LearnLineup(const pb::Lineup& lineup) {
   std::erase_if(lines_, [&](const auto& one) { return !CheckHasModel(lineup, one.first.text()).ok(); });
   for (const ModelName& model : OtherModels(lineup)) {
     if (Line& line = lines_[model]; gateway_ && !line.permit)
-      line.permit.emplace(PermitLife(*config_), first().permit->expiry());
+      line.permit.emplace(PermitLife(*config_), lineup_missed_ ? Instant::min() : first().permit->expiry());
   }
   wakeups_.heartbeat.Notify();
   wakeups_.store_reader.Notify();

@@ -82,6 +82,8 @@ class ClusterView {
                          const ModelName& model);
   // The store's. Readings for a model that is in no lineup are passed over.
   absl::Status HearLineup(const pb::ClusterConfig& config, const pb::Lineup& lineup);
+  // The store's is damaged. So a model that this node has not heard of need not be new.
+  void MissLineup();
 
   // `plan` is empty if there is none for this incarnation.
   void HearPlan(pb::NodePlan plan);
@@ -169,6 +171,7 @@ class ClusterView {
   Instant record_heard_ ABSL_GUARDED_BY(mutex_) = Now();
   std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);
   bool upgraded_ ABSL_GUARDED_BY(mutex_) = false;
+  bool lineup_missed_ ABSL_GUARDED_BY(mutex_) = false;
   std::string leaders_stamp_ ABSL_GUARDED_BY(mutex_);
   // The latest is last. A change of the store's mode gives it another, and etcd may be away just then.
   std::vector<std::string> own_stamps_ ABSL_GUARDED_BY(mutex_);

@@ -74,6 +74,8 @@ TEST_F(ClusterViewTest, EtcdAloneBeginsANewModelsPermitOnlyWithoutAGap) {
   };
   EXPECT_FALSE(pins_new_model("heard-of-without-a-permit"));
   EXPECT_TRUE(pins_new_model("heard-of-with-one"));
+  view_.MissLineup();
+  EXPECT_FALSE(pins_new_model("hidden-by-a-damaged-lineup"));
 }
 
 TEST_F(ClusterViewTest, ARankOutlastsItsPlan) {

@@ -64,9 +64,9 @@ absl::Status StoreReader::CheckMayJoin() {
 
 absl::StatusOr<bool> StoreReader::CameWithACopy(const pb::Roster& roster) {
   const auto own = [&] { return node_.view.ReadShared().store_stamp; };
-  if (roster.store_stamp().empty() || roster.store_stamp() == own()) return false;
+  if (roster.store_stamp().empty() || IsSameStore(roster.store_stamp(), own())) return false;
   RETURN_IF_ERROR(ReadOwnStamp(catalog_, node_.view));
-  return !own().empty() && roster.store_stamp() != own();
+  return !own().empty() && !IsSameStore(roster.store_stamp(), own());
 }
 
 absl::Status StoreReader::ReadFence() {
@@ -93,7 +93,9 @@ absl::Status StoreReader::ReadFence() {
   RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));
   const absl::StatusOr<pb::Lineup> lineup = lineup_reading.get();
   // One that is damaged must not stop `default`.
-  if (!IsLost(lineup.status())) {
+  if (IsLost(lineup.status())) {
+    node_.view.MissLineup();
+  } else {
     RETURN_IF_ERROR(Annotate(lineup.status(), "cannot read the models and routes from the store"));
     RETURN_IF_ERROR(node_.view.HearLineup(*config, *lineup));
   }

@@ -22,6 +22,7 @@ constexpr Duration kRetryInterval = 500ms;
 // A gateway may not need the store for days. This finds a fault before a takedown or a restart does.
 constexpr Duration kCheckInterval = 15s;
 constexpr Duration kRecheckInterval = 2s;
+constexpr Duration kStampInterval = 30s;
 // Before peers are asked. The leader waits 8 s.
 constexpr Duration kPatienceWithStore = 1s;
 constexpr Duration kRelayInterval = 200ms;
@@ -37,7 +38,14 @@ absl::Status ReadOwnStamp(const StoreLayout& catalog, ClusterView& view) {
 
 TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
     : node_(node), catalog_(catalog), follower_([this](const std::stop_token& stop) { Follow(stop); }) {
-  if (!node.gateway()) return;
+  if (!node.gateway()) {
+    // Controllers go by what nodes report, and another store may come to be mounted in the same place.
+    scout_ = std::jthread([this](const std::stop_token& stop) {
+      const StoreDeadline deadline(stop);
+      while (Pause(stop, kStampInterval)) ReadOwnStamp(catalog_, node_.view).IgnoreError();
+    });
+    return;
+  }
   scout_ = std::jthread([this](const std::stop_token& stop) { Scout(stop); });
   relay_ = std::jthread([this](const std::stop_token& stop) { Relay(stop); });
 }

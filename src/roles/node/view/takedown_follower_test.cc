@@ -57,6 +57,22 @@ TEST_F(TakedownFollowerTest, AnEmptyStoreIsAFaultOnlyOnceThereIsACluster) {
   EXPECT_THAT(node.status.Read().problem(), testing::HasSubstr("holds no cluster"));
 }
 
+TEST_F(TakedownFollowerTest, AListThatIsAheadOnAnotherBranchIsFoundWithoutAStamp) {
+  const auto store = OpenStore(scratch_.string()).value();
+  prometheus::Registry registry;
+  NodeContext node({.role = NodeOptions::Role::kReplica}, {}, {}, *store, registry);
+  const TakedownFollower follower(node, node.catalog);
+  for (const int64_t id : {4, 5}) AppendTakedowns(node.catalog, {.added = {id}});
+  pb::Record record;
+  ASSERT_TRUE(
+      node.view.HearStore(record.config(), {.takedowns = 2}, BootClock::now(), ModelName::Default()).ok());
+  ASSERT_TRUE(Eventually([&] { return node.serving.Get(&Serving::Terms::takedowns).version == 2; }));
+  SetTakedownsInForce(record, {1, std::string(64, 'a')});
+  ASSERT_TRUE(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false, ModelName::Default()).ok());
+  ASSERT_TRUE(Eventually([&] { return !node.status.Read().problem().empty(); }));
+  EXPECT_THAT(node.status.Read().problem(), testing::HasSubstr("another takedown list"));
+}
+
 TEST_F(TakedownFollowerTest, OnlyEtcdVouchesForAList) {
   const auto store = OpenStore(scratch_.string()).value();
   prometheus::Registry registry;

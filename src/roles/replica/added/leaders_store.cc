@@ -33,7 +33,7 @@ absl::Status LeadersStore::Check(const StoreLayout& own) const {
   lock.Release();
   if (leaders.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::string stamp, own.ReadStamp());
-  if (stamp == leaders) return absl::OkStatus();
+  if (IsSameStore(stamp, leaders)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       "its store is not the leading controller's, and may have another item log; check its --store");
 }

@@ -1,6 +1,7 @@
 #include "rollout/record/store/backup_holds.h"
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/strip.h"
 #include "absl/time/clock.h"
 #include "base/status.h"
 
@@ -12,8 +13,10 @@ absl::StatusOr<std::vector<StoredObject>> ListHolds(const StoreLayout& catalog) 
   ASSIGN_OR_RETURN(std::vector<StoredObject> holds, catalog.store().List(kBackupHolds));
   if (holds.empty()) return holds;
   ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
-  const std::string own = absl::StrCat(kBackupHolds, stamp, "-");
-  std::erase_if(holds, [&](const StoredObject& hold) { return !hold.key.starts_with(own); });
+  std::erase_if(holds, [&](const StoredObject& hold) {
+    const std::string_view name = absl::StripPrefix(hold.key, kBackupHolds);
+    return !IsSameStore(stamp, name.substr(0, name.find('-')));
+  });
   return holds;
 }
 

@@ -34,6 +34,24 @@ absl::Status CheckKnowsFloor(const StoreLayout& catalog, const pb::Record& recor
   return BehindError(absl::StrCat("generation ", record.floor().id(), ", which the cluster serves"));
 }
 
+bool AnyReports(const LiveNodes& nodes, std::string_view stamp) {
+  return std::ranges::any_of(std::views::values(nodes), [&](const pb::NodeStatus& node) {
+    return IsSameStore(node.store_stamp(), stamp);
+  });
+}
+
+// The cluster stays on the store of its last leader, until all nodes have moved to another.
+bool IsInUse(std::string_view stamp, const ClusterState& state) {
+  const std::string& last =
+      state.record->store_stamp().empty() ? state.store_arrival : state.record->store_stamp();
+  if (!last.empty() && !IsSameStore(last, stamp))
+    return AnyReports(state.nodes, stamp) && !AnyReports(state.nodes, last);
+  const auto objects = [](const pb::NodeStatus& node) {
+    return IsGateway(node) && !node.store_stamp().empty();
+  };
+  return AnyReports(state.nodes, stamp) || std::ranges::none_of(std::views::values(state.nodes), objects);
+}
+
 }  // namespace
 
 absl::Status StoreWithoutCluster(std::string_view cluster) {
@@ -56,22 +74,21 @@ absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& rec
 
 absl::StatusOr<bool> IsSharedWithNodes(const StoreLayout& catalog, const LiveNodes& nodes) {
   ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
-  return std::ranges::count(std::views::values(nodes), stamp, &pb::NodeStatus::store_stamp) > 0;
+  return AnyReports(nodes, stamp);
 }
 
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state) {
   RETURN_IF_ERROR(CheckOwnStore(catalog, *state.record));
   for (const ModelName& model : state.Models())
     RETURN_IF_ERROR(CheckKnowsFloor(StoreLayout(catalog.store(), model), *state.Of(model).record));
-  // Only gateways look again, as they must after a change of the store's mode.
-  const auto reports = [](const pb::NodeStatus& node) {
-    return IsGateway(node) && !node.store_stamp().empty();
-  };
-  if (std::ranges::any_of(std::views::values(state.nodes), reports)) {
-    ASSIGN_OR_RETURN(const bool shared, IsSharedWithNodes(catalog, state.nodes));
-    if (!shared)
+  if (!state.leader.empty() || !state.nodes.empty()) {
+    ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
+    if (!IsInUse(stamp, state)) {
       return absl::FailedPreconditionError(
-          "this store is a copy of the one that the nodes use; check --store");
+          "this store is a copy of the one that the nodes use; check --store. If the cluster has moved to "
+          "it, run "
+          "`genpin recover --adopt-store`");
+    }
   }
   const uint64_t version = state.record->lineup().version();
   if (version == 0) return absl::OkStatus();

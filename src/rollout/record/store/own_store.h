@@ -21,8 +21,8 @@ absl::Status CheckOwnStore(const StoreLayout& catalog, const pb::Record& record)
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& record);
 // Whether a live node has reported this very store, and not a copy of it.
 absl::StatusOr<bool> IsSharedWithNodes(const StoreLayout& catalog, const LiveNodes& nodes);
-// The same check for every model, and for the lineup. It also fails if gateways report another store, and no
-// node this one. `state` must have the record of `default`.
+// The same check for every model, and for the lineup. `state` must have the record of `default`. If it has
+// the leader or the nodes too, a level copy fails as well.
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state);
 // Whether one of those found the store at fault, and did not merely fail to read it.
 bool IsWrongStore(const absl::Status& status);

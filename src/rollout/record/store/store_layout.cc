@@ -20,6 +20,7 @@ namespace genpin {
 namespace {
 
 constexpr char kConfig[] = "default/cluster.json";
+constexpr char kSpareConfig[] = "default/cluster-spare.json";
 constexpr char kModels[] = "default/models/";
 constexpr std::string_view kCanary = "canary-";
 constexpr std::string_view kUnopened = "unopened";
@@ -32,6 +33,7 @@ constexpr int kMostAppendAttempts = 100;
 std::string_view NameOf(std::string_view key) { return key.substr(key.rfind('/') + 1); }
 
 std::string_view KeyOf(Milestone milestone) {
+  if (milestone == Milestone::kUpgradedAgain) return "default/upgraded-0.7";
   return milestone == Milestone::kUpgraded ? "default/upgraded" : "default/leased";
 }
 
@@ -92,6 +94,14 @@ absl::StatusOr<uint64_t> HighestServed(const StoreLayout& catalog) {
 }  // namespace
 
 bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
+
+std::string_view ArrivalIn(std::string_view stamp) { return stamp.substr(0, stamp.find('_')); }
+
+bool IsSameStore(std::string_view stamp, std::string_view other) {
+  const std::string_view made = stamp.substr(ArrivalIn(stamp).size());
+  const std::string_view other_made = other.substr(ArrivalIn(other).size());
+  return made.empty() || other_made.empty() ? ArrivalIn(stamp) == ArrivalIn(other) : made == other_made;
+}
 
 std::string StoreLayout::Own(std::string_view folder) const {
   return absl::StrCat(model_.text(), "/", folder, "/");
@@ -192,6 +202,10 @@ absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
 
 absl::StatusOr<pb::ClusterConfig> StoreLayout::ReadConfig() const {
   absl::StatusOr<pb::ClusterConfig> config = ReadJson<pb::ClusterConfig>(*store_, kConfig);
+  if (absl::IsDataLoss(config.status())) {
+    return absl::DataLossError(
+        absl::StrCat(config.status().message(), "; run `genpin recover`, or else restore it from a backup"));
+  }
   if (!absl::IsNotFound(config.status())) return config;
   return absl::NotFoundError(
       "the store holds no cluster; check --store, or start a controller with --shards and --replicas");
@@ -202,10 +216,24 @@ absl::StatusOr<pb::ClusterConfig> StoreLayout::CreateConfig(const pb::ClusterCon
   return ReadConfig();
 }
 
+absl::Status StoreLayout::MendConfig() const {
+  const absl::StatusOr<pb::ClusterConfig> config = ReadJson<pb::ClusterConfig>(*store_, kConfig);
+  if (!IsLost(config.status())) RETURN_IF_ERROR(config.status());
+  const absl::StatusOr<pb::ClusterConfig> spare = ReadJson<pb::ClusterConfig>(*store_, kSpareConfig);
+  if (!IsLost(spare.status())) RETURN_IF_ERROR(spare.status());
+  if (config.ok()) {
+    const bool same = spare.ok() && ToJson(*spare) == ToJson(*config);
+    return same ? absl::OkStatus() : store_->Replace(kSpareConfig, ToJson(*config));
+  }
+  return spare.ok() ? store_->Replace(kConfig, ToJson(*spare)) : absl::OkStatus();
+}
+
 absl::StatusOr<std::string> StoreLayout::ReadStamp() const {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> found, store_->List(kConfig));
   if (found.empty() || found.front().key != kConfig) return absl::NotFoundError("the store holds no cluster");
-  return absl::StrCat(absl::ToUnixNanos(found.front().arrived));
+  std::string stamp = absl::StrCat(absl::ToUnixNanos(found.front().arrived));
+  if (const auto made = found.front().folder_made) absl::StrAppend(&stamp, "_", absl::ToUnixNanos(*made));
+  return stamp;
 }
 
 absl::StatusOr<bool> StoreLayout::HasPast() const {
@@ -225,6 +253,13 @@ absl::StatusOr<bool> StoreLayout::HasReached(Milestone milestone) const {
   const absl::Status found = store_->Get(KeyOf(milestone)).status();
   if (!absl::IsNotFound(found)) RETURN_IF_ERROR(found);
   return found.ok();
+}
+
+absl::StatusOr<uint32_t> StoreLayout::ReadRecordFormat() const {
+  ASSIGN_OR_RETURN(const bool upgraded, HasReached(Milestone::kUpgraded));
+  if (!upgraded) return kControlFormat;
+  ASSIGN_OR_RETURN(const bool again, HasReached(Milestone::kUpgradedAgain));
+  return again ? kNewestRecordFormat : kRecordFormat;
 }
 
 absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {

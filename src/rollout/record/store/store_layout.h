@@ -9,8 +9,8 @@
 //
 // All models share these, under "default/":
 //
-//   cluster.json                        the ClusterConfig
-//   upgraded, leased                    empty; see Milestone
+//   cluster.json, cluster-spare.json    the ClusterConfig, twice
+//   upgraded, upgraded-0.7, leased      empty; see Milestone
 //   models/NAME                         one for each model but `default`
 //   lineups/VERSION                     a sealed Lineup; see lineup.h
 //   files/SHA256, manifests/SHA256      artifacts, never changed
@@ -47,12 +47,19 @@ enum class Verdict : uint8_t { kCleared, kDead };
 
 // What has once been true of a cluster. The store keeps it, since it must outlast etcd and the takedown list.
 enum class Milestone : uint8_t {
-  kUpgraded,  // releases before 0.6 have been locked out
-  kLeased,    // the takedown list has been given a lease
+  kUpgraded,       // releases before 0.6 have been locked out
+  kUpgradedAgain,  // and so has 0.6
+  kLeased,         // the takedown list has been given a lease
 };
 
 // Whether a stored object is missing or damaged, where the store itself answers.
 bool IsLost(const absl::Status& status);
+
+// A stamp has the time when the store's settings arrived, which a change of their owner moves and a hard link
+// keeps. So the time when its folder was made decides instead, if the file system has told both readers.
+bool IsSameStore(std::string_view stamp, std::string_view other);
+// The part that releases before 0.7 know.
+std::string_view ArrivalIn(std::string_view stamp);
 
 // The store as one model sees it. Thread-safe, and cheap to copy. `store` must outlive it.
 class StoreLayout {
@@ -110,13 +117,17 @@ class StoreLayout {
   absl::StatusOr<pb::ClusterConfig> ReadConfig() const;
   // Returns the config that is in force, which is `wanted` only if there was none.
   absl::StatusOr<pb::ClusterConfig> CreateConfig(const pb::ClusterConfig& wanted) const;
-  // A text that is the same however the store is reached, and another in a copy of it.
+  // Stores the spare if it is lost, or else the config from the spare. OK if there is neither.
+  absl::Status MendConfig() const;
+  // A text that tells the store from a copy of it, however each is reached. See IsSameStore.
   absl::StatusOr<std::string> ReadStamp() const;
   // Whether anything was ever published or taken down. If so, only `Operator::Recover` may give an
   // empty etcd its record: the cluster might still have another.
   absl::StatusOr<bool> HasPast() const;
   absl::Status Note(Milestone milestone) const;
   absl::StatusOr<bool> HasReached(Milestone milestone) const;
+  // The record's format, by the milestones.
+  absl::StatusOr<uint32_t> ReadRecordFormat() const;
 
   // Replaces a stored copy, so publishing again repairs a damaged one. Refuses a `source` that has changed.
   absl::Status PutFile(const pb::FileRef& file, const Path& source) const;
