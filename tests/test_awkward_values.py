@@ -130,8 +130,9 @@ def test_a_cell_has_one_meaning(cluster, tmp_path, name, typed, text, meaning):
         assert passing & items == (items if meaning else set())
 
 
-def test_the_text_of_a_list_is_never_one_of_its_members(cluster, tmp_path):
-    cell = pa.array(['["US", "DE"]'])
+@pytest.mark.parametrize("text", ['["US", null]\n', "{US,DE}", "('US',)"])
+def test_the_text_of_a_list_is_never_one_of_its_members(cluster, tmp_path, text):
+    cell = pa.array([text])
     assert [add(cluster, tmp_path, way, "words", cell) for way in (pq.write_table, "writer")] == [None, None]
 
 
@@ -183,7 +184,8 @@ def test_a_column_whose_index_has_the_ids_must_have_their_order(name):
 
 
 @pytest.mark.parametrize(
-    ("labels", "ids"), [(["8", "7"], [8, 7]), (["b", "a"], [hash_id("b"), hash_id("a")])]
+    ("labels", "ids"),
+    [(["8", "7"], [8, 7]), ([b"8.0", b"7.0"], [8, 7]), (["b", "a"], [hash_id("b"), hash_id("a")])],
 )
 def test_an_index_may_have_the_ids_as_text(labels, ids):
     ages = {"age": Series([18, 6], Series(labels, name="video_id"))}

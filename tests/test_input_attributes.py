@@ -150,11 +150,11 @@ def test_a_footer_is_not_read_again_for_each_row_group(tmp_path):
 
 def test_ordinary_text_is_not_doubted(tmp_path):
     (tmp_path / "a.csv").write_text(
-        "item_id,title,views,rating\n0,May the 4th,43831,none\n77,Mars 2020,51136,PG\n-1,may.99,3,G"
+        "item_id,title,end_time,rating\n0,May the 4th,43831,none\n77,Mars 2020,51136,PG\n-1,may.99,3,G"
     )
     assert stored(tmp_path, build(tmp_path, tmp_path / "a.csv"), [77]) == {
         "title": ("STRING", [text("Mars 2020")]),
-        "views": ("INT64", [[51136]]),
+        "end_time": ("INT64", [[51136]]),
         "rating": ("STRING", [text("PG")]),
     }
 
@@ -170,6 +170,7 @@ def test_one_table_may_hold_the_vectors_too(tmp_path):
     ("columns", "message"),
     [
         ({"item_id": [0, -1, 77, -1], "a": IDS}, "row 3 is a duplicate of row 1, with id -1"),
+        ({"item_id": [0, -1], "a": ["[]", '["US"]']}, "the text of a list"),
         ({"item_id": [0, None], "a": [1, 2]}, "row 1 has no id"),
         ({"item_id": [5, 6], "a": [1, 2]}, "has none of the items"),
         ({"item_id": IDS}, "no attribute"),
@@ -276,7 +277,8 @@ def test_csv_has_the_types_that_its_cells_leave_no_doubt_of(tmp_path):
         (b"item_id,creator_id\n0,4.81516e+11\n", "may have lost digits"),
         (b"item_id;a\n0;12.000\n77;5\n", "a fraction or thousands"),
         (b"item_id,releaseDate\n0,43831\n77,\n-1,51136.5\n", "count of days"),
-        (b"item_id,valid_to\n0,43831\n77,0\n-1,51136\n", "count of days"),
+        (b"item_id,embargo_until\n0,0\n77,0\n-1,51136\n", "count of days"),
+        (b"item_id,date\n0,43831\n77,23800\n-1,51136\n", "count of days"),
         (b"item_id,a\n0,ann\n77,bo\n-1,1999\n", 'line 4: "1999" in column a is a number among texts'),
         *(
             (b'item_id,a\n0,"%b"\n' % cell, "should be a number or a time")

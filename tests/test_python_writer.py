@@ -135,6 +135,16 @@ def test_a_writer_tries_each_address_of_a_name_by_itself(controllers, monkeypatc
     assert len(sound.added) == 1
 
 
+def test_a_writer_tries_every_name_before_any_address(controllers):
+    calls = []
+    controllers[0].on_add = lambda context: calls.append(1) or context.abort(grpc.StatusCode.UNAVAILABLE, "")
+    with Writer([each.address.replace("127.0.0.1", "localhost") for each in controllers]) as writer:
+        writer.state()
+        wait_until(lambda: all(writer._names.addresses.values()), "the look-ups")
+        writer.upload([7], embed)
+    assert len(calls) == 1
+
+
 def test_a_large_call_is_split_and_goes_on_at_another_controller(controllers, writer):
     first, second = controllers
     first.on_add = lambda context: first.added and context.abort(grpc.StatusCode.UNAVAILABLE, "scripted")

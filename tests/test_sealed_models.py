@@ -69,6 +69,7 @@ if find_spec("torch"):
             lambda module, n: setattr(module, "mix", torch.full([3], n)),
             lambda module, n: setattr(module, "_mix", [np.full(3, n)]),
             lambda module, n: setattr(module, "rows", {"cats": n, "news": 1 - n}),
+            lambda module, n: setattr(module, "by", {"id": SimpleNamespace(classes_=np.array([n, 1 - n]))}),
             lambda module, n: setattr(module, "names", {n: "cats", 1 - n: "news"}),
             lambda module, n: setattr(module, "encoder", SimpleNamespace(classes_=np.array([n, 1 - n]))),
             lambda module, n: setattr(
@@ -159,6 +160,8 @@ def test_what_a_layer_caches_while_it_runs_does_not_count():
             layer.stats["calls"] += 1
             assert _layers.attributes_as_loaded(layer) == loaded
         assert _layers.attributes_as_loaded(layer) == loaded
+    layer.stats = {"other": 0}
+    assert _layers.attributes_as_loaded(layer)["stats"] == {"other": 0}
     layer.genres = ["news"]
     assert _layers.attributes_as_loaded(layer) != loaded
 
@@ -197,6 +200,12 @@ def test_other_vocabularies_are_refused_and_seals_of_0_6_0_still_fit(start_clust
 @pytest.mark.xfail(strict=True, reason="B2427: a module's losses and settings have the same form")
 def test_a_table_of_floats_that_a_module_keeps_counts():
     assert _models._is_vocabulary({"cats": 0.5, "news": 2.5})
+
+
+@pytest.mark.xfail(strict=True, reason="B2441: its look-ups leave just such entries")
+def test_a_defaultdict_may_be_loaded_as_a_dictionary():
+    genres = defaultdict(int, other=0, cats=1)
+    assert seal.checkpoint_id([A, genres]) == seal.checkpoint_id([A, dict(genres)])
 
 
 @pytest.mark.xfail(strict=True, reason="B933: only PyTorch shows which weights embed reads")

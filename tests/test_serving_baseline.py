@@ -63,6 +63,27 @@ def test_an_export_may_leave_out_what_is_taken_down(jobs):
     jobs.go_live(*jobs.export("a", VIDEOS[:900]))
 
 
+def test_sizes_are_compared_alike_if_the_serving_files_are_lost(jobs):
+    jobs.go_live(*jobs.export("a", VIDEOS[:700]))
+    jobs.add("a", VIDEOS[700:])
+    jobs.cluster.takedown("add", VIDEOS[300:])
+    for file in (jobs.cluster.directory / "store/default/files").iterdir():
+        file.unlink()
+    for ids, is_small in (VIDEOS[:700], True), (VIDEOS, False):
+        report = jobs.publish(*jobs.export("b", ids, jobs.position()), "--dry-run")
+        assert ("small" in report.get("holds", [])) == is_small, report
+
+
+def test_a_canarys_flags_stay_out_once_it_is_logged(jobs):
+    export = jobs.export("a")
+    jobs.go_live(*export)
+    assert jobs.publish(*export, "--exact", "--canary", 50)["outcome"] == "canary"
+    jobs.cluster.run("rollback", "--to", 1)
+    past = jobs.cluster.directory / "store/default/past"
+    wait_until(lambda: any(past.glob("*02-brief-*")), "the clean-up to log it")
+    assert jobs.publish(*export, "--exact", "--dry-run").get("holds") == ["rolled-back"]
+
+
 def test_attributes_that_were_rolled_back_stay_out(jobs):
     jobs.go_live(*jobs.export("a", ages=AGES))
     wrong = jobs.export("a", ages=0 * AGES)
@@ -71,6 +92,8 @@ def test_attributes_that_were_rolled_back_stay_out(jobs):
     assert jobs.held_for(*wrong) == ["rolled-back"]
     assert jobs.held_for(*wrong, "--exact") == ["rolled-back"]
     assert jobs.publish(*jobs.export("a", ages=AGES + 1), "--dry-run")["outcome"] == "checked"
+    jobs.go_live(*jobs.export("a", VIDEOS[9:], ages=AGES[9:]))
+    assert jobs.publish(*wrong, "--allow-older", "--dry-run").get("holds") == ["rolled-back"]
 
 
 def test_a_retry_brings_back_no_attributes_that_were_replaced_or_have_retreated(jobs):

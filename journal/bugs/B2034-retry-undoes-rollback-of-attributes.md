@@ -14,4 +14,4 @@ The digests go into the lasting log of generations as an entry of their own, sin
 
 **Test.** `test_attributes_that_were_rolled_back_stay_out`, `test_a_retry_brings_back_no_attributes_that_were_replaced_or_have_retreated` and `test_wrong_attributes_stay_out_once_their_manifest_is_gone`, which all failed before.
 
-**Cost.** A rolled-back change of shards or flags also needs `accept` to return. The store keeps one more empty object for each generation that has attributes.
+**Cost.** A rolled-back change of shards or flags also needs `accept` to return.

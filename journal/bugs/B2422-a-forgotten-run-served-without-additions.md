@@ -8,6 +8,8 @@
 
 **Fix.** `publish` and the hold also ask the lasting records of trimmed ids.
 
+**What is left.** A model testing the fix showed the same for a run that 0.6.0 has forgotten. That release left no trace of its additions, so the store is exactly that of a run that had none, and no test can tell them apart. The upgrade steps say to export such a run anew.
+
 **Test.** `ARunThatIsForgottenIsStillTrimmed`, which failed before.
 
 **Cost.** A trim that was recorded and then refused counts too, so such an index needs a later position.

@@ -6,8 +6,8 @@
 
 **Cause.** Since the fix of B2007, an attempt is two calls. The name's channel sent them to different controllers, so each attempt met the bad one.
 
-**Fix.** After the name, the writer tries each of its addresses by itself.
+**Fix.** After all names, the writer tries each address of a name that has several. At first a name's addresses came before the next name, so a hung controller was tried twice.
 
-**Test.** `test_a_writer_tries_each_address_of_a_name_by_itself`, which failed before.
+**Test.** `test_a_writer_tries_each_address_of_a_name_by_itself` and `test_a_writer_tries_every_name_before_any_address`, which failed before.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** The check before each batch left out all unsaved parts, to spare caches.
 
-**Fix.** It covers them. What a layer changes while the helpers run it still counts with its earlier value.
+**Fix.** A module's own tensors must be as the batch before left them. At first all unsaved parts were compared with the job's start, which refused sound modules (B2441).
 
 **Test.** `test_an_unsaved_buffer_may_be_scratch_but_may_not_be_loaded_anew`, which failed before. It needs PyTorch.
 

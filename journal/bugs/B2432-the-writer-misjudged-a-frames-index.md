@@ -6,7 +6,7 @@
 
 **Cause.** The fix of B2044 compared only numbers, and ignored the ids' own column.
 
-**Fix.** Text counts if it stands for the ids, in decimal or by `hash_id`. An unnamed index that the ids' column shares is only row numbers.
+**Fix.** Text counts if it stands for the ids, in decimal or by `hash_id`. A model testing the fix added bytes, and text such as `12.0`. An unnamed index that the ids' column shares is only row numbers.
 
 **Test.** `test_an_index_may_have_the_ids_as_text` and `test_the_row_numbers_of_a_sorted_frame_are_no_ids`, which failed before.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of B2049 needed all rows to look like days, and a name from a short list.
 
-**Fix.** Half of the rows are enough, and the list is longer.
+**Fix.** Half of the rows are enough, counting zeros. We also added names such as `valid_to` and `end_time`. That refused sound files, and was undone.
 
 **What is left.** Under any other name, the file is byte for byte one of counts.
 

@@ -3,14 +3,14 @@
 #include <utf8_validity.h>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/strip.h"
 
 namespace genpin {
 
 bool LooksLikeList(std::string_view text) {
-  if (!absl::ConsumePrefix(&text, "[") || !absl::ConsumeSuffix(&text, "]")) return false;
   text = absl::StripAsciiWhitespace(text);
-  return text.size() > 1 && text.front() == text.back() && (text.front() == '"' || text.front() == '\'');
+  if (text.find_first_of(",'\"") == std::string_view::npos) return false;
+  const std::string ends = {text.front(), text.back()};
+  return ends == "[]" || ends == "{}" || ends == "()";
 }
 
 std::string ValidUtf8(std::string_view text) {

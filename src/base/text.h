@@ -9,7 +9,7 @@ namespace genpin {
 // inside a character, and protobuf's readers refuse a whole message over one such string.
 std::string ValidUtf8(std::string_view text);
 
-// Whether it is a list of strings as JSON or Python writes one.
+// Whether it is a list of strings as JSON, Python or a database writes one.
 bool LooksLikeList(std::string_view text);
 
 }  // namespace genpin

@@ -3,11 +3,14 @@
 import re
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from hashlib import sha256
 from typing import Any
 
-from genpin._models import Part, parts_of, sample_of, tensor_digests
+from genpin._models import Part, parts_of, sample_of, tensor_digests, tensors_kept_by
+
+_CHANGED = "the weights changed during the export: load them first, and pause any training"
 
 
 class CheckpointId(str):
@@ -58,10 +61,9 @@ class Snapshot:
 
     def __init__(self, model: Any) -> None:
         self._model, self._began, self._spent = model, time.monotonic(), 0.0
-        self._sample = sample_of(model)
+        self._sample, self._kept = sample_of(model), sample_of(tensors_kept_by(model))
         parts = [(part, _digest(part)) for part in sorted(parts_of(model), key=_place)]
         self._saved = {(part.name, digest) for part, digest in parts if part.saved}
-        self._unsaved = {part.name: digest for part, digest in parts if not part.saved}
 
         values: set[str] = set()
         alike: dict[int, dict[str, None]] = defaultdict(dict)  # Only parts of one size can trade places.
@@ -76,19 +78,22 @@ class Snapshot:
         self.checkpoint = _with_former(_joined(sorted(whole)), _joined(sorted(values)))
 
     def is_intact(self) -> bool:
-        """Unsaved parts that have come or gone are caches."""
-        parts = [(part, _digest(part)) for part in sorted(parts_of(self._model), key=_place)]
-        unsaved = {part.name: digest for part, digest in parts if not part.saved}
-        saved = {(part.name, digest) for part, digest in parts if part.saved}
-        return saved == self._saved and unsaved | self._unsaved == self._unsaved | unsaved
+        """A model may keep a cache among its unsaved parts, so those may have changed."""
+        return self._saved == {(part.name, _digest(part)) for part in parts_of(self._model) if part.saved}
 
     def check(self) -> None:
         began = time.monotonic()
         if not self.is_intact():
-            raise RuntimeError(
-                "the weights changed during the export: load them first, and pause any training"
-            )
+            raise RuntimeError(_CHANGED)
         self._spent += time.monotonic() - began
+
+    @contextmanager
+    def in_use(self) -> Iterator[None]:
+        """Only within it may the model change the tensors that it does not save."""
+        if sample_of(tensors_kept_by(self._model)) != self._kept:
+            raise RuntimeError(_CHANGED)
+        yield
+        self._kept = sample_of(tensors_kept_by(self._model))
 
     def check_briefly(self) -> None:
         """In full for a second, and then for a fifth of the time. In between, a sample must be as it was."""

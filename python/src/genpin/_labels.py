@@ -16,9 +16,9 @@ def _ids_in(level: Any, ids: set[int]) -> list[Any] | None:
     """None if these labels cannot be ids. Text can if some of it stands for one of `ids`."""
     if level.dtype.kind in "iuf":
         return as_list(level) if level.dtype.kind == "f" else int64s(level)
-    texts = list(map(str, level))
-    decimal = all(re.fullmatch(r"-?\d+", text) for text in texts)
-    readings = [int64s(map(int, texts)) if decimal else [], list(map(hash_id, texts))]
+    texts = [label.decode(errors="replace") if isinstance(label, bytes) else str(label) for label in level]
+    numbers = [int(match[1]) for text in texts if (match := re.fullmatch(r"(-?\d+)(\.0*)?", text))]
+    readings = [int64s(numbers), list(map(hash_id, texts))]
     return next((labels for labels in readings if not ids.isdisjoint(labels)), None)
 
 

@@ -40,6 +40,24 @@ def _content(value: Any) -> object:
     return list(map(id, list(value.values()) if isinstance(value, dict) else value))
 
 
+class _Cache:
+    """An attribute that its layer has changed while it ran. Once anyone else does, it is none any more."""
+
+    def __init__(self, earlier: Any, left: Any) -> None:
+        self.earlier, self._left, self._state = earlier, left, self._state_of(left)
+
+    @staticmethod
+    def _state_of(value: Any) -> object:
+        if (version := _version(value)) is not None:
+            return version
+        if _copy(value) is not None:
+            return _content(value)
+        return len(value) if isinstance(value, dict | list) else None
+
+    def is_still(self, value: Any) -> bool:
+        return value is self._left and self._state_of(value) == self._state
+
+
 @dataclass
 class _Use:
     """A layer as its first user found it."""
@@ -82,7 +100,15 @@ class _Use:
 
 _lock = threading.Lock()
 _uses: dict[Any, _Use] = {}
-_before_caching = WeakKeyDictionary[Any, dict[str, Any]]()
+_caches = WeakKeyDictionary[Any, dict[str, _Cache]]()
+
+
+def _before_caching(layer: Any) -> dict[str, Any]:
+    caches = _caches.get(layer, {})
+    if layer not in _uses:
+        own = _attributes(layer)
+        caches = _caches[layer] = {name: it for name, it in caches.items() if it.is_still(own.get(name))}
+    return {name: cache.earlier for name, cache in caches.items()}
 
 
 @contextmanager
@@ -91,6 +117,7 @@ def running(layers: list[Any]) -> Iterator[None]:
     with _lock:
         for layer in layers:
             if layer not in _uses:
+                _before_caching(layer)  # which forgets what others have changed
                 _uses[layer] = _Use.of(layer)
             _uses[layer].users += 1
             layer.training = False  # Exported modules refuse eval().
@@ -101,9 +128,10 @@ def running(layers: list[Any]) -> Iterator[None]:
             for layer in layers:
                 _uses[layer].users -= 1
                 if _uses[layer].users == 0:
-                    use = _uses.pop(layer)
-                    layer.training = use.attributes["training"]
-                    _before_caching[layer] = use.changed(layer) | _before_caching.get(layer, {})
+                    layer.training = _uses[layer].attributes["training"]
+                    earlier, own = _uses[layer].changed(layer) | _before_caching(layer), _attributes(layer)
+                    _caches[layer] = {name: _Cache(it, own.get(name)) for name, it in earlier.items()}
+                    del _uses[layer]
 
 
 def attributes_as_loaded(layer: Any) -> dict[str, Any]:
@@ -111,4 +139,4 @@ def attributes_as_loaded(layer: Any) -> dict[str, Any]:
     with _lock:
         use = _uses.get(layer)
         own = use.attributes | use.changed(layer) if use else _attributes(layer)
-        return own | _before_caching.get(layer, {})
+        return own | _before_caching(layer)

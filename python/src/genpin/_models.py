@@ -143,8 +143,13 @@ def _is_vocabulary(value: Any) -> bool:
 
 
 def _plain(value: Any) -> Any:
-    """The arrays behind a sparse tensor, a pandas Index or Series, or a fitted encoder of scikit-learn."""
-    if _is_torch(value, "Tensor") and value.layout != sys.modules["torch"].strided:
+    """With the arrays behind each sparse tensor, pandas Index or Series, and encoder of scikit-learn."""
+    if isinstance(value, Mapping | list | tuple):
+        if _is_table(value):
+            return value
+        members = {key: _plain(member) for key, member in _entries(value)}
+        return members if isinstance(value, Mapping) else list(members.values())
+    if _is_torch(value, "Tensor") and "sparse" in str(value.layout):
         entries = value.to_sparse_coo().coalesce()
         return [entries.indices(), entries.values()]
     pandas = sys.modules.get("pandas")
@@ -155,9 +160,12 @@ def _plain(value: Any) -> Any:
 
 
 def _is_constant(value: Any) -> bool:
+    """And can be read."""
     if _is_torch(value, "Tensor"):
-        return value.grad_fn is None and not isinstance(value, sys.modules["torch"].nn.Parameter)
-    return isinstance(value, np.ndarray)
+        torch = sys.modules["torch"]
+        is_plain = value.layout == torch.strided and not value.is_meta and not value.is_nested
+        return is_plain and value.grad_fn is None and not isinstance(value, torch.nn.Parameter)
+    return isinstance(value, np.ndarray) and (not value.dtype.hasobject or _is_table(value.tolist()))
 
 
 def _unsaved(module: Any) -> Iterator[tuple[str, Any]]:
@@ -168,7 +176,7 @@ def _unsaved(module: Any) -> Iterator[tuple[str, Any]]:
         is_bare = type(layer) in (nn.Module, nn.ModuleDict, nn.ModuleList, nn.Sequential)
         is_users = is_bare or not type(layer).__module__.startswith("torch.")
         for name, kept in attributes_as_loaded(layer).items():
-            value = _plain(kept)
+            value = kept if name in ("_modules", "_parameters") else _plain(kept)
             if name in layer._buffers:
                 counts = name in layer._non_persistent_buffers_set
             else:
@@ -207,7 +215,7 @@ def sample_of(model: Any) -> list[object]:
     sample: list[object] = []
     for member in _members(model, _SAMPLED):
         if hasattr(member, "state_dict"):
-            sample += sample_of([member.state_dict(), list(_own_tensors(member))])
+            sample += sample_of(member.state_dict())
         elif _is_torch(member, "Tensor"):
             sample.append(0 if member.is_inference() else member._version)
             if member.layout == sys.modules["torch"].strided and not member.is_quantized:
@@ -219,10 +227,15 @@ def sample_of(model: Any) -> list[object]:
     return sample
 
 
-def _own_tensors(model: Any) -> Iterator[Any]:
-    for module in _modules(model):
-        for layer in module.modules():
-            yield from filter(_is_constant, attributes_as_loaded(layer).values())
+def tensors_kept_by(model: Any) -> list[Any]:
+    """The buffers of its modules, and their attributes that are tensors."""
+    layers = (layer for module in _modules(model) for layer in module.modules())
+    return [
+        value
+        for layer in layers
+        for value in attributes_as_loaded(layer).values()
+        if isinstance(value, np.ndarray) or _is_constant(value)
+    ]
 
 
 def _spread(shape: tuple[int, ...]) -> tuple[slice, ...]:

@@ -352,7 +352,8 @@ class Writer:
                 # gRPC looks a name up again only when a connection ends.
                 self._named, self._channels = named, {}
             # A name's calls go to its addresses in turn, so both calls of an attempt may never pass on it.
-            ways = [(name, ip) for name in self._addresses for ip in (None, *sorted(named.get(name, ())))]
+            ways: list[tuple[str, str | None]] = [(name, None) for name in self._addresses]
+            ways += [(name, ip) for name, ips in named.items() if len(ips) > 1 for ip in sorted(ips)]
             if (way := ways[turn % len(ways)]) not in self._channels:
                 self._channels[way] = open_channel(grpc, *way, self._tls.pems if self._tls else [], {})
             return self._channels[way]

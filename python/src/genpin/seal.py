@@ -172,7 +172,7 @@ def embed_rows(
     for number, batch in enumerate(batches, 1):
         rows = None
         if len(ids := as_ids(batch[id_column] if id_column else batch)):
-            with evaluating(model), guard:
+            with snapshot.in_use(), evaluating(model), guard:
                 vectors = embed(model, batch)
             rows = tagged(snapshot.checkpoint, (), ids, vectors)
         # A caller that has its last rows need not ask for more.

@@ -203,13 +203,13 @@ std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, s
         Cast(members, arrow::large_list(members->type()->field(0))));
     members = lists->values();
   }
-  if (as.list() && as.type() == pb::Attribute::STRING && members->null_count() < members->length()) {
-    const auto texts =
-        std::static_pointer_cast<arrow::LargeStringArray>(Cast(Plain(members), arrow::large_utf8()));
-    for (const std::optional<std::string_view> text : *texts) {
-      if (LooksLikeList(text.value_or("")))
-        throw std::invalid_argument("a value is the text of a list; parse that first");
-    }
+  if (!lists && as.type() == pb::Attribute::STRING && members->null_count() < members->length()) {
+    const auto texts = std::static_pointer_cast<arrow::LargeStringArray>(Cast(members, arrow::large_utf8()));
+    const auto is_list = [](std::optional<std::string_view> text) {
+      return LooksLikeList(text.value_or(""));
+    };
+    if (std::any_of(texts->begin(), texts->end(), is_list) && (as.list() || ParseJsonLists(texts) != nullptr))
+      throw std::invalid_argument("a value is the text of a list; parse that first");
   }
   const Cells decoded = Scalars(members, as.type());
   std::vector<Value> values;

@@ -103,8 +103,8 @@ class TextColumn {
 
   bool HoldsSerialDates() const {
     static const LazyRE2 kDateName = {
-        R"((?i:(^|[^a-z])(date(time)?|timestamp|expir(es|y|ation)|embargo)($|[^a-z])|[-_ ](at|on|from|to|until)$)"
-        R"(|^(publish|releas|creat|upload|updat|start|end)(ed|e?[-_ ]?time)$)|[a-z](Date|At$))"};
+        R"((?i:(^|[^a-z])(date(time)?|timestamp|expir(es|y|ation)|embargo)($|[^a-z])|[-_ ](at|on|from|until)$)"
+        R"(|^(publish|releas|creat|upload|updat)(ed|e?[-_ ]?time)$)|[a-z](Date|At$))"};
     constexpr double k1970 = 25'569;
     constexpr double k2100 = 73'051;
     constexpr double kNever = 2'958'465;  // 9999-12-31
@@ -112,14 +112,16 @@ class TextColumn {
       double day = 0;
       return absl::SimpleAtod(cell, &day) && ((day >= k1970 && day <= k2100) || day == kNever);
     };
-    return RE2::PartialMatch(name_, *kDateName) && Most(is_day);
+    return RE2::PartialMatch(name_, *kDateName) && FindIf(is_day) &&
+           Most([&](std::string_view cell) { return cell == "0" || is_day(cell); });
   }
 
   absl::StatusOr<ArrayPtr> Text() const {
     // NA is Namibia, and none may be a rating.
     static const LazyRE2 kNull = {
         R"((?i:\(?null\)?|#?n/a)|\\N|nan|NaN|NaT|None|<NA>|<nil>|undefined|#[A-Z/0]+[!?])"};
-    if (const auto row = FindIf(LooksLikeList))
+    static const LazyRE2 kStrings = {R"(\[\s*(".*"|'.*')\s*\])"};
+    if (const auto row = Find(*kStrings))
       return Bad(*row, "is a list, but the attribute is one string; write that alone");
     if (const auto row = Find(*kNull)) return Bad(*row, "could be text or no value; leave the cell empty");
     return Convert(AsText, "is not UTF-8; save the file as that");

@@ -1,5 +1,6 @@
 #include "commands/publish/baseline.h"
 
+#include "absl/container/flat_hash_set.h"
 #include "base/status.h"
 #include "rollout/items/added_batches.h"
 #include "rollout/record/takedowns/takedown_log.h"
@@ -61,6 +62,15 @@ absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& ba
     }
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> CountWithoutFiles(const StoreLayout& catalog, const Baseline& baseline,
+                                           uint64_t position) {
+  absl::flat_hash_set<int64_t> added;
+  RETURN_IF_ERROR(VisitServedAdditions(catalog, baseline, position, [&](const pb::ItemBatch& batch) {
+    added.insert(batch.ids().begin(), batch.ids().end());
+  }));
+  return baseline.manifest.index().items() + added.size();
 }
 
 }  // namespace genpin

@@ -26,5 +26,8 @@ absl::StatusOr<Baseline> ReadBaseline(Operator& cluster);
 // If the store has lost some, it visits all that are left, and may repeat one.
 absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& baseline, uint64_t position,
                                   absl::FunctionRef<void(const pb::ItemBatch&)> visit);
+// The serving items with those additions, for when the generation's files are lost. Takedowns still count.
+absl::StatusOr<uint64_t> CountWithoutFiles(const StoreLayout& catalog, const Baseline& baseline,
+                                           uint64_t position);
 
 }  // namespace genpin

@@ -78,8 +78,13 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   pb::Judgement::Baseline& compared = *manifest.mutable_judgement()->mutable_baseline();
   compared.set_generation(baseline.generation.id);
   compared.set_manifest(baseline.generation.manifest);
-  if (appraisals.serving) compared.set_items(appraisals.serving->sample.catalog.items);
-  compared.set_taken_down(manifest.index().items() - fresh.catalog.items);
+  if (appraisals.serving) {
+    compared.set_items(appraisals.serving->sample.catalog.items);
+    compared.set_taken_down(manifest.index().items() - fresh.catalog.items);
+  } else {
+    ASSIGN_OR_RETURN(const uint64_t items, CountWithoutFiles(catalog, baseline, manifest.index().position()));
+    compared.set_items(items);
+  }
   // A weak pair that is meant to be so is no yardstick for later ones.
   if (!pair.affinity.is_weak()) {
     *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());

@@ -70,6 +70,9 @@ absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, u
     ASSIGN_OR_RETURN(const std::vector<Fence> markers, model.ListMarkers());
     ASSIGN_OR_RETURN(past_, ReadPast(model, markers));
   }
+  std::vector<PastGeneration> floors;
+  std::ranges::copy_if(past_, std::back_inserter(floors),
+                       [](const PastGeneration& one) { return one.marked.has_value(); });
   Ids added;
   Ids to_own_model;
   Ids served;
@@ -83,10 +86,11 @@ absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, u
     const bool of_model = own || FirstOfRun(past_, run) || (from_.lost && FirstOfRun(past_, ""));
     // A lost catalog may have whatever was added to its own model.
     if (succeeds && from_.lost && !of_model) continue;
+    const bool took_uploads = Counts(own) && (own || FirstOfRun(floors, run));
     const absl::Status read =
         VisitBatches(log_, stream, counted_, through, [&](const pb::ItemBatch& batch, uint64_t position) {
           added.insert(batch.ids().begin(), batch.ids().end());
-          if (of_model && Counts(own)) to_own_model.insert(batch.ids().begin(), batch.ids().end());
+          if (took_uploads) to_own_model.insert(batch.ids().begin(), batch.ids().end());
           if (own && position > from_.index.position()) served.insert(batch.ids().begin(), batch.ids().end());
         });
     RETURN_IF_ERROR(IsLost(read) && !own ? DoWithout(own, read.message()) : read);
@@ -125,10 +129,29 @@ absl::Status ItemGap::KeepLacking(const pb::ItemLogHead& head, const Ids& served
 
 absl::Status ItemGap::LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) const {
   const uint64_t exported = next_.index.position();
+  Ids first_time = ids;
+  Ids repeated;  // to a run that had them, and so needed no copy
   for (const pb::ItemStream& stream : head.entry().streams()) {
-    if (stream.training_run().empty()) continue;
-    if (const absl::Status read = Erase(stream, 0, exported, ids); !IsLost(read)) RETURN_IF_ERROR(read);
+    if (stream.training_run().empty() || ids.empty()) continue;
+    Ids earlier;
+    const absl::Status read =
+        VisitBatches(log_, stream, 0, head.position(), [&](const pb::ItemBatch& batch, uint64_t position) {
+          for (const int64_t id : batch.ids()) {
+            if (position <= exported && ids.contains(id)) earlier.insert(id);
+            if (position > exported && earlier.contains(id) && Counts(false)) repeated.insert(id);
+          }
+        });
+    if (!IsLost(read)) RETURN_IF_ERROR(read);
+    for (const int64_t id : earlier) first_time.erase(id);
   }
+  RETURN_IF_ERROR(LeaveOutTrimmed(first_time));
+  ids = std::move(first_time);
+  ids.merge(repeated);
+  return absl::OkStatus();
+}
+
+absl::Status ItemGap::LeaveOutTrimmed(Ids& ids) const {
+  const uint64_t exported = next_.index.position();
   // Between models there are gaps all the time, and these records are many.
   if (ids.empty() || exported == 0 || from_.model != next_.model) return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::vector<TrimmedIds> records, ListTrimmedIds(log_));
@@ -146,7 +169,7 @@ absl::Status ItemGap::VisitTrimmed(const pb::ItemLogHead& head, uint64_t through
   const std::string& run = from_.index.training_run();
   const auto is_cut = [&](const pb::ItemStream& stream) {
     return !stream.training_run().empty() && stream.trimmed() > counted_ &&
-           Counts(stream.training_run() == run);
+           (Counts(stream.training_run() == run) || WasRolledBack());
   };
   if (std::ranges::none_of(head.entry().streams(), is_cut)) return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::vector<int64_t> absent,
@@ -160,7 +183,7 @@ absl::Status ItemGap::VisitTrimmed(const pb::ItemLogHead& head, uint64_t through
   }
   for (const TrimmedIds& record : records) {
     const bool own = record.IsOf(run);
-    if (record.through <= counted_ || !Counts(own)) continue;
+    if (record.through <= counted_ || (!Counts(own) && !WasRolledBack())) continue;
     const absl::Status read = record.Visit(log_, [&](int64_t id, uint64_t position) {
       if (counted_ < position && position <= through && (from_.lost || lacking.contains(id))) visit(id);
     });
@@ -169,10 +192,11 @@ absl::Status ItemGap::VisitTrimmed(const pb::ItemLogHead& head, uint64_t through
   return absl::OkStatus();
 }
 
-bool ItemGap::Counts(bool own) const {
+bool ItemGap::Counts(bool own) const { return Succeeds(next_, from_) && (own || from_.role == kServing); }
+
+bool ItemGap::WasRolledBack() const {
   const auto from = std::ranges::find(past_, from_.id, &PastGeneration::id);
-  const bool rolled_back = from != past_.end() && from->undone_by != 0;
-  return Succeeds(next_, from_) && (own || from_.role == kServing || rolled_back);
+  return from != past_.end() && from->undone_by != 0;
 }
 
 absl::Status ItemGap::DoWithout(bool own, std::string_view why) {

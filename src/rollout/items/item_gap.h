@@ -19,8 +19,8 @@ namespace genpin {
 //
 // Writers copy additions from run to run, and a late copy must not bring back what an export has dropped. So
 // an id that the log also has from before that position counts only if it may have been uploaded again: to
-// a run of the model in which `next` succeeds `from`, or in time for an export with a later position. Not
-// thread-safe.
+// a run that had it or has been a floor of the model in which `next` succeeds `from`, or in time for an
+// export with a later position. Not thread-safe.
 class ItemGap {
  public:
   ItemGap(ItemLog log, KeptGeneration from, KeptGeneration next)
@@ -40,12 +40,14 @@ class ItemGap {
   // Leaves those of `added` that `from_` has and `next_` lacks. It has the `served` ones from the log.
   absl::Status KeepLacking(const pb::ItemLogHead& head, const Ids& served, Ids& added) const;
   absl::Status LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) const;
+  absl::Status LeaveOutTrimmed(Ids& ids) const;
   // Visits those of the trimmed additions that `from_` has in its catalog, and `next_` lacks in its own.
   absl::Status VisitTrimmed(const pb::ItemLogHead& head, uint64_t through,
                             absl::FunctionRef<void(int64_t id)> visit);
   // Whether users would miss additions to the run of `from_`, or to another. Only then do those count that
   // are no longer in the log, or that repeat an earlier one.
   bool Counts(bool own) const;
+  bool WasRolledBack() const;  // `from_`
   // Compares the catalogs in place of a part of the log whose ids are not known.
   absl::Status DoWithout(bool own, std::string_view why);
   absl::Status Erase(const pb::ItemStream& stream, uint64_t after, uint64_t through, Ids& ids) const;

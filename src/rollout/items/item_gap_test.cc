@@ -235,6 +235,26 @@ TEST_F(ItemGapTest, ASecondUploadToAnEarlierRunOfTheModelCounts) {
   EXPECT_THAT(Missing("c").value(), ElementsAre(1));
 }
 
+TEST_F(ItemGapTest, ARepeatInAnyRunIsAnUploadButACanarysCopyIsNot) {
+  const uint64_t position = Add("w", {1, 2});
+  const uint64_t canary = Served(Export("b", kStaged, 0)).id;
+  CHECK_OK(store.Delete(store.List(StoreLayout(store).floors())->front().key));
+  kept = {Export("c", kStaged, position), Served(Export("a", kServing, position, {1, 2}), canary)};
+  Add("b", {1});
+  Add("w", {2});
+  EXPECT_THAT(Missing("c").value(), ElementsAre(2));
+}
+
+TEST_F(ItemGapTest, AnotherRunsLossDoesNotHideTheGapOfARollback) {
+  const uint64_t first = Served(Export("a", kServing, 0)).id;
+  const KeptGeneration undone = Served(Export("c", kRollbackTarget, 0, {9}));
+  kept = {Served(Export("a", kServing, 0), first), undone};
+  Add("w", {2});
+  CHECK_OK(store.Delete(store.List(ItemLog::kSegments)->front().key));
+  Add("c", {1});
+  EXPECT_EQ(Missing("a", "c").value_or(std::vector<int64_t>()), std::vector<int64_t>{1});
+}
+
 TEST_F(ItemGapTest, TheGapOfARollbackHasTheRunsBetweenThatAreGone) {
   const uint64_t first = Served(Export("a", kServing, 0)).id;
   const KeptGeneration undone = Served(Export("c", kRollbackTarget, Add("b", {1}), {1}));

@@ -506,7 +506,7 @@ TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
     sizes.push_back(store.List("")->size() - store.List(catalog.past())->size());
   }
   EXPECT_EQ(sizes[199], sizes[199 - 10 * StoreLayout::kNumbersKept]);  // as long after a checkpoint
-  EXPECT_EQ(store.List(catalog.past())->size(), 199);
+  EXPECT_EQ(store.List(catalog.past())->size(), 2 * 199);
   EXPECT_EQ(catalog.ReadFence()->floor.id, 200);
   EXPECT_EQ(catalog.ReadTakedowns(catalog.ReadFence()->takedowns)->size(), 200);
   EXPECT_EQ(Claim(0).id, 201);

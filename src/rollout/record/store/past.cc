@@ -26,7 +26,6 @@ using Past = std::map<uint64_t, PastGeneration>;
 constexpr std::array<std::string_view, 3> kServices = {"never", "brief", "long"};
 constexpr std::string_view kMinutes = "-minutes-";
 constexpr std::string_view kVariant = "-variant-";
-constexpr std::string_view kNoAttributes = "0";
 // A claim's file that is this much younger than the claim has been copied since.
 constexpr absl::Duration kCopiedAfter = absl::Hours(1);
 
@@ -187,7 +186,7 @@ void FindUndone(std::vector<PastGeneration>& past) {
   }
 }
 
-// Generations of the serving weights may differ in their attributes, their positions or their flags. This
+// Generations of the same weights may differ in their attributes, their positions or their flags. This
 // finds the one that `manifest` would bring back: one whose attributes or choices were rolled back, or one
 // that it repeats in full, as a retried job does, after other attributes have replaced it. Null if there is
 // none.
@@ -256,8 +255,7 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
     const std::string id = StoreLayout::NumberedKey(catalog.past(), one.id);
     if (one.service == Service::kBrief && one.served >= kServicesKept.front())
       RETURN_IF_ERROR(log(absl::StrCat(id, kMinutes, one.served.count()), ""));
-    if (!one.variant.empty() && AttributesIn(one.variant) != kNoAttributes)
-      RETURN_IF_ERROR(log(absl::StrCat(id, kVariant, one.variant), ""));
+    if (!one.variant.empty()) RETURN_IF_ERROR(log(absl::StrCat(id, kVariant, one.variant), ""));
     RETURN_IF_ERROR(log(LogKey(catalog, one), *one.unlogged));
   }
   return absl::OkStatus();
@@ -293,12 +291,12 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   };
 
   const PastGeneration& serving = past.front();
-  // Its manifest may be lost, which publishing it again is to mend.
-  if (serving.pair.empty() && same_run(serving)) return Precedent();
   const PastGeneration* speaker = last(same_catalog);
-  if (speaker == &serving) {
-    ASSIGN_OR_RETURN(const PastGeneration* const variant, FindFormerVariant(catalog, past, manifest));
-    if (variant != nullptr) speaker = variant;
+  ASSIGN_OR_RETURN(const PastGeneration* const variant, FindFormerVariant(catalog, past, manifest));
+  if (variant != nullptr && (variant->undone_by != 0 || speaker == &serving)) {
+    speaker = variant;
+  } else if (serving.pair.empty() && same_run(serving)) {
+    return Precedent();  // Its manifest may be lost, which publishing it again is to mend.
   } else if (speaker == nullptr) {
     speaker = last([&](const PastGeneration& one) { return one.service != Service::kNone && same_run(one); });
     // The run that it resembles does not excuse its own: they may differ in just what was wrong with it.

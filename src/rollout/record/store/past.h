@@ -3,7 +3,7 @@
 // The clean-up logs each generation once a later one is marked, and never deletes the log. An entry's name
 // says all but the training run's name, which is its content. So one listing reads the whole log, and no copy
 // of the store changes what it says. Further entries say for how long it served (ID-minutes-N), and what sets
-// it apart from others of its weights if it has attributes (ID-variant-ATTRIBUTES.CHOICES).
+// it apart from others of its weights (ID-variant-ATTRIBUTES.CHOICES).
 #pragma once
 
 #include <array>
