@@ -16,3 +16,5 @@
 
 **A second case.** A rollback yielded to a lost tower only once, since it may be what ends the losses. If it was waiting for a silent store, a second loss stopped the gateway for 35 s. A model testing the fix found that.
 Now only a load yields just once. A fetch resumes where it was, and so yields each time. `test_a_rollback_that_waits_for_the_store_never_delays_a_new_tower` was the expected failure.
+
+From reading, the new tower could then still wait for the fetch of another model's floor. A lost tower now goes first. `KeeperTest.ALostTowerNeverWaitsForTheFetchOfAnotherModelsFloor` failed without that.

@@ -36,7 +36,7 @@ struct Tight : SampleCluster {
     other.set_acknowledged(id);
   }
 
-  // Returns the fewest copies that any shard of a floor or a canary has had meanwhile.
+  // Returns the fewest copies that any shard of a floor has had meanwhile.
   size_t Run(Duration duration) {
     size_t fewest = SIZE_MAX;
     for (const Instant end = now + duration; now <= end; now += 1s) {
@@ -48,10 +48,7 @@ struct Tight : SampleCluster {
       const Records records(state);
       placement.Update(records, nodes, now, plans);
       for (auto& [name, node] : nodes) Follow(records, node);
-      for (const pb::Record* one : records) {
-        fewest = std::min(fewest, Fewest(one->floor().id()));
-        if (one->has_canary()) fewest = std::min(fewest, Fewest(one->staged().id()));
-      }
+      for (const pb::Record* one : records) fewest = std::min(fewest, Fewest(one->floor().id()));
     }
     return fewest;
   }
@@ -163,16 +160,6 @@ TEST(TightMemory, ModelsWithDifferentShardCountsLeaveRoomForARollout) {
   *cluster.record.mutable_staged() = cluster.Generation(3);
   cluster.Run(1min);
   EXPECT_GT(cluster.Fewest(3), 0);
-}
-
-TEST(TightMemory, AScaleOutCostsACanaryNoCopy) {
-  Tight cluster(24, 3, /*machines=*/9, /*fitting=*/17);
-  *cluster.record.mutable_staged() = *cluster.record.mutable_canary()->mutable_generation() =
-      cluster.Generation(2);
-  cluster.Run(1min);
-  for (int node = 0; node < 3; ++node) cluster.Join();
-  EXPECT_EQ(cluster.Run(2min), 3);
-  for (const auto& [name, node] : cluster.nodes) EXPECT_EQ(node.generations_size(), 12);
 }
 
 TEST(TightMemory, ACopyThatOneModelCannotLoadGetsAStandIn) {

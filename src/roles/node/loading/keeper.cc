@@ -160,6 +160,13 @@ Duration Keeper::Step(const std::stop_token& stop) {
   if (absl::c_any_of(leaving_, [&](const Leaving& one) { return now - one.hidden_at < kFreePatience; }))
     return kFreePoll;
 
+  // A lost tower has its files, and any fetch may have to wait for a silent store.
+  for (Line& line : std::views::values(lines_)) {
+    for (const uint64_t id : {line.heard.ids.floor, line.heard.ids.canary}) {
+      if (std::ranges::none_of(std::views::values(line.CopiesOf(id)), &LocalCopy::was_lost)) continue;
+      if (const std::optional<Duration> pause = Load(line, id, stop)) return *pause;
+    }
+  }
   std::map<Rank, Line*> staged;
   for (Line& line : std::views::values(lines_)) {
     const RolloutIds& ids = line.heard.ids;

@@ -6,10 +6,12 @@
 #include "base/json.h"
 #include "base/pages.h"
 #include "base/threads.h"
+#include "io/store/deadline.h"
 #include "io/store/store.h"
 #include "roles/node/scratch_test.h"
 #include "rollout/record/cluster_state.h"
 #include "testing/eventually.h"
+#include "testing/memory_store.h"
 #include "testing/sample_manifest.h"
 
 namespace genpin {
@@ -46,7 +48,7 @@ class KeeperTest : public ScratchTest {
   void Start(NodeOptions::Role role, uint32_t shards = 1) {
     record_.mutable_config()->set_cluster_id("ours");
     record_.mutable_config()->set_shards(shards);
-    store_ = OpenStore(scratch_.string()).value();
+    if (store_ == nullptr) store_ = OpenStore(scratch_.string()).value();
     node_.emplace(NodeOptions{.role = role, .memory_limit = kLimit}, pb::Member(), pb::Identity(), *store_,
                   registry_);
     keeper_.emplace(Fetch::Sources{*node_, cache_, nullptr}, directory_,
@@ -467,6 +469,33 @@ TEST_F(KeeperTest, ARollbackMakesWayForALostTowerButOnlyOnce) {
   ASSERT_TRUE(Eventually([&] { return Has(1) && Has(2); }));
   EXPECT_EQ(loads_[1], 3);
   EXPECT_EQ(loads_[2], 2);
+}
+
+TEST_F(KeeperTest, ALostTowerNeverWaitsForTheFetchOfAnotherModelsFloor) {
+  struct SilentStore : MemoryStore {
+    explicit SilentStore(std::atomic<bool>& asked) : MemoryStore(absl::Now), asked(asked) {}
+    absl::Status Read(std::string_view /*key*/, uint64_t /*offset*/, Sink /*sink*/) override {
+      for (asked = true; StoreDeadline::Check().ok();) std::this_thread::sleep_for(1ms);
+      return StoreDeadline::Check();
+    }
+    std::atomic<bool>& asked;
+  };
+  store_ = std::make_unique<SilentStore>(flag_);
+  Start(NodeOptions::Role::kGateway);
+  pb::Record wide = record_;
+  record_.mutable_lineup()->set_version(1);
+  record_.mutable_lineup()->add_models("wide");
+  Tell();
+  *wide.mutable_floor() = Make(1, {});
+  TellOfWide(wide);
+  ASSERT_TRUE(Eventually([&] { return Has(1); }));
+  plan_.add_orders()->set_generation(2);
+  node_->view.HearPlan(plan_);
+  *record_.mutable_floor() = RefOf({2, Sha256Of("not on the disk")});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return flag_.load(); }));
+  Lose(1);
+  EXPECT_TRUE(Eventually([&] { return Has(1); }));
 }
 
 TEST_F(KeeperTest, TwoIdsOfOneManifestTakeItsMemoryOnce) {

@@ -46,6 +46,7 @@ class LocalCopy {
   bool under_way() const { return !resident_ && problem_.empty(); }
   // Whether its last step has come as far as the load. Any thread may ask.
   bool loading() const { return state_ == pb::GenerationStatus::LOADING; }
+  bool was_lost() const { return !resident_ && load_ != 0; }
   bool short_of_memory() const { return short_of_memory_; }
   // The same, unless memory has been freed since its last attempt.
   bool reports_shortage() const { return short_of_memory_ && !problem_.empty(); }

@@ -246,8 +246,10 @@ absl::StatusOr<bool> Heartbeat::MayJoin(std::string_view value, const std::optio
 absl::Status Heartbeat::HearRecord(std::string_view value, Instant began, bool wrote) {
   ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(value));
   RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote, ModelName::Default()));
-  const uint32_t shards = ShardCount(record);
-  const int own = LayoutOf(*node_.view.ReadShared().assignment, shards).shards_size();
+  const std::shared_ptr<const pb::Assignment> assignment = node_.view.ReadShared().assignment;
+  const uint32_t shards =
+      assignment->layouts().empty() ? ShardCount(record) : assignment->layouts().rbegin()->shard_count();
+  const int own = LayoutOf(*assignment, shards).shards_size();
   replicas_ = int64_t{shards} * record.config().replicas() / std::max(1, own);
   return absl::OkStatus();
 }
