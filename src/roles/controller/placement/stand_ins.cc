@@ -21,7 +21,7 @@ struct Need {
 };
 
 // What a further copy would take from a machine, the least first.
-enum class Price : uint8_t { kFreeMemory, kRoomForRollouts, kSpareCopies, kTooHigh };
+enum class Price : uint8_t { kFreeMemory, kRoomForRollouts, kSpareCopies, kRoomForRequests, kTooHigh };
 
 // If so many cannot load it either, the fault lies with the generation.
 constexpr size_t kMostFailedStandIns = 2;
@@ -70,7 +70,10 @@ Price PriceOf(const Need& need, const Machine& machine, const CopyCounts& counts
              return HoldsCopy(assignment, one.id, one.shards, shard) && counts.at(one.id)[shard] > 1;
            });
   };
-  return account.Serving(without_spares) <= room ? Price::kSpareCopies : Price::kTooHigh;
+  const uint64_t least = account.Serving(without_spares);
+  if (least <= room) return Price::kSpareCopies;
+  const bool loads = least + machine.node->reserved_memory() <= machine.node->memory_limit();
+  return loads ? Price::kRoomForRequests : Price::kTooHigh;
 }
 
 // Null if none has room.

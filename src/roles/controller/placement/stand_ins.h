@@ -9,8 +9,8 @@
 
 namespace genpin {
 
-// A spare copy gets only memory that no rollout needs. A shard's only copy may also take that, and the place
-// of spare copies, which relief.h then frees.
+// A spare copy gets only memory that no rollout needs. A shard's only copy may also take that, then the place
+// of spare copies, which relief.h frees, and at last whatever the replica can load.
 void PlaceStandIns(std::span<const LayoutTurn> turns);
 
 }  // namespace genpin
