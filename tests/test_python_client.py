@@ -207,12 +207,13 @@ def test_no_attempt_begins_once_every_request_is_answered(gateway, monkeypatch):
             assert exchange.due_attempt() is None
 
 
-def test_a_second_gateways_overload_does_not_end_the_first_attempt(gateway, monkeypatch):
+@pytest.mark.parametrize("order", [1, -1])
+def test_one_gateways_overload_does_not_end_anothers_attempt(gateway, monkeypatch, order):
     monkeypatch.setattr(_exchange, "PATIENCE", 0)
     with Client([gateway().address, gateway().address]) as client:
         exchange = _exchange.Exchange(client._gateways, [_exchange.prepare(Request([1]))], 600)
         with exchange:
-            first, second = exchange.due_attempt(), exchange.due_attempt()
+            first, second = [exchange.due_attempt(), exchange.due_attempt()][::order]
             exchange.hear((second, pb.ResponseBatch(refusals=[{"code": 8}])))
             assert exchange.due_attempt() is None
             exchange.hear((first, pb.CandidatesResponse(item_ids=[1])))

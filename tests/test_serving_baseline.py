@@ -137,6 +137,31 @@ def test_another_models_addition_holds_no_replacement_of_a_lost_manifest(start_c
     assert jobs.publish(*export)["outcome"] == "acknowledged"
 
 
+def lose_a_later_models_manifest(jobs):
+    """Its catalog has video 0 only if that was added before it."""
+    manifests = jobs.cluster.directory / "store/default/manifests"
+    before = set(manifests.iterdir())
+    jobs.cluster.run("model create", "wide")
+    ids = VIDEOS[1:] if jobs.position().startswith("0@") else VIDEOS
+    jobs.go_live(*jobs.export("w", ids, jobs.position()), "--model", "wide")
+    (set(manifests.iterdir()) - before).pop().unlink()
+
+
+def test_a_lost_catalog_may_have_what_was_added_before_its_model(jobs):
+    jobs.go_live(*jobs.export("a", VIDEOS[1:]))
+    jobs.add("a", VIDEOS[:1])
+    lose_a_later_models_manifest(jobs)
+    assert jobs.publish(*jobs.export("x", VIDEOS[1:]), "--model", "wide")["outcome"] == "held"
+
+
+@pytest.mark.xfail(strict=True, reason="B2233: nothing tells which additions came before a later model")
+def test_a_lost_catalog_has_nothing_that_another_model_got_later(jobs):
+    jobs.go_live(*jobs.export("a", VIDEOS[1:]))
+    lose_a_later_models_manifest(jobs)
+    jobs.add("a", VIDEOS[:1])
+    assert jobs.publish(*jobs.export("x", VIDEOS[1:]), "--model", "wide")["outcome"] == "acknowledged"
+
+
 def test_a_refresh_that_was_read_before_the_serving_one_is_held(jobs):
     jobs.go_live(*jobs.export("a", VIDEOS[1:]))
     late = jobs.export("a", VIDEOS[2:], jobs.position())

@@ -6,8 +6,8 @@
 
 **Cause.** Such a refusal is never retried, so it ended the request for all attempts (B2097).
 
-**Fix.** The request is not sent again, but an open attempt may still answer it.
+**Fix.** The request is not sent again, but an open attempt may still answer it. At first only the second attempt could be the one that is shed, as a model testing the fix found.
 
-**Test.** `test_a_second_gateways_overload_does_not_end_the_first_attempt`, which failed before.
+**Test.** `test_one_gateways_overload_does_not_end_anothers_attempt`, which failed before.
 
 **Cost.** None.

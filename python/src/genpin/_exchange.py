@@ -218,5 +218,5 @@ class Exchange:
                 self.outcomes[tag] = refusal
             if refusal.code not in GATEWAY_FAULTS:
                 request = self._pending.pop(tag)
-                if refusal.code == grpc.StatusCode.RESOURCE_EXHAUSTED and attempt.joins_another:
+                if refusal.code == grpc.StatusCode.RESOURCE_EXHAUSTED and set(self._open) - {attempt}:
                     self._shed[tag] = request

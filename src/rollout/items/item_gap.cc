@@ -84,8 +84,8 @@ absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, u
     const bool own = run == from_.index.training_run();
     // A generation whose claim is lost may have been of any run.
     const bool of_model = own || FirstOfRun(past_, run) || (from_.lost && FirstOfRun(past_, ""));
-    // A lost catalog may have whatever was added to its own model.
-    if (succeeds && from_.lost && !of_model) continue;
+    // A lost catalog may have whatever was added to its own model, or to any before that had a generation.
+    if (from_.lost && !of_model && !past_.empty() && past_.back().id == 1) continue;
     const bool took_uploads = Counts(own) && (own || FirstOfRun(floors, run));
     const absl::Status read =
         VisitBatches(log_, stream, counted_, through, [&](const pb::ItemBatch& batch, uint64_t position) {
