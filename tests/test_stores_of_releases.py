@@ -41,7 +41,7 @@ def test_generations_and_takedowns(tmp_path, release):
         assert served(cluster, 1) == set(made.CATALOG) - made.TAKEN_DOWN
 
 
-@pytest.mark.parametrize("release", ["0.6.0"])
+@pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])
 def test_models_a_route_a_lease_and_a_repaired_item_log(tmp_path, monkeypatch, release):
     with opened(unpack(STORED / f"store-{release}.tar.xz", tmp_path)) as cluster:
         facts = json.loads((tmp_path / "facts.json").read_text())
@@ -57,6 +57,7 @@ def test_models_a_route_a_lease_and_a_repaired_item_log(tmp_path, monkeypatch, r
                 wanted = {item for item in items if made.RATINGS.get(item, 0) == rating}
                 condition = {"attribute": "rating", "any_of_ints": [rating]}
                 assert served(cluster, seed, model=model, filter=[condition]) == wanted
+        assert not cluster.status()["drained"]
         assert made.arms(cluster) == facts["arms"]
         assert "has given up the additions to run0 at: 2." in cluster.run("items repair").stderr
         cluster.wait_for_status("no problem", lambda status: status["kept"] == [1] and not status["problems"])

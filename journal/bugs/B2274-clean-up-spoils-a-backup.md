@@ -13,4 +13,7 @@ The clean-up looks for holds after it has decided what is unused, so the two nee
 
 **Cost**. Two more steps in a backup, and room for what is published during it. `forget` meanwhile succeeds, and says that the files go when the backup ends. A copy without those steps is as exposed as before, and `recover` says what it lacks.
 
+**What failed**. At first holds were only counted, and a model testing the fix had one backup's `end` succeed on another's hold. Now `end` takes the id that `begin` prints.
+It also found that a store with room for a byte, but not for a publish, kept its hold, and that both commands succeeded under a leader of 0.6.0. An upload that lacks room now ends the holds, and such a controller is refused.
+
 **What was weighed**. Keeping all files for six hours would let frequent publishes fill the store, and delay every `forget`. Reserving only what serves at `backup begin` misses a cutover just before the first pass.

@@ -97,7 +97,8 @@ def plain(scratch, out):
 def full(scratch, out):
     """Two models, a route, a lease, packs, changed attributes and a repair. And an export to publish next."""
     sealed_export(out / "export", 2)
-    with local_cluster(scratch / "cluster", 2, 1, hosts=1) as cluster:
+    with local_cluster(scratch / "cluster", 2, 1, hosts=2) as cluster:
+        cluster.run("drain", "replica-0")
         segments = cluster.directory / "store/default/items/segments"
         publish(cluster, sealed_export(scratch / "0", 0), unrated(cluster))
         cluster.run("model create", "exp")

@@ -37,18 +37,38 @@ const Command kForget(34, [](CLI::App& app) {
   });
 });
 
-// Both work without etcd, so that a cluster that is down can be backed up.
+// It passes without etcd, so that a cluster that is down can be backed up.
+absl::Status CheckControllersHeedBackups(Operator& cluster) {
+  const ClusterState state = cluster.ReadAllModels().value_or(ClusterState());
+  for (const auto& [key, controller] : state.controllers) {
+    if (controller.record_format() >= kNewestRecordFormat) continue;
+    return absl::FailedPreconditionError(
+        absl::StrCat(controller.name(),
+                     " runs a release before 0.7.0, whose clean-up waits for no backup; upgrade it first"));
+  }
+  return absl::OkStatus();
+}
+
 const Command kBackup(42, [](CLI::App& app) {
   CLI::App& backup = *app.add_subcommand("backup", "Hold back the store's clean-up while you copy the store")
                           ->require_subcommand(1);
-  OnCluster(*backup.add_subcommand("begin", "Run this before the copy"),
-            [](Operator& cluster) { return BeginBackup(cluster.catalog(), cluster.environment().Random()); });
-  OnCluster(*backup.add_subcommand("end", "Run this after the copy, which is whole only if it succeeds"),
+  OnCluster(*backup.add_subcommand("begin", "Run this before the copy. It prints the backup's id"),
             [](Operator& cluster) -> absl::Status {
-              RETURN_IF_ERROR(EndBackup(cluster.catalog()));
-              cluster.CallForSweep().IgnoreError();  // The next is due within minutes anyway.
+              RETURN_IF_ERROR(CheckControllersHeedBackups(cluster));
+              ASSIGN_OR_RETURN(const std::string id,
+                               BeginBackup(cluster.catalog(), cluster.environment().Random()));
+              std::cout << id << '\n';
               return absl::OkStatus();
             });
+  CLI::App& end =
+      *backup.add_subcommand("end", "Run this after the copy, which is whole only if it succeeds");
+  const auto id = std::make_shared<std::string>();
+  end.add_option("id", *id, "What `backup begin` has printed")->required();
+  OnCluster(end, [id](Operator& cluster) -> absl::Status {
+    RETURN_IF_ERROR(EndBackup(cluster.catalog(), *id));
+    cluster.CallForSweep().IgnoreError();  // The next is due within minutes anyway.
+    return CheckControllersHeedBackups(cluster);
+  });
 });
 
 }  // namespace

@@ -253,11 +253,11 @@ TEST_F(ItemLogTest, PacksKeepALongStreamShortAndReplaceItsSegmentsAfterAWhile) {
 TEST_F(ItemLogTest, NothingIsTrimmedDuringABackupHoweverLongItTakes) {
   Add("a", {1});
   CHECK_OK(store.Create("default/cluster.json", ""));
-  CHECK_OK(BeginBackup(catalog, Random()));
+  const std::string backup = BeginBackup(catalog, Random()).value();
   ItemTrimmer trimmer(etcd, catalog, *this, std::chrono::hours(1));
   for (int hour = 0; hour < 3; ++hour, now += std::chrono::hours(1)) CHECK_OK(SweepKeeping("b", trimmer));
   EXPECT_THAT(Read("a").value(), ElementsAre(1));
-  CHECK_OK(EndBackup(catalog));
+  CHECK_OK(EndBackup(catalog, backup));
   CHECK_OK(SweepKeeping("b", trimmer));
   EXPECT_THAT(*store.List(ItemLog::kSegments), IsEmpty());
 }

@@ -332,12 +332,9 @@ absl::Status KeepBallast(Store& store) {
   return store.Delete(kRoomCheck);
 }
 
-// Takedowns need room more than a backup needs to succeed. `genpin backup end` then tells of it.
-absl::Status KeepRoom(Store& store, const std::vector<StoredObject>& all) {
-  const absl::Status room = KeepBallast(store);
-  if (absl::IsResourceExhausted(room))
-    RETURN_IF_ERROR(
-        DeleteIf(store, all, [](const std::string& key) { return key.starts_with(kBackupHolds); }));
+absl::Status KeepRoom(const StoreLayout& catalog) {
+  const absl::Status room = KeepBallast(catalog.store());
+  if (absl::IsResourceExhausted(room)) RETURN_IF_ERROR(GiveUpBackups(catalog));
   return room;
 }
 
@@ -347,10 +344,12 @@ absl::Status CheckNoBackupIsOverdue(const StoreLayout& catalog, const std::vecto
   const auto overdue = [&](const StoredObject& object) {
     return object.key.starts_with(kBackupHolds) && ages.IsOlder(object.key, kLongestCopy);
   };
-  if (!copying || std::ranges::none_of(all, overdue)) return absl::OkStatus();
+  const auto hold = std::ranges::find_if(all, overdue);
+  if (!copying || hold == all.end()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrCat("it has waited over ", kLongestCopy.count(),
-                   " hours for a backup; if that no longer runs, run `genpin backup end`"));
+                   " hours for a backup; if that no longer runs, run `genpin backup end ",
+                   hold->key.substr(hold->key.rfind('-') + 1), "`"));
 }
 
 }  // namespace
@@ -384,7 +383,7 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, Sw
   if (environment.Now() - began > kSweepLife / 2) status.Update(RestoreFromSpares(store));
   status.Update(SweepUploads(store, all, ages));
   status.Update(CompactTakedowns(catalog, all, ages));
-  if (HasAnyUnder(all, StoreLayout::kFiles)) status.Update(KeepRoom(store, all));
+  if (HasAnyUnder(all, StoreLayout::kFiles)) status.Update(KeepRoom(catalog));
   status.Update(CheckNoBackupIsOverdue(catalog, all, ages));
   return status;
 }

@@ -275,37 +275,38 @@ TEST_F(Sweep, SaysThatTheStoreIsFullThoughItHasNothingToDelete) {
 
 class SweepBesideBackups : public Sweep {
  protected:
-  void Begin(const StoreLayout& layout) {
+  std::string Begin(const StoreLayout& layout) {
     pb::ClusterConfig config;
     config.set_format(kControlFormat);
-    ASSERT_TRUE(layout.CreateConfig(config).ok());
-    ASSERT_EQ(BeginBackup(layout, Random()), absl::OkStatus());
+    EXPECT_TRUE(layout.CreateConfig(config).ok());
+    return BeginBackup(layout, Random()).value();
   }
 };
 
 TEST_F(SweepBesideBackups, WhatServedStaysUntilTheLastOfThemHasEnded) {
   Serve(0);
-  Begin(catalog);
-  Begin(catalog);
-  ASSERT_EQ(EndBackup(catalog), absl::OkStatus());
+  const std::string first = Begin(catalog);
+  const std::string second = Begin(catalog);
+  ASSERT_EQ(EndBackup(catalog, first), absl::OkStatus());
   for (uint64_t later = 0; later < 40; ++later) {
     Serve(1 + (later % 9));
     ASSERT_THAT(WholeAfterSweep(), testing::Contains(0)) << later;
   }
   EXPECT_EQ(catalog.ListMarkers()->front().floor.id, 1);
-  ASSERT_EQ(EndBackup(catalog), absl::OkStatus());
+  ASSERT_EQ(EndBackup(catalog, second), absl::OkStatus());
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
 }
 
 TEST_F(SweepBesideBackups, OneThatHasDiedIsNamedAndThenGivenUp) {
-  Begin(catalog);
+  const std::string id = Begin(catalog);
   for (const uint64_t model : {0, 1, 2, 3, 4}) Serve(model);
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1, 2, 3, 4));
   time += absl::Hours(7);
-  EXPECT_THAT(SweepStore(catalog, *this, memory).message(), testing::HasSubstr("`genpin backup end`"));
+  EXPECT_THAT(SweepStore(catalog, *this, memory).message(), testing::HasSubstr("`genpin backup end " + id));
   time += absl::FromChrono(kLongestBackup);
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
-  EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(catalog)));
+  Begin(catalog);
+  EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(catalog, id)));
 }
 
 TEST_F(SweepBesideBackups, AHoldThatCameWithACopyHoldsNothing) {
@@ -318,14 +319,29 @@ TEST_F(SweepBesideBackups, AHoldThatCameWithACopyHoldsNothing) {
 TEST_F(SweepBesideBackups, AFullStoreIsCleanedAndTheBackupFails) {
   SmallStore small([this] { return time; });
   const StoreLayout layout(small);
-  Begin(layout);
+  const std::string id = Begin(layout);
   ASSERT_TRUE(PutSample(layout, Model(1)).ok());
   ASSERT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
   ASSERT_EQ(layout.CheckFilesStored(Model(1)), absl::OkStatus());
   small.limit = small.Used();
   for (int sweeps = 0; sweeps < 2; ++sweeps) SweepStore(layout, *this, memory).IgnoreError();
   EXPECT_THAT(*small.List(StoreLayout::kFiles), testing::IsEmpty());
-  EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(layout)));
+  EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(layout, id)));
+}
+
+TEST_F(SweepBesideBackups, AnUploadThatLacksRoomEndsThemToo) {
+  class NoRoomForFiles final : public MemoryStore {
+   public:
+    using MemoryStore::MemoryStore;
+    absl::Status Upload(std::string_view /*key*/, const Path& /*file*/,
+                        std::string_view /*sha256*/) override {
+      return absl::ResourceExhaustedError("full");
+    }
+  } small(absl::UnixEpoch);
+  const StoreLayout layout(small);
+  const std::string id = Begin(layout);
+  EXPECT_TRUE(absl::IsResourceExhausted(layout.PutFile({}, "tower")));
+  EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(layout, id)));
 }
 
 // Lets something happen between the decision to delete a file and its deletion.

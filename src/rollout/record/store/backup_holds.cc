@@ -2,13 +2,11 @@
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/strip.h"
-#include "absl/time/clock.h"
 #include "base/status.h"
 
 namespace genpin {
 namespace {
 
-// The oldest first.
 absl::StatusOr<std::vector<StoredObject>> ListHolds(const StoreLayout& catalog) {
   ASSIGN_OR_RETURN(std::vector<StoredObject> holds, catalog.store().List(kBackupHolds));
   if (holds.empty()) return holds;
@@ -22,23 +20,29 @@ absl::StatusOr<std::vector<StoredObject>> ListHolds(const StoreLayout& catalog) 
 
 }  // namespace
 
-absl::Status BeginBackup(const StoreLayout& catalog, uint64_t random) {
+absl::StatusOr<std::string> BeginBackup(const StoreLayout& catalog, uint64_t random) {
   ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
-  const absl::Status status = catalog.store().Create(
-      absl::StrFormat("%s%s-%d-%016x", kBackupHolds, stamp, absl::GetCurrentTimeNanos(), random), "");
-  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+  std::string id = absl::StrFormat("%016x", random);
+  const absl::Status status = catalog.store().Create(absl::StrCat(kBackupHolds, stamp, "-", id), "");
+  if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+  return id;
 }
 
-absl::Status EndBackup(const StoreLayout& catalog) {
+absl::Status EndBackup(const StoreLayout& catalog, std::string_view id) {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> holds, ListHolds(catalog));
-  if (holds.empty()) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("no backup is under way: none was begun, it took over %d hours, or the store became "
-                        "full. The copy may lack files, so take it again, from `genpin backup begin` on",
-                        kLongestBackup.count()));
+  for (const StoredObject& hold : holds) {
+    if (hold.key.ends_with(absl::StrCat("-", id))) return catalog.store().Delete(hold.key);
   }
-  // The newest, so that one whose backup has died grows old.
-  return catalog.store().Delete(holds.back().key);
+  return absl::FailedPreconditionError(
+      absl::StrFormat("backup %s is not under way: it has ended, it took over %d hours, or the store became "
+                      "full. The copy may lack files, so take it again, from `genpin backup begin` on",
+                      id, kLongestBackup.count()));
+}
+
+absl::Status GiveUpBackups(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> holds, ListHolds(catalog));
+  for (const StoredObject& hold : holds) RETURN_IF_ERROR(catalog.store().Delete(hold.key));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<bool> IsBackupUnderWay(const StoreLayout& catalog) {

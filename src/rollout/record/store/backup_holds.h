@@ -8,20 +8,24 @@
 
 #include <chrono>
 #include <cstdint>
+#include <string>
+#include <string_view>
 
 #include "absl/status/statusor.h"
 #include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 
-inline constexpr char kBackupHolds[] = "default/backups/";  // STAMP-TIME-RANDOM
+inline constexpr char kBackupHolds[] = "default/backups/";  // STAMP-ID
 // A hold of this age has lost its backup.
 inline constexpr std::chrono::hours kLongestBackup{24};
 
-// Backups may overlap. Each end takes away one hold.
-absl::Status BeginBackup(const StoreLayout& catalog, uint64_t random);
-// FAILED_PRECONDITION if there is none, as the copy may then lack something.
-absl::Status EndBackup(const StoreLayout& catalog);
+// Returns the backup's id. Backups may overlap.
+absl::StatusOr<std::string> BeginBackup(const StoreLayout& catalog, uint64_t random);
+// FAILED_PRECONDITION if its hold is gone, as the copy may then lack something.
+absl::Status EndBackup(const StoreLayout& catalog, std::string_view id);
+// For a full store. Takedowns and publishes need room more than a backup needs to succeed.
+absl::Status GiveUpBackups(const StoreLayout& catalog);
 absl::StatusOr<bool> IsBackupUnderWay(const StoreLayout& catalog);
 
 }  // namespace genpin

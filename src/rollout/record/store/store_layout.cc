@@ -14,6 +14,7 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/manifest/manifest.h"
+#include "rollout/record/store/backup_holds.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -263,7 +264,9 @@ absl::StatusOr<uint32_t> StoreLayout::ReadRecordFormat() const {
 }
 
 absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {
-  return store_->Upload(FileKey(file.sha256()), source, file.sha256());
+  const absl::Status status = store_->Upload(FileKey(file.sha256()), source, file.sha256());
+  if (absl::IsResourceExhausted(status)) GiveUpBackups(*this).IgnoreError();
+  return status;
 }
 
 absl::StatusOr<std::string> StoreLayout::PutManifest(const pb::Manifest& manifest) const {
