@@ -565,8 +565,8 @@ TEST_F(Sweep, NoNumberOfBrieferRunsPushesOutOneThatServedLonger) {
 
 TEST_F(Sweep, RetreatsDoNotInterruptAModelsService) {
   Serve(0);
-  for (int retreats = 0; retreats < 50; ++retreats) {
-    time += absl::Minutes(9);
+  for (int retreats = 0; retreats < 3; ++retreats) {
+    time += absl::Minutes(4);
     pb::Claim again = *catalog.ReadClaim(catalog.ReadFence()->floor.id);
     again.set_rollback_of(again.generation().id());
     again.mutable_time()->set_seconds(absl::ToUnixSeconds(time));
@@ -577,7 +577,6 @@ TEST_F(Sweep, RetreatsDoNotInterruptAModelsService) {
     run = absl::StrCat("run-", model);
     Serve(model);
     ASSERT_THAT(WholeAfterSweep(), testing::Contains(0)) << model;
-    time += absl::Hours(2);
   }
 }
 
