@@ -40,13 +40,13 @@ class Bucket(Directory):
     """The toolchain has no `aws`, so this applies the arguments of `aws s3 sync` itself."""
 
     flags = ("--store", "s3")
+    copy = "genpin/copy"  # SeaweedFS fails the first writes to a new bucket.
 
     def __init__(self, cluster, root):
         super().__init__(cluster, root)
         (self.backup,) = steps("bash")
         self.endpoint = cluster.description()["store"].partition("endpoint=")[2]
         self.s3 = fs.S3FileSystem(anonymous=True, region="us-east-1", endpoint_override=self.endpoint)
-        self.put("copy", b"")
 
     def put(self, path, content):
         headers = {"Content-Type": "application/octet-stream"}
@@ -55,17 +55,19 @@ class Bucket(Directory):
     def follow(self, step):
         if not step.startswith("aws s3 sync "):
             return super().follow(step)
-        source, target, *words = shlex.split(step.replace("$STORE", "genpin").replace("$COPY", "copy"))[3:]
+        source, target, *words = shlex.split(step.replace("$STORE", "genpin").replace("$COPY", self.copy))[3:]
         filters = [("--include", "*"), *zip(words[::2], words[1::2], strict=True)]
         for found in self.s3.get_file_info(fs.FileSelector(source, allow_not_found=True, recursive=True)):
             key = found.path.removeprefix(f"{source}/")
             verdicts = [flag for flag, pattern in filters if fnmatchcase(key, pattern)]
             if found.is_file and verdicts[-1] == "--include":
                 with suppress(FileNotFoundError):
-                    self.put(f"{target}/{key}", self.s3.open_input_stream(found.path).read())
+                    self.put(
+                        f"{target}/{key}", self.s3.open_input_stream(found.path).read() if found.size else b""
+                    )
 
     def restore(self, restored):
-        store = f"s3://copy?endpoint={self.endpoint}"
+        store = f"s3://{self.copy}?endpoint={self.endpoint}"
         genpin("cluster", "up", "--dir", restored.directory, "--store", store, check=False)
         restored.hold_ports()
         restored.restart()

@@ -62,6 +62,11 @@ absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog, const std::vecto
     floors[std::string(model.stored())] = floor.id;
     if (floor.id != 0) digests.insert(floor.manifest);
     for (const GenerationKey& target : targets) digests.insert(target.manifest);
+    // A backup may have one that is above its floor, and so no target yet.
+    ASSIGN_OR_RETURN(const std::vector<GenerationKey> kept, ListKept(own));
+    for (const GenerationKey& one : kept) {
+      if (one.id > floor.id && !IsLost(own.ReadManifest(one.manifest).status())) digests.insert(one.manifest);
+    }
   }
   const uint64_t lowest_floor = std::ranges::min(std::views::values(floors));
   ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));

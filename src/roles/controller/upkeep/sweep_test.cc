@@ -605,6 +605,12 @@ TEST_F(Sweep, ARollbackTakesNoneOfTheFourPlaces) {
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST_F(Sweep, AKeptGenerationFromLateInABackupStaysThoughItIsAboveTheFloor) {
+  Serve(0);
+  ASSERT_TRUE(MarkKept(catalog, {2, *PutSample(catalog, Model(1))}, true).ok());
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1));
+}
+
 TEST_F(Sweep, AKeptGenerationThatLostItsManifestIsNamedAndKeepsItsFiles) {
   Serve(0);
   const GenerationKey kept = catalog.ReadFence()->floor;
