@@ -107,7 +107,8 @@ def test_an_example_keeps_dialling_and_asking_without_a_name_server(
 
         def answered():
             print("12 34", file=feed.stdin, flush=True)
-            assert (line := feed.stdout.readline())
+            line = feed.stdout.readline()
+            assert line
             return not line.startswith("refused")
 
         wait_until(answered, "an answer")

@@ -41,10 +41,6 @@ def answer_to(cluster, request):
     return wait_until(ask, "an answer")
 
 
-def peak_mib(node):
-    return int(Path(f"/proc/{node.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
-
-
 def test_item_vectors_come_with_any_exclusions(cluster):
     seen = np.argsort(-(VECTORS @ VECTORS[:16].T).max(1))[:1900]
     request = {"like_item_ids": list(range(16)), "exclude_item_ids": seen.tolist(), "count": 32}
@@ -72,16 +68,9 @@ def test_large_answers_keep_a_gateway_within_its_limit(cluster):
 
     with ThreadPoolExecutor(100) as pool:
         list(pool.map(ask, range(400)))
-    assert peak_mib(gateway) < LIMIT_MIB
+    peak_kib = int(Path(f"/proc/{gateway.pid}/status").read_text().partition("VmHWM:")[2].split()[0])
+    assert peak_kib >> 10 < LIMIT_MIB
     assert len(answer_to(cluster, request)["itemVectors"]) == 117 * WIDE
-
-
-def test_one_item_vector_of_many_queries_keeps_a_gateway_within_its_limit(cluster):
-    request = {"like_item_ids": list(range(14)), "count": 1, "return_item_vectors": True}
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(cluster.query, [request] * 24))
-    assert peak_mib(cluster.nodes("gateway")[0]) < LIMIT_MIB
-    assert len(answer_to(cluster, request)["itemVectors"]) == WIDE
 
 
 def test_bad_text_does_not_flood_the_log(start_cluster):

@@ -14,4 +14,5 @@ The 12 s allow for a change of leader, which cannot help a node without etcd. Re
 **Tests.** `test_a_gateway_that_returns_empty_and_without_etcd_fetches_the_canary` checks its first answers, and `OnlyAGatewayThatEtcdDoesNotAnswerFetchesWithoutWaitingForAController` the wait.
 
 **In a retreat.** A gateway that started once a retreat was staged did not load the canary, and refused its `min_generation` until the commit. Now it loads the canary first, and the retreat after that.
-No plan has the canary's files by then, so it reads them from the store without a turn. `test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation` checks both.
+No plan has the canary's files by then, so it reads them from the store without a turn. `test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation` failed without this, with either disk.
+A replica that starts then still passes the canary over, so that the retreat is not delayed. Until the commit, those callers depend on its shard's other copies.

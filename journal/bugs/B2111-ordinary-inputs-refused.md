@@ -8,4 +8,4 @@
 
 **Fix.** The cluster's type is compared only with cells that have values. Decimals are read as ids are. A request's clock starts when it has its connection.
 
-**Test.** `tests/test_awkward_values.py`. For the slow link, `S3Transport.TheWaitForAConnectionIsNoSilenceOfTheServers`.
+**Test.** `tests/test_awkward_values.py`. For the slow link, `S3Transport.TheWaitForAConnectionIsNoSilenceOfTheServers`, which fails without the fix.

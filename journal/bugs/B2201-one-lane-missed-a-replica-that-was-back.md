@@ -15,4 +15,4 @@
 **What failed.** Noting a sighting only once in each upkeep left 1 failure in 30: a lane could learn of an old failure just after it.
 
 **A second fix.** A model testing the first found that a lane whose connection was silent but open did not dial again, so after a cut of under a second one more answer was partial.
-Now it does, as does one whose dial hangs. `ScatterTest.ALaneWhoseConnectionIsSilentDialsAReplicaThatAnotherHears` was an expected failure before.
+Now it does, as does one whose dial hangs. `ScatterTest.ALaneWhoseConnectionIsSilentDialsAReplicaThatAnotherHears` fails without that.

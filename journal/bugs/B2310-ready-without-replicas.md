@@ -9,6 +9,6 @@
 **Fix.** A gateway is ready once a replica has answered it, and until none has for 3 s. Only requests used to make it look beyond its usual replicas, and a balancer now sends it none.
 So it dials the others by itself, one after another, for as long as it reaches none.
 
-**Test.** `test_a_gateway_is_ready_only_while_it_reaches_a_replica` failed without the fix.
+**Test.** `test_a_gateway_is_ready_only_while_it_reaches_a_replica` and `ApertureTest.AGatewayWithoutRequestsFindsTheOnlyReplicaThatItCanReach` failed without the fix.
 
 **Cost.** While all replicas are away, callers get their balancer's error in place of the gateway's. An idle gateway takes up to 20 s to notice a silent cut.

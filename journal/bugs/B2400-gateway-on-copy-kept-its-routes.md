@@ -8,6 +8,6 @@
 
 **Fix.** A gateway on a copy refuses requests while its store has told it of any routes, floor, canary or takedown list that etcd has not named. Under one number, etcd's routes replace the store's.
 
-**Test.** `ClusterViewTest.OnACopyNothingIsServedThatEtcdHasNotNamed`.
+**Test.** `ClusterViewTest.OnACopyNothingIsServedThatEtcdHasNotNamed` fails without the refusal.
 
 **Cost.** Such a gateway is out of service until its `--store` is right. Going by etcd alone would keep it in service, but after a restore of etcd it could go back to an older generation.

@@ -7,7 +7,7 @@ One that was stopped in another model's trial counted against that generation, a
 
 **Cause.** Each place asked for one floor.
 
-**Fix.** They go by all models. `/readyz` still goes by `default`, as documented.
+**Fix.** They go by all models. `/readyz` still goes by `default`, as documented. `genpin_live_recall` is still withdrawn when its audit was of a model with a lower generation than that of `default`.
 
 **Test.** `test_a_gateway_that_serves_only_a_named_model_keeps_its_stop_delay` failed without the fix. The other places have no test of their own.
 

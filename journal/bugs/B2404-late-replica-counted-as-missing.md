@@ -8,6 +8,6 @@
 
 **Fix.** It presumes that a replica has its assigned shards of any generation.
 
-**Test.** `ScatterTest.SoIsAnEarlierOneAsOfAnotherModel`.
+**Test.** `ScatterTest.SoIsAnEarlierOneAsOfAnotherModel` fails without the fix.
 
 **Cost.** A wrong guess costs one frame.

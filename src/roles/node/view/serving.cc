@@ -92,6 +92,8 @@ absl::StatusOr<Pin> Serving::PinFloor(const ModelName& model) const {
 
 absl::StatusOr<Pin> Serving::PinWithoutLease(const ModelName& model) const {
   std::unique_lock lock(mutex_);
+  if (terms_.lacks_takedowns)
+    return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
   if (terms_.astray) return Astray();
   if (!model.is_default() && !terms_.others.contains(model))
     return absl::NotFoundError(absl::StrCat("the model ", model.text(), " has been deleted"));
@@ -123,11 +125,8 @@ absl::StatusOr<Pin> Serving::PinWithoutLease(const ModelName& model) const {
   }
   const bool loaded = pin.generation && pin.generation->key == own.floor;
   const uint64_t floor = own.floor.id;
-  const bool lacks_takedowns = terms_.lacks_takedowns;
   lock.unlock();
 
-  if (lacks_takedowns)
-    return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
   if (Now() >= pin.permit_expiry) return NoPermit();
   if (floor == 0 && !model.is_default())
     return absl::UnavailableError(

@@ -84,9 +84,11 @@ std::shared_ptr<const std::vector<RecentStep>> RecentAfter(const Takedowns& list
     ids += step.changes.added.size() + step.changes.removed.size();
     return ids <= RecentStep::kMostIds && newest_first.size() < RecentStep::kMost;
   };
-  for (size_t i = steps.size(); i-- > 0 && fits(steps[i]);)
-    newest_first.push_back(
-        {i == 0 ? list.key() : steps[i - 1].key, std::make_shared<TakedownStep>(steps[i])});
+  while (!steps.empty() && fits(steps.back())) {
+    auto step = std::make_shared<TakedownStep>(steps.back());
+    steps = steps.first(steps.size() - 1);
+    newest_first.push_back({steps.empty() ? list.key() : steps.back().key, std::move(step)});
+  }
   if (list.recent) {
     for (const RecentStep& earlier : *list.recent | std::views::reverse) {
       if (fits(*earlier.step)) newest_first.push_back(earlier);
