@@ -22,15 +22,19 @@ def killing_beyond(cluster, limits):
     """Kills each process that passes its role's limit, as the kernel would, and then fails."""
     peaks, killed, done = {}, [], threading.Event()
 
+    def look(node):
+        used = Footprint.of(node).memory
+        peaks[node.name] = max(peaks.get(node.name, 0), used >> 20)
+        if used > limits[node.role]:
+            killed.append((node.name, used >> 20))
+            node.signal(signal.SIGKILL)
+
     def watch():
         while not done.wait(0.02):
-            for node in (node for node in cluster.nodes() if node.role in limits):
-                with suppress(OSError, LookupError):  # It is not running.
-                    used = Footprint.of(node).memory
-                    peaks[node.name] = max(peaks.get(node.name, 0), used >> 20)
-                    if used > limits[node.role]:
-                        killed.append((node.name, used >> 20))
-                        node.signal(signal.SIGKILL)
+            with suppress(OSError, LookupError):  # A process has just ended, which even `nodes` can meet.
+                for node in cluster.nodes():
+                    if node.role in limits and node.running():
+                        look(node)
 
     with ThreadPoolExecutor() as pool:
         watcher = pool.submit(watch)
@@ -40,7 +44,7 @@ def killing_beyond(cluster, limits):
             done.set()
             watcher.result()
             print("peaks in MiB:", peaks)
-            assert not killed
+            assert peaks and not killed
 
 
 class Catalog:
@@ -62,6 +66,7 @@ class Catalog:
 
     def add(self, writer):
         count = self.rng.integers(1, 8_000_000 // (200 + 6 * self.dim + 80 * self.members))
+        count = min(count, 1_900_000 // (8 + 4 * self.dim))  # one call, so that a refusal is of all
         vectors = topical(self.rng, count, self.dim)
         columns = {name: self.lists(count, self.members) for name in self.columns}
         writer.add_unsealed("run", len(self.vectors) + np.arange(count), vectors, columns)
