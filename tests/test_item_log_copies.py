@@ -46,3 +46,15 @@ def test_a_replica_on_a_drills_store_does_not_serve_its_additions(start_cluster,
         for _ in range(50):
             ids = wait_until(lambda: cluster.query(request)[1].get("itemIds"), "an answer")
             assert [item for item in map(int, ids) if item >= ADDED] == [ADDED]
+
+
+def test_a_replica_restarts_without_etcd_after_a_chmod_of_its_store(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(model(tmp_path, 0))
+    cluster.kill(*cluster.nodes("etcd"))
+    for path in (cluster.directory / "store").rglob("*.json"):
+        path.chmod(path.stat().st_mode)
+    replica = cluster.relaunch(cluster.nodes("replica")[0], {})
+    log = cluster.directory / f"{replica.name}.relaunched.log"
+    wait_until(lambda: "another item log" in log.read_text() or replica.ready(), "its load to end")
+    assert replica.ready()
