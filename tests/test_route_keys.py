@@ -35,7 +35,7 @@ def test_regions_give_users_the_same_arms(start_cluster, tmp_path):
     assert arms_after(east, (90, 5, 5), (50, 25, 25)) == arms_after(west, (50, 25, 25))
     assert "route export" not in east.run("model list").stderr
 
-    crossed = arms_after(east, (50, 10, 40))
+    crossed = arms_after(east, (50, 10, 40), (50, 5, 45))
     assert "route export" in east.run("model list").stderr
     file = tmp_path / "feed.json"
     exported = east.run("route export", "feed").stdout
@@ -44,3 +44,6 @@ def test_regions_give_users_the_same_arms(start_cluster, tmp_path):
     file.write_text(exported)
     west.run("route import", "feed", file, "--accept-cost")
     assert arms_after(west) == crossed
+    with ThreadPoolExecutor() as pool:
+        undone = list(pool.map(lambda one: arms_after(one, (100, 0, 0), (50, 10, 40)), [east, west]))
+    assert undone[0] == undone[1]

@@ -15,6 +15,6 @@ Some replicas still took 50 s, since a status forgets the failed peers with each
 
 **What failed.** On paper, confining a whole zone once two peers have failed any of its nodes. Under churn that is always so, and every rollout would read the store once for each zone.
 
-**A second case.** The cutover still went on without the zone's replicas if they were slow. Now it waits while over a tenth of the gateways would lose a shard that they reach.
-`Readiness.ACutoverWaitsForTheOnlyCopyThatAGatewayReaches` failed without that, and `Rollout.ACutoverWaitsForAZoneThatIsCutOff` was the expected failure.
+**A second case.** The cutover still went on without the zone's replicas if they were slow. Now it waits for a serving replica while some gateway reaches no other copy of its shard.
+A first fix raised the quorum. That counts only replicas which most gateways reach, so it missed a cut that goes both ways. `Rollout.ACutoverWaitsForTheOnlyCopyThatAGatewayReaches` has both kinds, and `ACutoverWaitsForAZoneThatIsCutOff` was the expected failure.
 If those replicas cannot load at all, the rollout needs `genpin accept --for copies`.

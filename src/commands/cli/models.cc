@@ -13,6 +13,7 @@
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/status/status_view.h"
+#include "rollout/record/stored_routes.h"
 
 namespace genpin {
 namespace {
@@ -132,15 +133,6 @@ void DefineRouteChange(CLI::App& command, const Change& change) {
   });
 }
 
-// As EarlierRoute. A loss must not keep users on a bad arm.
-absl::StatusOr<pb::Route> ReadRoute(const StoreLayout& catalog, uint64_t version, std::string_view name) {
-  pb::Lineup lineup;
-  const absl::Status read = catalog.Unseal(StoreLayout::NumberedKey(StoreLayout::kLineups, version), lineup);
-  if (!IsLost(read)) RETURN_IF_ERROR(read);
-  const pb::Route* const route = read.ok() ? FindRoute(lineup, name) : nullptr;
-  return route == nullptr ? pb::Route() : *route;
-}
-
 absl::Status Export(Operator& cluster, const std::string& name) {
   RETURN_IF_ERROR(cluster.ReadConfig().status());
   ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
@@ -149,11 +141,19 @@ absl::Status Export(Operator& cluster, const std::string& name) {
       FindRoute(stored.version() < record.lineup().version() ? record.lineup() : stored, name);
   if (found == nullptr)
     return absl::NotFoundError(absl::StrCat("there is no route ", name, "; see `genpin model list`"));
-  pb::Route route = *found;
-  route.clear_undo_to();
-  route.clear_redo_to();
-  std::cout << ToJson(route);
+  ASSIGN_OR_RETURN(const pb::Lineup copy, ExportRoute(cluster.catalog(), *found));
+  std::cout << ToJson(copy);
   return absl::OkStatus();
+}
+
+absl::Status Import(const StoreLayout& catalog, std::string_view text, pb::Lineup& lineup,
+                    std::string_view name) {
+  pb::Lineup copy;
+  if (!FromJson(text, copy).ok() || copy.routes().empty() || !std::ranges::all_of(copy.routes(), IsWhole))
+    return absl::InvalidArgumentError("the file holds no whole route; make it with `genpin route export`");
+  RETURN_IF_ERROR(catalog.ReadConfig().status());
+  ASSIGN_OR_RETURN(pb::Route route, ImportRoute(catalog, std::move(copy)));
+  return CopyRoute(lineup, name, std::move(route));
 }
 
 absl::StatusOr<std::vector<RouteArm>> ParseArms(const std::vector<std::string>& words) {
@@ -200,13 +200,12 @@ const Command kRoute(36, [](CLI::App& app) {
   // It may be a pipe, so it is read once.
   const auto text = std::make_shared<std::string>();
   DefineRouteChange(
-      copying, [file, text](const StoreLayout&, pb::Lineup& lineup, std::string_view name) -> absl::Status {
+      copying,
+      [file, text](const StoreLayout& catalog, pb::Lineup& lineup, std::string_view name) -> absl::Status {
         if (text->empty()) {
           ASSIGN_OR_RETURN(*text, ReadFile(*file));
         }
-        pb::Route copied;
-        RETURN_IF_ERROR(Annotate(FromJson(*text, copied), *file + " is not from `genpin route export`"));
-        return CopyRoute(lineup, name, std::move(copied));
+        return Import(catalog, *text, lineup, name);
       });
   copying.add_option("file", *file, "What `route export` printed")->required();
 

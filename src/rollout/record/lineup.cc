@@ -48,18 +48,6 @@ absl::Status CheckMayBeRoute(const pb::Lineup& lineup, std::string_view name) {
       absl::StrCat("a cluster has at most ", kMostRoutes, " routes; delete one first"));
 }
 
-bool IsWhole(const pb::Route& route) {
-  uint32_t end = 0;
-  for (const pb::Route::Stretch& stretch : route.stretches()) {
-    if (std::exchange(end, stretch.end()) >= stretch.end()) return false;
-  }
-  const auto in_range = [](const pb::Route::Handover& one) {
-    return std::max(one.first(), one.last()) < kRoutePlaces;
-  };
-  return end == kRoutePlaces && PlacesOf(route).contains(route.largest()) &&
-         std::ranges::all_of(route.handovers(), in_range);
-}
-
 absl::Status PutRoute(pb::Lineup& lineup, std::string_view name, pb::Route route) {
   RETURN_IF_ERROR(DeleteRoute(lineup, name));
   route.set_name(name);
@@ -102,6 +90,18 @@ Shares PlacesOf(const pb::Route& route) {
     begin = stretch.end();
   }
   return places;
+}
+
+bool IsWhole(const pb::Route& route) {
+  uint32_t end = 0;
+  for (const pb::Route::Stretch& stretch : route.stretches()) {
+    if (std::exchange(end, stretch.end()) >= stretch.end()) return false;
+  }
+  const auto in_range = [](const pb::Route::Handover& one) {
+    return std::max(one.first(), one.last()) < kRoutePlaces;
+  };
+  return end == kRoutePlaces && PlacesOf(route).contains(route.largest()) &&
+         std::ranges::all_of(route.handovers(), in_range);
 }
 
 std::string KeysDigest(const pb::Route& route) {
@@ -175,18 +175,13 @@ absl::Status SetRoute(pb::Lineup& lineup, std::string_view name, std::span<const
 
 absl::Status CopyRoute(pb::Lineup& lineup, std::string_view name, pb::Route route) {
   RETURN_IF_ERROR(CheckMayBeRoute(lineup, name));
-  if (!IsWhole(route))
-    return absl::InvalidArgumentError("the file holds no whole route; make it with `genpin route export`");
+  if (!IsWhole(route)) return absl::InvalidArgumentError("the route is not whole");
   // The name goes into each key's place.
   if (route.name() != name)
     return absl::InvalidArgumentError(
         absl::StrCat("the file holds the route ", route.name(), ", and not ", name));
   for (const pb::Route::Stretch& stretch : route.stretches())
     RETURN_IF_ERROR(CheckHasModel(lineup, stretch.model()));
-  const pb::Route* const before = FindRoute(lineup, name);
-  const bool repeated = before != nullptr && KeysDigest(*before) == KeysDigest(route);
-  route.set_undo_to(repeated ? before->undo_to() : lineup.version());
-  route.set_redo_to(repeated ? before->redo_to() : 0);
   return PutRoute(lineup, name, std::move(route));
 }
 

@@ -39,6 +39,8 @@ const pb::Route* FindRoute(const pb::Lineup& lineup, std::string_view name);
 // `place` is under kRoutePlaces.
 const std::string& ModelAt(const pb::Route& route, uint32_t place);
 Shares PlacesOf(const pb::Route& route);
+// For one that comes from outside.
+bool IsWhole(const pb::Route& route);
 // Equal for routes that give each place the same arm.
 std::string KeysDigest(const pb::Route& route);
 

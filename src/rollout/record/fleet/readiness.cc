@@ -32,39 +32,6 @@ bool IsOnItsWay(const pb::NodeStatus& node, const pb::GenerationRef& generation)
   });
 }
 
-// Of each shard, how many gateways reach a serving copy and no staged one.
-std::vector<size_t> GatewaysCutOff(const LiveNodes& nodes, const pb::Record& record,
-                                   const std::vector<Group>& staged) {
-  std::vector<size_t> cut_off(ShardGroups(staged).size());
-  std::map<std::set<uint64_t>, size_t> gateways;  // by the replicas that they do not reach
-  for (const pb::NodeStatus* gateway : Gateways(staged)) {
-    if (!gateway->unreached().empty() && IsReady(*gateway, record.floor()))
-      ++gateways[{gateway->unreached().begin(), gateway->unreached().end()}];
-  }
-  if (gateways.empty()) return cut_off;
-  const std::vector<Group> serving = GroupsOf(nodes, record.config(), record.floor());
-  for (const auto& [unreached, count] : gateways) {
-    const auto reached = [&](const std::vector<Group>& groups, const pb::GenerationRef& generation) {
-      std::vector<bool> shards;
-      for (const Group& group : ShardGroups(groups)) {
-        shards.push_back(absl::c_any_of(group, [&](const pb::NodeStatus* replica) {
-          return !unreached.contains(replica->member().incarnation()) &&
-                 IsReady(*replica, generation, shards.size());
-        }));
-      }
-      return shards;
-    };
-    const std::vector<bool> before = reached(serving, record.floor());
-    const std::vector<bool> after = reached(staged, record.staged());
-    // Under another count, only a whole catalog can be compared.
-    const bool had_all = !absl::c_linear_search(before, false);
-    for (size_t shard = 0; shard < after.size(); ++shard) {
-      if (!after[shard] && (before.size() == after.size() ? before[shard] : had_all)) cut_off[shard] += count;
-    }
-  }
-  return cut_off;
-}
-
 template <typename Item>
 std::string Some(const std::vector<Item>& items) {
   const size_t named = std::min(items.size(), kMostNamed);
@@ -134,12 +101,6 @@ Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record) {
     const size_t able =
         absl::c_count_if(groups[index], [&](const pb::NodeStatus* node) { return !unable.contains(node); });
     quorum[index] = std::max(quorum[index], (able + 1) / 2);
-  }
-  const std::vector<size_t> cut_off = GatewaysCutOff(nodes, record, groups);
-  for (uint32_t shard = 0; shard < cut_off.size(); ++shard) {
-    if (cut_off[shard] <= DispensableGateways(gateways)) continue;
-    const size_t one_more = CountReady(groups[shard], record.staged(), shard) + 1;
-    quorum[shard] = std::max(quorum[shard], std::min(one_more, groups[shard].size()));
   }
   return quorum;
 }

@@ -39,21 +39,5 @@ TEST(Readiness, ACommitWaitsForNodesThatWouldIgnoreTheManifestsSettings) {
   EXPECT_EQ(run("ga", "0.3.0"), "");
 }
 
-TEST(Readiness, ACutoverWaitsForTheOnlyCopyThatAGatewayReaches) {
-  SampleCluster cluster(1, 3);
-  cluster.Fill();
-  cluster.Serve(1);
-  *cluster.record.mutable_staged() = cluster.Generation(2);
-  cluster.SetAll(2, pb::GenerationStatus::READY);
-  cluster.Set("0a", 2, pb::GenerationStatus::LOADING);
-  const auto quorum_without = [&](const char* name) {
-    cluster.nodes["ga"].add_unreached(cluster.nodes[name].member().incarnation());
-    return WithoutStragglers(cluster.nodes, cluster.record).front();
-  };
-  EXPECT_EQ(quorum_without("0b"), 2);
-  EXPECT_EQ(quorum_without("0c"), 3);
-  EXPECT_EQ(quorum_without("0a"), 2);
-}
-
 }  // namespace
 }  // namespace genpin

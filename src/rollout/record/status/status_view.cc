@@ -310,8 +310,13 @@ void AddModels(const ClusterState& state, pb::ClusterStatus& status) {
   for (const pb::Route& route : state.record->lineup().routes()) {
     pb::ClusterStatus::Route& shown = *status.add_routes();
     shown.set_name(route.name());
-    for (const auto& [model, places] : PlacesOf(route))
+    for (const auto& [model, places] : PlacesOf(route)) {
       (*shown.mutable_percent())[model] = 100.0 * places / kRoutePlaces;
+      const auto arm = std::ranges::find(status.models(), model, &pb::ClusterStatus::Model::name);
+      if (arm != status.models().end() && arm->serving() != 0) continue;
+      status.add_problems(absl::StrCat("the route ", route.name(), " gives keys to the model ", model,
+                                       ", which serves nothing; publish to it, or run `genpin route set`"));
+    }
   }
 }
 

@@ -52,6 +52,16 @@ TEST_F(StatusView, AnIdleModelIsNotBlamedForTheRefusalsOfOneThatAnswers) {
   EXPECT_THAT(BuildStatus(state, idle).problems(), testing::Not(alarm));
 }
 
+TEST_F(StatusView, NamesAnArmThatServesNothing) {
+  pb::Route::Stretch& all = *record.mutable_lineup()->add_routes()->add_stretches();
+  all.set_model("default");
+  all.set_end(10'000);
+  const auto alarm = testing::Contains(HasSubstr("the model default, which serves nothing"));
+  EXPECT_THAT(Shown().problems(), alarm);
+  Serve(1);
+  EXPECT_THAT(Shown().problems(), testing::Not(alarm));
+}
+
 TEST_F(StatusView, SumsUpAZoneThatIsCutOff) {
   nodes["ga"].mutable_member()->set_zone("a");
   const auto cut_off = [&](int number) {
