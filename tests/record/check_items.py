@@ -202,6 +202,23 @@ class Listing:
         yield Explanation.CAPPED, request.HasField("cap") and lead >= -slack, False
         yield Explanation.MISSED, place in self._exact_list() or not self._owed(np.array([place]))[0], True
 
+    def _check_rank(self, place: int) -> Findings:
+        """It ignores caps and reserved places, and counts the items that the search missed."""
+        told, generation = self._response.explanation, self._generation
+        lead, slack = self._best - self._best[place], 1e-4 * self._sizes.max() * generation.lengths.max()
+        rivals = np.flatnonzero(lead >= -slack)
+        rows = generation.rows[rivals]
+        possible = (generation.allowed_since[rivals] <= self._row.received) & ~self._excluded[rows]
+        possible &= ~self._down[self._history.takedown_group[rows]] & self._passes(rows).any(axis=0)
+        if self._row.seen is not None:
+            possible &= ~self._history.seen(self._row.seen)[rows]
+        certain = np.isin(rivals, self._places)
+        if told.rank_is == Explanation.COUNTED:
+            certain |= self._owed(rivals)
+        least, most = 1 + (certain & (lead[rivals] > slack)).sum(), 1 + (possible & (rivals != place)).sum()
+        if told.rank_is != Explanation.ABOUT and not least <= told.rank <= most:
+            yield "explanations", f"rank {told.rank} in place of {least} to {most}"
+
     def _check_explanation(self, tally: Counter[str]) -> Findings:
         told, generation = self._response.explanation, self._generation
         place = generation.place[self._history.world.rows([self._request.explain_item_id])[0]]
@@ -213,10 +230,8 @@ class Listing:
                 break
         if name not in true:
             yield "explanations", f"{name} in place of {true}: {told.message}"
-        if name == "RETURNED" and list(self._response.item_ids[told.rank - 1 : told.rank]) != [
-            self._request.explain_item_id
-        ]:
-            yield "explanations", f"rank {told.rank} is not its place in the answer"
+        if place >= 0 and (told.rank or name == "RETURNED"):
+            yield from self._check_rank(place)
         if name != "RETURNED" and told.HasField("shard") and place >= 0:
             row = generation.rows[place]
             failing = [

@@ -254,7 +254,7 @@ class Operator:
             self.interrupted,
         ]
         canaries = [self.promoted_canary, self.abandoned_canary, self.baked_canary]
-        jobs: list[Any] = [*plain, *canaries * 2, self.orphaned_canary, self.flawed_canary]
+        jobs: list[Any] = [*plain, *canaries * 3, self.orphaned_canary, self.flawed_canary]
         for job in itertools.cycle(self._rng.sample(jobs, len(jobs))):
             if self._lab.ending.wait(self._rng.uniform(0, 4)):
                 return
