@@ -28,3 +28,5 @@ We first meant to reuse the newest lineup with equal shares. That picks the wron
 `RouteKeys.AnyTwoChangesCanBeUndoneAndDoneAgain` tries all 216 runs over 6 sets of shares, and `SoCanLongerRuns` 16 runs of 8. `test_undoing_two_changes_of_a_route_gives_each_arm_its_users` fails without the fix.
 
 It costs `route set` up to 17 readings of the store, twice. Changes made by 0.6.0 have no link, so only the last of them is sure to be undone exactly.
+
+Each new unit test failed with the fix taken out.

@@ -19,3 +19,5 @@ A second model could load into the memory that the first needed for its next rol
 
 **Changes that would fit** were refused at first, since a route was taken to have as many requests as its arms' rates allow. Gateways now count by route, which costs a routed request one lock. `SharedNodes.ARouteIsJudgedByItsOwnRequests` shows it.
 Nothing can know the future callers of a route that is new, or has under 10 requests a second, so the cautious figure stays for those.
+
+Each new unit test failed with the fix taken out.

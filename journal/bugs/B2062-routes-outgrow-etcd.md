@@ -15,3 +15,5 @@
 **A record that 0.6.0 had let grow** stayed stuck at first. About half of it is handovers, which only `route set` needs, and that reads the store. So a lineup of over 320 KiB is recorded without them. A swap that shrinks the record so far fits, and the first leader of 0.7.0 makes it. No key moves.
 The limits now count only what is recorded, so about twice as many changes fit. If commands went on storing changes after they had begun to fail, the record keeps its own routes until `route delete` has made room.
 `LineupSize.ARecordThatHasOutgrownEtcdIsMendedAndNothingIsLost` shows it.
+
+Each new unit test failed with the fix taken out.

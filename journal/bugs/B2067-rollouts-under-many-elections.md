@@ -13,3 +13,5 @@
 **Test.** `Churn.LeadersThatEachLastLessThanAWaitEndItTogether`.
 
 **Cost.** Up to 20 small writes to etcd in each such wait. One leader must still see the waits for leases and permits whole, which take up to 12 s, and a canary's bake.
+
+Each new unit test failed with the fix taken out.

@@ -16,3 +16,5 @@ Otherwise `route set` and `model list` say that the keys depend on earlier share
 **Tests.** `RouteKeys.RampsEndWhereANewRegionBegins`, `ACopyHasTheSameKeysAndChangesAlike`, and `test_regions_give_users_the_same_arms`, which fails without the fix.
 
 **Cost.** Commands of 0.6.0 and 0.7.0 can deal one change differently, so all regions need the same release's `route set`.
+
+Each new unit test failed with the fix taken out.

@@ -11,3 +11,5 @@
 **Tests.** `Canary.RetreatsAfterEtcdIsWiped`, `TheReasonForARetreatOutlastsEtcd`, and `test_status_keeps_why_a_canary_retreated_when_etcd_was_wiped`, which failed before.
 
 **Cost.** The store now holds the start of a judge's objection. A retreat that 0.6.0 staged has no stored reason.
+
+Each new unit test failed with the fix taken out.

@@ -11,3 +11,5 @@
 **Tests.** `known_gateways_test.cc`, and `test_the_use_of_an_attribute_outlasts_its_gateways`, which fails without the fix.
 
 **Cost.** Gateways do not say when the last use was, so after a restart a use can count for up to two hours. The leader writes about 60 bytes for each gateway whenever one comes or goes.
+
+Each new unit test failed with the fix taken out.

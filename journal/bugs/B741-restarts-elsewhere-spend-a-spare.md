@@ -18,3 +18,5 @@
 But the rule also passed a spare that had restarted, and answered that it had only the serving generation. Now the replies decide after those 12 s: a shard that two replicas answer for needs two that are ready.
 
 `Rollout.ASpareThatAnswersWithoutTheGenerationIsAwaitedHoweverLongOthersWereSilent` shows it. It replaces an expected failure that asked for the opposite of `ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever`.
+
+Each new unit test failed with the fix taken out.

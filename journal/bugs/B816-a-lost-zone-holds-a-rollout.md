@@ -18,3 +18,5 @@ A shortage is a hold only after 30 s without progress. See [cutover-under-churn.
 The death of a gateway that appeared after the first loss counts. And while a zone that has lost all of its several gateways has other nodes, the trial waits for one of its gateways. After a minute that is a hold for `stopped-gateways`.
 
 `Rollout.AGenerationThatStopsOnlyOneZonesGatewaysIsHeld` and `Churn.AGenerationThatKillsAZonesGatewaysIsNoLossOfThatZone` show it. If a zone has only gateways and none returns, nothing can tell the two apart.
+
+Each new unit test failed with the fix taken out.
