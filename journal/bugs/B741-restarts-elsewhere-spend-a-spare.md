@@ -1,4 +1,4 @@
-# B741: one replica's restarts let a commit spend another shard's last spare copy
+# B741: one replica's restarts let a commit spend another shard's last spare copy, fixed in part (open)
 
 **Found by** a model testing the nodes.
 
@@ -17,6 +17,6 @@
 **Silent spares.** After 12 s of probes in vain, a cutover needed only one copy of each shard. A spare that is just silent loses nothing by that: if it renews its lease its status is true, and if not it is dead. To wait on would let a cut between the leader and one zone stop a rollback.
 But the rule also passed a spare that had restarted, and answered that it had only the serving generation. Now the replies decide after those 12 s: a shard that two replicas answer for needs two that are ready.
 
-`Rollout.ASpareThatAnswersWithoutTheGenerationIsAwaitedHoweverLongOthersWereSilent` shows it. It replaces an expected failure that asked for the opposite of `ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever`.
+`Rollout.ASpareThatAnswersWithoutTheGenerationIsAwaitedHoweverLongOthersWereSilent` shows it. It failed with the fix taken out.
 
-Each new unit test failed with the fix taken out.
+**Still open.** A cutover that passes silent spares can leave a shard with one confirmed copy. `Rollout.ACutoverStillTrustsSparesThatAnswerNoProbe` is expected to fail. A fix must be reconciled with `ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever`, which requires that cutover.

@@ -57,7 +57,9 @@ class Fleet : public SampleCluster {
     }
     return names;
   }
-  void LoseController() { memory_ = {.recalled = {.waited = memory_.Waited()}}; }
+  void LoseController() { memory_ = {}; }
+  // The next one finds in etcd for how long this one has waited.
+  void ChangeLeader() { memory_ = {.recalled = {.waited = memory_.Waited()}}; }
   // It runs on, but never loads the generation or, if it is a gateway, never ends its trial.
   void Wedge(const std::string& name) { lives_[name].wedged = true; }
   bool WasAsked(const std::string& name) { return lives_[name].asked != kNever; }
@@ -208,7 +210,7 @@ TEST(Churn, LeadersThatEachLastLessThanAWaitEndItTogether) {
       Fleet fleet(3, 12, /*rollback=*/false);
       fleet.Wedge(trouble);
       const int seconds = fleet.SecondsToCommit([&](int second) {
-        if (second % term == 0) fleet.LoseController();
+        if (second % term == 0) fleet.ChangeLeader();
         if (trouble != "a lull") return;
         fleet.peak.set_requests_per_second(1000);
         for (auto& [name, node] : fleet.nodes) node.clear_requests_per_second();

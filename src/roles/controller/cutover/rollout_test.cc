@@ -882,6 +882,14 @@ TEST_F(Rollout, ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
+// An open fault: B741.
+TEST_F(Rollout, ACutoverStillTrustsSparesThatAnswerNoProbe) {
+  StageReady(2);
+  silent = {"1b", "1c"};
+  for (int probes = 0; probes < 20; ++probes, now += 1500ms) Advance();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.floor().id(), 1), "Which is: 2");
+}
+
 TEST_F(Rollout, ASpareThatAnswersWithoutTheGenerationIsAwaitedHoweverLongOthersWereSilent) {
   StageReady(2);
   silent = {"0a", "0b", "0c"};
