@@ -70,7 +70,7 @@ def test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation(sta
         faults.wipe_disk(gateway)
     cluster.restart(gateway)
     wait_until(lambda: isinstance(generation(gateway, {}), int), "an answer")
-    assert "min_generation" not in str(generation(gateway, {"min_generation": 2}))
+    assert generation(gateway, {"min_generation": 2}) in (2, 3)
     cluster.resume(*cluster.nodes("controller"))
     wait_for_generations(gateway, {3}, min_generation=2)
 

@@ -19,7 +19,7 @@ def wait_until_down(cluster, item):
         assert True not in seen
         return None not in seen
 
-    wait_until(all_answer, f"answers without {item}", 60)
+    wait_until(all_answer, f"answers without {item}", 10)
 
 
 def test_takedowns_stop_no_gateway_of_a_zone_without_the_store(start_cluster, tmp_path):

@@ -88,6 +88,44 @@ TEST(TakedownCopy, PassesOverSourcesThatAreSilentBehindOrOnAnotherBranch) {
   EXPECT_THAT(got->ids->Sorted(), testing::ElementsAre(1));
 }
 
+// Sends `list` whatever it is asked for, and flips those bits of its last byte.
+class FaultyCall final : public rpc::ServerCall {
+ public:
+  FaultyCall(const Takedowns& list, char flipped) {
+    pb::CopyTakedownsRequest request;
+    *request.mutable_wanted() = TakedownRefOf(list.key());
+    const auto serve = ServeTakedowns([&] { return std::vector{list}; });
+    const std::shared_ptr<rpc::ServerCall> sound = serve();
+    sound->OnMessage(request.SerializeAsString());
+    sound->OnInputEnd();
+    while (!sound->Pull(bytes_)) continue;
+    bytes_.back() = static_cast<char>(bytes_.back() ^ flipped);
+  }
+
+  void OnMessage(std::string_view /*message*/) override {}
+  void OnInputEnd() override {}
+  std::optional<absl::Status> Pull(std::string& out) override {
+    if (bytes_.empty()) return absl::OkStatus();
+    out += std::exchange(bytes_, "");
+    return std::nullopt;
+  }
+
+ private:
+  std::string bytes_;
+};
+
+TEST(TakedownCopy, TakesNoDamagedPieceAndNoOtherList) {
+  const Takedowns wanted = Next({}, {.changes = {{1}}});
+  const auto copy = [&](const Takedowns& sent, char flipped) {
+    const auto call = [&] { return std::make_shared<FaultyCall>(sent, flipped); };
+    const auto server = rpc::Serve("127.0.0.1:0", {}, 1, {{kCopyTakedownsMethod, call}}).value();
+    return Copy({absl::StrCat("127.0.0.1:", server->port())}, wanted.key(), {}).status();
+  };
+  EXPECT_EQ(copy(wanted, 0), absl::OkStatus());
+  EXPECT_TRUE(absl::IsDataLoss(copy(wanted, 1)));
+  EXPECT_TRUE(absl::IsDataLoss(copy(Next({}, {.changes = {{2}}}, "stray"), 0)));
+}
+
 TEST(TakedownCopy, ASourceSendsOnlyAFewAtOnce) {
   const Takedowns list = Next({}, {});
   const auto serve = ServeTakedowns([&] { return std::vector{list}; });
