@@ -27,11 +27,11 @@ A replica that is out of memory but has something to give up no longer counts as
 ## What it costs
 
 "A move never costs a copy" and "rollouts go on" cannot both hold. Take six replicas with room for 13 sets' worth, after a repair. The floor takes 8, and two staged copies of each shard take 6.
-So the old fleet simulation now lets a machine that is out of memory in a rollout go down to the members that the shard's set has.
+So the old fleet simulation now lets a machine that is out of memory in a rollout go down to the members that the shard's set has, but never under two.
 
 ## What failed
 
-- At first any rollout could take a shard from two copies to one. The old simulation objected in 8 of 2,000 runs, mostly where `accept --for copies` was the proper way out. Now that needs a staged shard with no copy at all.
+- At first any rollout could take a shard from two copies to one. The old simulation objected in 8 of 2,000 runs, mostly where `accept --for copies` was the proper way out. Now it always needs that acceptance.
 - Sets never became more at the cost of copies, even if the floor did not fit. Two machines then each held the same two thirds of it.
 - Two machines that were both out of memory each had that on record, so neither was trusted to keep the other's shards.
 - Stand-ins are placed one by one, and a last copy never moves to make room for another. In one of 3,000 seeds the free memory was so split that a shard found none. It may now also use the tenth that plans leave for requests. With very large shards that may still not do.

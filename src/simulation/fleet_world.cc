@@ -145,7 +145,7 @@ size_t FleetWorld::CopiesThatStay(const pb::Record& in, uint64_t id, uint32_t sh
     return Works(one) &&
            absl::c_binary_search(LayoutOf(one.member().assignment(), shard_counts.at(id)).shards(), shard);
   });
-  return std::max<size_t>(members, 1);
+  return std::max<size_t>(members, 2);
 }
 
 void FleetWorld::CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t shard) {

@@ -76,7 +76,7 @@ bool HasOwnShards(const pb::NodeStatus& node, const pb::NodePlan& plan, const pb
 }
 
 // Of its own shards, a replica goes without a canary's only while that retreats, or a floor needs the memory.
-void DropUnusedWaivers(const Records& records, const pb::NodeStatus& node, Layout& layout) {
+void UpdateWaivers(const Records& records, const pb::NodeStatus& node, Layout& layout) {
   if (layout.waived().empty()) return;
   const bool lacks_a_floor = absl::c_any_of(node.generations(), [&](const pb::GenerationStatus& held) {
     return held.state() != pb::GenerationStatus::READY && records.IsFloor(held.generation().id());
@@ -91,6 +91,16 @@ void DropUnusedWaivers(const Records& records, const pb::NodeStatus& node, Layou
       if (absl::c_binary_search(layout.leaving(), shard) ||
           (own_too && absl::c_binary_search(layout.shards(), shard)))
         used[id].add_shards(shard);
+    }
+  }
+  // Where it goes without a floor's copy, it has no memory planned for the next generation's.
+  for (const pb::Record* record : records) {
+    const pb::GenerationRef& staged = record->staged();
+    if (staged.id() == 0 || StagedIsCanary(*record) || !used.contains(record->floor().id()) ||
+        ShardCount(staged, records.config()) != layout.shard_count())
+      continue;
+    for (const uint32_t shard : used.at(record->floor().id()).shards()) {
+      if (!IsReady(node, staged, shard)) used[staged.id()].add_shards(shard);
     }
   }
   layout.clear_waived();
@@ -231,7 +241,7 @@ void Conclude(const Records& records, const pb::NodeStatus& node, const std::str
               pb::NodePlan& plan) {
   pb::Assignment& assignment = *plan.mutable_assignment();
   DropUnusedLayouts(records, node, assignment);
-  for (Layout& layout : *assignment.mutable_layouts()) DropUnusedWaivers(records, node, layout);
+  for (Layout& layout : *assignment.mutable_layouts()) UpdateWaivers(records, node, layout);
   const std::vector<uint64_t> cramped_for = CrampedFor(records, node, plan);
   plan.mutable_cramped_for()->Assign(cramped_for.begin(), cramped_for.end());
   if (assignment.SerializeAsString() != before) assignment.set_version(assignment.version() + 1);

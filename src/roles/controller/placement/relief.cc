@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <vector>
 
 #include "absl/algorithm/container.h"
@@ -19,22 +20,21 @@ struct Shortage {
   uint64_t for_serving = 0;  // those, and its own
   bool for_floor = false;
   uint64_t rollout = 0;  // the id of one that needs it
-  // Whether it is worth a shard's second copy is for an operator to say, unless it cannot end otherwise.
+  // Whether it is worth a shard's second copy is for an operator to say.
   size_t copies_kept = 2;
 };
 
-// By staged generation and shard, how many copies are ready, if its cutover needs more.
-using Gaps = std::map<uint64_t, std::map<uint32_t, size_t>>;
+// By staged generation, the shards of which its cutover needs more copies.
+using Gaps = std::map<uint64_t, std::set<uint32_t>>;
 
-std::map<uint32_t, size_t> GapsOf(const LiveNodes& nodes, const pb::Record& record) {
+std::set<uint32_t> GapsOf(const LiveNodes& nodes, const pb::Record& record) {
   const LiveNodes usable = Dependable(nodes, record);
   const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
   const Quorum quorum =
       record.fewer_copies_accepted() ? OneOfEach(groups) : WithoutStragglers(usable, record);
-  std::map<uint32_t, size_t> gaps;
+  std::set<uint32_t> gaps;
   for (uint32_t shard = 0; shard < ShardGroups(groups).size(); ++shard) {
-    if (const size_t ready = CountReady(groups[shard], record.staged(), shard); ready < quorum[shard])
-      gaps[shard] = ready;
+    if (CountReady(groups[shard], record.staged(), shard) < quorum[shard]) gaps.insert(shard);
   }
   return gaps;
 }
@@ -82,7 +82,8 @@ Shortage ShortageOf(const Fleet& fleet, const Machine& machine, Gaps& gaps) {
     if (!fleet.records.Serves(id)) {
       if (!RolloutNeeds(fleet, machine, copy, gaps)) continue;
       shortage.rollout = id;
-      if (gaps[id][copy.shard()] == 0) shortage.copies_kept = 1;
+      if (fleet.records.Of(id).fewer_copies_accepted() || fleet.records.config().replicas() == 1)
+        shortage.copies_kept = 1;
     } else if (const bool lost = IsLost(fleet, copy); lost || Owns(fleet, machine, copy)) {
       shortage.for_lost += lost ? copy.load_bytes() : 0;
       shortage.for_serving += copy.load_bytes();

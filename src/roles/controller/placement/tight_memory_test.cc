@@ -1,7 +1,9 @@
 // Placement on replicas that have little memory to spare.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/controller/placement/placement.h"
+#include "rollout/record/fleet/readiness.h"
 #include "rollout/record/keys.h"
 #include "testing/sample_cluster.h"
 
@@ -136,6 +138,72 @@ TEST(TightMemory, StandInsForSparesMakeWayForALostShard) {
   }
 }
 
+TEST(TightMemory, ASecondCopyMakesWayForARolloutOnlyOnceThatIsAccepted) {
+  Tight cluster(12, 2, /*machines=*/6, /*fitting=*/9);
+  cluster.LoseSet(0);
+  cluster.Run(10min);
+  *cluster.record.mutable_staged() = cluster.Generation(2);
+  cluster.Run(5min);
+  EXPECT_EQ(cluster.Fewest(2), 0);
+  cluster.record.set_fewer_copies_accepted(true);
+  EXPECT_EQ(cluster.Run(1min), 1);
+  EXPECT_GT(cluster.Fewest(2), 0);
+}
+
+// An open fault: B2340.
+TEST(TightMemory, StandInsThatOnlySeemedToLeaveRoomStillHoldARollout) {
+  Tight cluster(12, 2, /*machines=*/6, /*fitting=*/10);
+  cluster.fitting = 9;
+  cluster.nodes.erase("0");
+  cluster.Run(90s);
+  ASSERT_EQ(cluster.Fewest(1), 2);
+  *cluster.record.mutable_staged() = cluster.Generation(2);
+  EXPECT_GT(cluster.Run(2min), 0);
+  const LiveNodes usable = Dependable(cluster.nodes, cluster.record);
+  const std::vector<Group> groups = GroupsOf(usable, cluster.record.config());
+  const Quorum quorum = WithoutStragglers(usable, cluster.record);
+  int thin = 0;
+  for (uint32_t shard = 0; shard < 12; ++shard)
+    thin += CountReady(groups[shard], cluster.record.staged(), shard) < quorum[shard];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(thin, 0), "thin");
+}
+
+TEST(TightMemory, AStandInForOneModelStagesNothingForAnother) {
+  Tight cluster(2, 1, /*machines=*/2, /*fitting=*/100);
+  cluster.cannot_load = [](std::string_view name, uint64_t id) { return name == "0" && id == 2; };
+  cluster.ServeModel(2);
+  cluster.Run(1min);
+  *cluster.record.mutable_staged() = cluster.Generation(3);
+  cluster.Run(1min);
+  EXPECT_EQ(cluster.nodes["1"].generations_size(), 4);
+}
+
+// An open fault: B2341.
+TEST(TightMemory, ASecondModelsFirstGenerationStillGetsNoStandIn) {
+  Tight cluster(2, 1, /*machines=*/2, /*fitting=*/100);
+  cluster.cannot_load = [](std::string_view name, uint64_t id) { return name == "0" && id == 2; };
+  cluster.ServeModel(2);
+  cluster.others[0].mutable_staged()->Swap(cluster.others[0].mutable_floor());
+  cluster.Run(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.Fewest(2), 0), "Fewest");
+}
+
+// An open fault: B2342.
+TEST(TightMemory, AnotherModelsCanaryOrHeldGenerationStillBlocksARollout) {
+  for (const bool canary : {false, true}) {
+    Tight cluster(1, 1, /*machines=*/2, /*fitting=*/3);
+    cluster.ServeModel(1);
+    pb::Record& other = cluster.others[0];
+    *other.mutable_staged() = cluster.Generation(3);
+    if (canary) *other.mutable_canary()->mutable_generation() = other.staged();
+    if (!canary) other.add_objections("older");
+    cluster.Run(1min);
+    *cluster.record.mutable_staged() = cluster.Generation(4);
+    cluster.Run(10min);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.Fewest(4), 0), "Fewest");
+  }
+}
+
 TEST(TightMemory, ReplicasTradeSetsOneCopyAtATime) {
   for (const uint32_t share : {1, 4}) {
     Tight cluster(2 * share, 2, /*machines=*/4, /*fitting=*/5 * share);
@@ -160,6 +228,11 @@ TEST(TightMemory, ModelsWithDifferentShardCountsLeaveRoomForARollout) {
   *cluster.record.mutable_staged() = cluster.Generation(3);
   cluster.Run(1min);
   EXPECT_GT(cluster.Fewest(3), 0);
+  cluster.record.clear_staged();
+  cluster.shard_counts[4] = 6;
+  *cluster.others[0].mutable_staged() = cluster.Generation(4);
+  cluster.Run(1min);
+  EXPECT_GT(cluster.Fewest(4), 0);
 }
 
 TEST(TightMemory, ACopyThatOneModelCannotLoadGetsAStandIn) {
