@@ -1,4 +1,4 @@
-# B2310: a gateway that reached no replica said that it was ready
+# B2310: a gateway that reached no replica said that it was ready, fixed in part (open)
 
 **Found by** a model testing the clients.
 
@@ -12,3 +12,5 @@ So it dials the others by itself, one after another, for as long as it reaches n
 **Test.** `test_a_gateway_is_ready_only_while_it_reaches_a_replica` and `ApertureTest.AGatewayWithoutRequestsFindsTheOnlyReplicaThatItCanReach` failed without the fix.
 
 **Cost.** While all replicas are away, callers get their balancer's error in place of the gateway's. An idle gateway takes up to 20 s to notice a silent cut.
+
+**What is left.** A model testing the fix found that a replica without shards counts too, such as a drained one. `test_a_gateway_that_reaches_only_a_drained_replica_is_not_ready` is expected to fail.

@@ -190,9 +190,10 @@ def judge(folder: Path) -> Verdict:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folders", type=Path, nargs="+", help="one for each seed")
-    total = Verdict()
+    parser.add_argument("--may-miss", action="store_true", help="as for run.py")
+    options, total = parser.parse_args(), Verdict()
     with threadpool_limits(1):
-        for folder in parser.parse_args().folders:
+        for folder in options.folders:
             total.add_tables(judge(folder / "record"))
     tables = total.tables
     for title in "Refusals", "Faults", "Commands", "Keys", "Answers":
@@ -207,7 +208,8 @@ def main() -> int:
     leads = sum(tables["Findings"].pop(kind, 0) for kind in _UNBROKEN)
     print(f"{tables['Answers']['all']:,} answers, {tables['Refusals'].total():,} refusals, {leads:,} leads")
     print(f"Broken promises: {dict(tables['Findings']) or 'none'}")
-    return 1 if tables["Findings"] else 2 if tables["MISSED"] or not tables["Caught"] else 0
+    blind = (tables["MISSED"] and not options.may_miss) or not tables["Caught"]
+    return 1 if tables["Findings"] else 2 if blind else 0
 
 
 if __name__ == "__main__":
