@@ -4,10 +4,12 @@ import shutil
 
 import numpy as np
 import pytest
+from arms import bucket_behind
 from test_item_attributes import marked, set_creators
 from test_stored_formats import STORED, unpack
 
 from harness import faults, program
+from harness.cable import Cable
 from harness.cluster import local_cluster
 from harness.export import Export
 from harness.uploads import add_items, items_of, without
@@ -78,3 +80,17 @@ def test_a_replica_with_an_index_of_an_earlier_release_restarts(tmp_path):
         with faults.away(cluster.directory / "store"):
             cluster.restart(*cluster.nodes("replica"))
             await_complete(cluster, position)
+
+
+def test_a_replica_of_many_shards_copies_from_its_peer_while_the_store_is_silent(start_cluster, fill):
+    cluster = start_cluster(4, 2, "--hosts", 2, "--store", "s3")
+    ids, position = fill(cluster)
+    with Cable() as cable:
+        bucket_behind(cable, cluster, [*cluster.nodes("controller"), cluster.nodes("replica")[0]])
+        cluster.takedown("add", [-1])  # By then a leader has named its store, which a new node needs.
+        cable.cut()
+        empty, peer = cluster.nodes("replica")
+        cluster.relaunch(empty, {"--data-dir": cluster.directory / "data/empty"}).wait_until_ready()
+        cluster.kill(peer)
+        await_complete(cluster, position)
+        assert marked(cluster) == ids

@@ -49,6 +49,7 @@ LocalCopy::Next LocalCopy::next() const {
     return due ? Next::kVerify : Next::kNothing;
   }
   if (now < retry_at_) return Next::kNothing;
+  if (!fetch_ && state_ == State::FETCHED) return Next::kLoadAgain;
   if (!fetch_ || ManifestHasArrived()) return Next::kVerify;
   if (fetch_->complete()) return Next::kLoad;
   const std::optional<pb::FetchOrder> order = node_.view.OrderFor(key_.id, shard_, fetch_->failed_peers());

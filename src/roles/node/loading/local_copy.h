@@ -31,7 +31,8 @@ class LocalCopy {
     std::function<void()> clean_disk;  // of all that is not in use
   };
   // What Advance would do, the most pressing first: other nodes wait for the first two.
-  enum class Next : uint8_t { kReadStore, kVerify, kLoad, kCopy, kNothing };
+  // A load that has failed comes last, since it may need the files of the other shards.
+  enum class Next : uint8_t { kReadStore, kVerify, kLoad, kCopy, kLoadAgain, kNothing };
 
   // `shard` is none on a gateway. `means` must outlive the copy.
   LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard, const ModelName& model);
