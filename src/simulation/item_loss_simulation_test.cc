@@ -318,7 +318,7 @@ class LossRun final : public Environment {
     StartFromTheStore();
   }
 
-  // The last position that must survive. After the entries' `end`, each segment must be whole, and be
+  // The last position that must survive. After the entries' `end`, each segment must be there, and be
   // followed or have no twin.
   uint64_t LastOwed(const std::string& run, uint64_t end) {
     const std::vector<SegmentName> stored = log_.ListStored(run).value();
@@ -329,9 +329,10 @@ class LossRun final : public Environment {
     };
     for (const auto& [position, name] : chains_[run]) {
       if (position <= end) continue;
-      const bool whole =
-          Sha256Of(store_.Stored(ItemLog::SegmentPrefix(run) + name.ToString()).value_or("")) == name.digest;
-      if (!whole || (count_followers(name.start(), position) > 1 && count_followers(name.end(), 0) == 0))
+      const auto content = store_.Stored(ItemLog::SegmentPrefix(run) + name.ToString());
+      // A damaged one still links the chain, unless it is needed to name its run.
+      const bool links = content.ok() && (name.previous_position > 0 || Sha256Of(*content) == name.digest);
+      if (!links || (count_followers(name.start(), position) > 1 && count_followers(name.end(), 0) == 0))
         break;
       end = position;
       Note("a segment outlasts its entry");
