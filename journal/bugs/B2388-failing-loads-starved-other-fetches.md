@@ -8,6 +8,6 @@
 
 **Fix.** A load that has failed comes after all fetches.
 
-**Test.** `test_a_replica_of_many_shards_copies_from_its_peer_while_the_store_is_silent`.
+**Test.** `test_a_replica_of_many_shards_copies_from_its_peer_while_the_store_is_silent`, which failed before the fix.
 
 **Cost.** With a silent store each shard still fails once, so eight took 35 s.
