@@ -1,4 +1,4 @@
-# B2274: the clean-up deleted what a backup under way still needed
+# B2274: the clean-up deleted what a backup under way still needed, fixed for the manual's steps (open)
 
 **Found by** two models, one testing the operator's tools and one the fixes to the store.
 
@@ -11,7 +11,7 @@ The clean-up looks for holds after it has decided what is unused, so the two nee
 
 **Test**. `tests/test_backup_beside_commands.py`, for a directory and a bucket, the `SweepBesideBackups` tests and `NothingIsTrimmedDuringABackupHoweverLongItTakes`. With holds ignored they failed, but for the one about a hold that must be ignored.
 
-**Cost**. Two more steps in a backup, and room for what is published during it. `forget` meanwhile succeeds, and says that the files go when the backup ends. A copy without those steps is as exposed as before, and `recover` says what it lacks.
+**Cost**. Two more steps in a backup, and room for what is published during it. `forget` meanwhile succeeds, and says that the files go when the backup ends. A copy without those steps is as exposed as before, and `recover` says what it lacks: `tests/known_bugs/test_open_restores.py`.
 
 **What failed**. At first holds were only counted, and a model testing the fix had one backup's `end` succeed on another's hold. Now `end` takes the id that `begin` prints.
 It also found that a store with room for a byte, but not for a publish, kept its hold, and that both commands succeeded under a leader of 0.6.0. An upload that lacks room now ends the holds, and such a controller is refused.
