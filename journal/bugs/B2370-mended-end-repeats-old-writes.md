@@ -1,4 +1,4 @@
-# B2370: mending the item log's end can append old writes again, over a later export (open)
+# B2370: mending the item log's end can append old writes again, over a later export
 
 **Found by** a model testing the fixes to the store.
 
@@ -6,8 +6,8 @@
 
 **Cause**. `recover` notes the last stored entry, not the log's end. So the fix of B2015 takes the cluster for one that 0.6.0 restored.
 
-**Fix**. None yet, and none tried. Recoveries of this release could be marked, so that only those of 0.6.0 lead to repeats.
+**Fix**. The note of a recovery now has content, which 0.6.0 neither writes nor reads. Only an empty one leads to repeats.
 
-**Test**. `tests/known_bugs/test_open_restores.py`.
+**Test**. `test_mending_the_logs_end_appends_nothing_again`, which failed before.
 
 **Cost**. None.

@@ -1,4 +1,4 @@
-# B2372: a wrong digit in a backup's `cluster.json` is believed (open)
+# B2372: a wrong digit in a backup's `cluster.json` is believed
 
 **Found by** a model testing the fixes to the store.
 
@@ -6,8 +6,8 @@
 
 **Cause**. The file has no checksum, so markers and lists passed for another cluster's. The clean-up then overwrote the intact spare of B2368.
 
-**Fix**. None yet, and none tried. A sealed spare could decide.
+**Fix**. The spare is sealed, and decides at a recovery. Only a leader, which has checked the file against etcd, writes the spare.
 
-**Test**. `tests/known_bugs/test_open_restores.py`.
+**Test**. `test_a_wrong_digit_in_the_settings_loses_no_generation`, which failed before.
 
 **Cost**. None.

@@ -1,13 +1,9 @@
 """Open bugs in backups and recoveries."""
 
-import json
-import shutil
-
 import pytest
 from arms import model
 from open_bug import shows
 from test_backup import follow, passes, steps
-from test_backup_beside_commands import add, attributed_model
 
 from harness import faults
 from harness.cluster import local_cluster
@@ -27,23 +23,6 @@ def test_a_backup_has_what_served_during_its_first_pass(tmp_path):
         follow(last, tmp_path)
     follow(steps()[1][0], tmp_path)
     assert all((tmp_path / "out/restored/store/default/files" / name).exists() for name in needed)
-
-
-@shows("B2370: after the log's end is mended, what an export left out is appended again")
-def test_mending_the_logs_end_appends_nothing_again(start_cluster, tmp_path):
-    cluster, export = start_cluster(1, 1), attributed_model(tmp_path, 0)
-    cluster.publish(export)
-    for item in range(5000, 5003):
-        add(cluster, 0, item, tmp_path)
-    position = cluster.run("items position").stdout.strip()
-    index = export.build_index(1, tmp_path / "index", "--position", position)
-    cluster.run("publish", "--tower", export.tower, "--index", index, "--histories", export.histories)
-    log = cluster.directory / "store/default/items"
-    (log / "entries/0000000003").unlink()
-    cluster.run("recover", "--adopt-store")
-    cluster.restart(*cluster.nodes("controller"))
-    add(cluster, 0, 5003, tmp_path)
-    assert len(list(log.glob("segments/*/0*"))) == 4
 
 
 @shows("B2371: a drain that is made on a restored etcd, while the store is away, is undone")
@@ -66,17 +45,6 @@ def test_a_drain_without_the_store_outlasts_an_earlier_restore(start_cluster):
         wait_until(lambda: cluster.run("drain", second, check=False).returncode == 0, "a drain")
     cluster.run("recover")
     assert cluster.status()["drained"] == [second]
-
-
-@shows("B2372: a wrong digit in cluster.json is believed")
-def test_a_wrong_digit_in_the_settings_loses_no_generation(tmp_path):
-    with local_cluster(tmp_path / "lost", 1, 1) as lost:
-        lost.publish(model(tmp_path, 0))
-    config = shutil.copytree(lost.directory / "store", tmp_path / "restored/store") / "default/cluster.json"
-    own = json.loads(config.read_text())["cluster_id"]
-    config.write_text(config.read_text().replace(own, own[:-1] + "01"[own[-1] == "0"]))
-    with local_cluster(tmp_path / "restored", 1, 1) as restored:
-        assert restored.status()["serving"] == 1
 
 
 @shows("B2373: a controller that starts on an empty mount point says that it is ready")

@@ -54,7 +54,7 @@ absl::StatusOr<BuiltPosition> ReadBuiltPosition(const StoreLayout& catalog,
   built.certain = timed && next != recoveries.end();
   const PastRecovery& restore = built.certain ? *next : recoveries.back();
   if (!was_behind(restore)) return built;
-  uint64_t absorbed = restore.position;
+  uint64_t absorbed = restore.padded ? UINT64_MAX : restore.position;
   for (const auto& [position, time] : generations) {
     if (time > restore.time) absorbed = std::max(absorbed, position);
   }

@@ -387,9 +387,15 @@ TEST_F(ItemRepairTest, ALogThatIsBehindAGenerationSkipsAheadForEveryWriterAndRea
   EXPECT_EQ(Read().value(), Numbers({{1, 3}}));
 }
 
+// As 0.6.0 does.
+void NoteFormerRecovery(const StoreLayout& catalog, uint64_t random) {
+  CHECK_OK(NoteRecovery(catalog, random));
+  CHECK_OK(catalog.store().Replace(catalog.store().List("default/recoveries/")->back().key, ""));
+}
+
 TEST_F(ItemRepairTest, WhatAnEarlierReleaseConfirmedBehindAGenerationIsAppendedAgain) {
   Add({1, 2});
-  CHECK_OK(NoteRecovery(catalog, 1));
+  NoteFormerRecovery(catalog, 1);
   Add({3, 40});
   Pack();
   RestoreGenerationBuiltAt(50);
@@ -408,7 +414,7 @@ class ItemRepeatTest : public ItemRepairTest {
     CHECK_OK(catalog.ClaimId({}));
     store.time += absl::Hours(1);
     for (const Range& range : {Range{3, 6}, {7, 12}}) {
-      CHECK_OK(NoteRecovery(catalog, Random()));
+      NoteFormerRecovery(catalog, Random());
       Add(range);
     }
   }

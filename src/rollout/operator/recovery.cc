@@ -175,7 +175,7 @@ absl::Status Operator::AwaitUpgrade(std::string_view what) {
 }
 
 absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
-  if (IsLost(catalog().ReadConfig().status())) RETURN_IF_ERROR(catalog().MendConfig());
+  RETURN_IF_ERROR(catalog().MendConfig(/*is_checked=*/false));
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
   if (adopt_store) {
     ASSIGN_OR_RETURN(const ClusterState state, ReadAllRecords());

@@ -21,7 +21,7 @@ absl::Status NoteRecovery(const StoreLayout& catalog, uint64_t random) {
   const std::string key =
       absl::StrFormat("%s-%d-%016x", StoreLayout::NumberedKey(kRecoveries, earlier.size() + 1),
                       entries.empty() ? 0 : entries.back(), random);
-  const absl::Status status = catalog.store().Create(key, "");
+  const absl::Status status = catalog.store().Create(key, "padded");
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
@@ -31,7 +31,7 @@ absl::StatusOr<std::vector<PastRecovery>> ListRecoveries(const StoreLayout& cata
   for (const StoredObject& object : objects) {
     const std::vector<std::string> parts = absl::StrSplit(object.key, '-');
     if (uint64_t position = 0; parts.size() == 3 && absl::SimpleAtoi(parts[1], &position))
-      recoveries.emplace_back(position, parts[2], object.modified);
+      recoveries.emplace_back(position, parts[2], object.modified, object.bytes > 0);
   }
   return recoveries;
 }

@@ -16,8 +16,9 @@ namespace genpin {
 
 struct PastRecovery {
   uint64_t position = 0;
-  std::string token;  // random hex digits
-  absl::Time time;    // of its file
+  std::string token;    // random hex digits
+  absl::Time time;      // of its file
+  bool padded = false;  // The log went on only after every generation's position, which 0.6.0 did not see to.
 };
 
 // Call before any controller can append to the log.

@@ -21,7 +21,7 @@ namespace genpin {
 namespace {
 
 constexpr char kConfig[] = "default/cluster.json";
-constexpr char kSpareConfig[] = "default/cluster-spare.json";
+constexpr char kSpareConfig[] = "default/cluster-spare";
 constexpr char kModels[] = "default/models/";
 constexpr std::string_view kCanary = "canary-";
 constexpr std::string_view kUnopened = "unopened";
@@ -217,16 +217,15 @@ absl::StatusOr<pb::ClusterConfig> StoreLayout::CreateConfig(const pb::ClusterCon
   return ReadConfig();
 }
 
-absl::Status StoreLayout::MendConfig() const {
+absl::Status StoreLayout::MendConfig(bool is_checked) const {
   const absl::StatusOr<pb::ClusterConfig> config = ReadJson<pb::ClusterConfig>(*store_, kConfig);
   if (!IsLost(config.status())) RETURN_IF_ERROR(config.status());
-  const absl::StatusOr<pb::ClusterConfig> spare = ReadJson<pb::ClusterConfig>(*store_, kSpareConfig);
-  if (!IsLost(spare.status())) RETURN_IF_ERROR(spare.status());
-  if (config.ok()) {
-    const bool same = spare.ok() && ToJson(*spare) == ToJson(*config);
-    return same ? absl::OkStatus() : store_->Replace(kSpareConfig, ToJson(*config));
-  }
-  return spare.ok() ? store_->Replace(kConfig, ToJson(*spare)) : absl::OkStatus();
+  pb::ClusterConfig spare;
+  const absl::Status has_spare = Unseal(kSpareConfig, spare);
+  if (!IsLost(has_spare)) RETURN_IF_ERROR(has_spare);
+  if (config.ok() && has_spare.ok() && ToJson(spare) == ToJson(*config)) return absl::OkStatus();
+  if (config.ok() && is_checked) return store_->Replace(kSpareConfig, Seal(*config));
+  return has_spare.ok() ? store_->Replace(kConfig, ToJson(spare)) : absl::OkStatus();
 }
 
 absl::StatusOr<std::string> StoreLayout::ReadStamp() const {

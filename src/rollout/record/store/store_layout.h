@@ -117,8 +117,9 @@ class StoreLayout {
   absl::StatusOr<pb::ClusterConfig> ReadConfig() const;
   // Returns the config that is in force, which is `wanted` only if there was none.
   absl::StatusOr<pb::ClusterConfig> CreateConfig(const pb::ClusterConfig& wanted) const;
-  // Stores the spare if it is lost, or else the config from the spare. OK if there is neither.
-  absl::Status MendConfig() const;
+  // Makes the config and its sealed spare alike. The spare decides, unless the config `is_checked` against
+  // etcd's record. OK if there is neither.
+  absl::Status MendConfig(bool is_checked) const;
   // A text that tells the store from a copy of it, however each is reached. See IsSameStore.
   absl::StatusOr<std::string> ReadStamp() const;
   // Whether anything was ever published or taken down. If so, only `Operator::Recover` may give an

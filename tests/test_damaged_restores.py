@@ -1,0 +1,37 @@
+"""A recovery from a damaged store changes nothing that was whole."""
+
+import json
+import shutil
+
+from arms import model
+from test_backup_beside_commands import add, attributed_model
+
+from harness.cluster import local_cluster
+from harness.program import wait_until
+
+
+def test_mending_the_logs_end_appends_nothing_again(start_cluster, tmp_path):
+    cluster, export = start_cluster(1, 1), attributed_model(tmp_path, 0)
+    cluster.publish(export)
+    for item in range(5000, 5003):
+        add(cluster, 0, item, tmp_path)
+    position = cluster.run("items position").stdout.strip()
+    index = export.build_index(1, tmp_path / "index", "--position", position)
+    cluster.run("publish", "--tower", export.tower, "--index", index, "--histories", export.histories)
+    log = cluster.directory / "store/default/items"
+    (log / "entries/0000000003").unlink()
+    cluster.run("recover", "--adopt-store")
+    cluster.restart(*cluster.nodes("controller"))
+    add(cluster, 0, 5003, tmp_path)
+    assert len(list(log.glob("segments/*/0*"))) == 4
+
+
+def test_a_wrong_digit_in_the_settings_loses_no_generation(tmp_path):
+    with local_cluster(tmp_path / "lost", 1, 1) as lost:
+        lost.publish(model(tmp_path, 0))
+        wait_until((lost.directory / "store/default/cluster-spare").exists, "the spare")
+    config = shutil.copytree(lost.directory / "store", tmp_path / "restored/store") / "default/cluster.json"
+    own = json.loads(config.read_text())["cluster_id"]
+    config.write_text(config.read_text().replace(own, own[:-1] + "01"[own[-1] == "0"]))
+    with local_cluster(tmp_path / "restored", 1, 1) as restored:
+        assert restored.status()["serving"] == 1
