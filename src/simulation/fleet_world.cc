@@ -156,8 +156,8 @@ void FleetWorld::CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t sh
       continue;
     ++outcome_.drops;
     // An order from just before the commit was about a staged copy, which the commit must not have counted.
-    size_t least =
-        std::min(replicas(), second_ == model.committed_at ? model.commit_quorum[shard] : SIZE_MAX);
+    const bool just_committed = second_ == model.committed_at && id == model.record.floor().id();
+    size_t least = std::min(replicas(), just_committed ? model.commit_quorum[shard] : SIZE_MAX);
     const size_t left = Usable(Generation(id), shard, Unnoticed());
     if (left < least && machine.LackedMemory(second_ - kPlanArrives)) {
       ++outcome_.spares_spent;

@@ -1,5 +1,6 @@
 #include "simulation/model_node.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "roles/node/view/store_reader.h"
@@ -95,6 +96,13 @@ absl::Status ModelNode::FollowTakedowns() {
 absl::Status ModelNode::Keep() {
   absl::Status status;
   for (const ModelName& model : view_.Models()) status.Update(KeepModel(model));
+  // As the Keeper does.
+  const auto has_what_serves = [&](const ModelName& model) {
+    const ClusterView::Snapshot heard = view_.Read(model);
+    const auto has = [&](uint64_t id) { return id == 0 || resident_[model].contains(id); };
+    return heard.heard && has(heard.ids.floor) && has(heard.fence.canary.id);
+  };
+  if (std::ranges::all_of(view_.Models(), has_what_serves)) serving_.EndStart();
   return status;
 }
 
