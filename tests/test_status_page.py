@@ -10,6 +10,7 @@ from html import unescape
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from outcomes import publish_held_by
 
 from harness.program import ROOT, wait_until
 
@@ -63,8 +64,10 @@ def test_it_follows_a_cluster_through_a_lost_shard(start_cluster, exports, brows
     assert "Catalog 20,000 items" in text_of(page)
     assert page.count("generation 1 ready") == 4  # three replicas and the gateway
 
-    cluster.kill(*cluster.nodes("replica", shard=1))
-    cluster.publish(exports[1], "--no-wait")
+    # Its shard gets a stand-in after ten seconds, so the checks of `publish` come first.
+    [lost] = cluster.nodes("replica", shard=1)
+    publish_held_by(cluster, exports[1], lost)
+    cluster.kill(lost)
     wait_until(
         lambda: not all(node["live"] for node in cluster.status()["nodes"]), "the replica to be missed"
     )
