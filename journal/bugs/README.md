@@ -58,7 +58,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 |---|---|
 | [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs (open) |
 | [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros (open) |
-| [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster, fixed in part (open) |
 | [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features, fixed in part (open) |
 | [B215](B215-copy-uses-the-originals-replicas.md) | A cluster started from a copy of a store used the original's replicas, fixed in part (open) |
 | [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival, fixed in part (open) |
@@ -71,53 +70,29 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B710](B710-overload-on-too-many-connections.md) | An overload on more connections than the limit collapsed, fixed in part (open) |
 | [B741](B741-restarts-elsewhere-spend-a-spare.md) | One replica's restarts let a commit spend another shard's last spare copy, fixed in part (open) |
 | [B801](B801-items-of-an-unpublished-checkpoint.md) | A tower passed with the items of a checkpoint that was never published (open) |
-| [B814](B814-unreached-replicas-take-the-catalog.md) | Replicas out of reach were told to load the whole catalog, fixed in part (open) |
 | [B815](B815-stampede-without-a-controller.md) | Without a controller, every node reads the store, fixed in part (open) |
-| [B816](B816-a-lost-zone-holds-a-rollout.md) | A lost zone held a sound generation, fixed in part (open) |
 | [B933](B933-stale-graph-sealed.md) | `write_tower` sealed the graph of an earlier checkpoint (open) |
 | [B934](B934-tiny-sample-weakens-the-checks.md) | A tiny `--histories` turned the quality checks off (open) |
-| [B1082](B1082-a-cut-off-zone-tries-every-peer.md) | A zone that was cut off tried every peer before the store, fixed in part (open) |
-| [B1580](B1580-an-arm-lost-its-first-keys.md) | An arm that was ramped up and back lost its first keys, fixed in part (open) |
-| [B1581](B1581-holds-did-not-add-up-the-models.md) | The holds for cost, and the room for added items, did not add up the models, fixed in part (open) |
 | [B1601](B1601-attributes-in-folders-and-capitals.md) | Attributes in partition folders, or under names in capitals, were misread (open) |
 | [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller (open) |
-| [B1622](B1622-an-idle-model-seemed-to-refuse.md) | The status of an idle model said that every request was refused, fixed in part (open) |
-| [B1624](B1624-an-old-disk-without-etcd-lacks-the-canary.md) | A gateway that returned with an old disk and without etcd refused a canary's callers, fixed in part (open) |
-| [B1760](B1760-least-window.md) | An overloaded cluster that slowed down answered nearly everything late, fixed in part (open) |
-| [B1761](B1761-costly-on-shared-cores.md) | On shared cores, 1% of costly requests make others late (open) |
-| [B1820](B1820-a-change-that-a-shard-could-not-read-stopped-filters.md) | A change of attributes that one shard could not read stopped all filtered requests, fixed in part (open) |
-| [B1824](B1824-a-relaying-gateway-lost-the-store.md) | A gateway that passed takedowns on, and then lost the store, refused all requests (open) |
-| [B2012](B2012-repair-followed-uncommitted-segments.md) | After a repair, readers followed segments that were never committed, fixed in part (open) |
-| [B2014](B2014-damaged-entry-hid-the-log.md) | With an empty etcd, one damaged entry hid the whole item log, fixed in part (open) |
+| [B2015](B2015-restored-log-ignored-changes.md) | A restored cluster confirmed additions and changes, and ignored them, fixed but for some stores of 0.6.0 (open) |
 | [B2025](B2025-rows-tagged-before-the-check.md) | `embed_rows` handed out rows before it checked the weights, fixed in part (open) |
 | [B2030](B2030-region-from-backup-has-the-same-id.md) | A region that was started from the other's backup had its `cluster_id`, fixed in part (open) |
-| [B2034](B2034-retry-undoes-rollback-of-attributes.md) | A retried publish undid the rollback of wrong attributes (open) |
 | [B2040](B2040-empty-any-of-passed-everything.md) | An empty `any_of` beside another test passed everything, fixed in part (open) |
 | [B2051](B2051-damaged-attribute-files.md) | Damaged or cut attribute files pass (open) |
 | [B2061](B2061-changes-of-departed-items-pile-up.md) | Changes of attributes were never trimmed, and those of departed items stayed in memory (open) |
-| [B2062](B2062-routes-outgrow-etcd.md) | Changes of routes outgrew etcd's limit, and then stopped takedowns and rollbacks, fixed in part (open) |
 | [B2078](B2078-a-bake-ignored-a-gateway-without-etcd.md) | A bake took the silence of a gateway without etcd for health, fixed in part (open) |
-| [B2084](B2084-a-replica-that-cannot-load-an-arm.md) | A replica that cannot load a second model keeps its place (open) |
-| [B2085](B2085-no-trial-in-a-lull.md) | A second model gets no trial if it is staged in a lull (open) |
-| [B2092](B2092-a-silent-store-delayed-a-tower.md) | A silent store in a rollout kept a gateway from replacing its tower, fixed in part (open) |
-| [B2093](B2093-a-stored-index-keeps-a-damaged-tower.md) | After `index build --store`, publishing again does not replace a damaged tower (open) |
-| [B2094](B2094-a-returning-region-never-reaches-its-lease.md) | A returning region's queue never reaches its lease (open) |
-| [B2104](B2104-regions-give-users-other-arms.md) | Regions with equal shares give users other arms (open) |
-| [B2106](B2106-a-wiped-etcd-hides-a-retreat.md) | After a wipe of etcd, `status` has neither the canary nor why it retreated (open) |
-| [B2110](B2110-explain-gives-wrong-ranks.md) | `explain` gives wrong ranks (open) |
-| [B2201](B2201-one-lane-missed-a-replica-that-was-back.md) | A gateway left out a replica that had just answered it, fixed in part (open) |
-| [B2204](B2204-a-repaired-set-blocks-rollouts.md) | After a lost set is repaired, no rollout or rollback can end (open) |
-| [B2205](B2205-stand-ins-keep-lost-shards-unplaced.md) | Stand-ins for spare copies keep a shard with no copy from being placed (open) |
-| [B2206](B2206-a-trade-of-sets-deadlocks.md) | With several models, two replicas that trade sets wait for each other (open) |
-| [B2207](B2207-two-shard-counts-overfill-replicas.md) | Two models with different shard counts overfill the replicas (open) |
-| [B2208](B2208-a-scale-out-unloads-a-canary.md) | A scale-out can unload every copy of part of a canary (open) |
-| [B2209](B2209-a-rollback-and-a-publish-deadlock.md) | A rollback and another model's publish wait for each other's memory (open) |
-| [B2233](B2233-lost-manifest-holds-its-replacement.md) | With the serving manifest lost, another model's additions hold its replacement (open) |
-| [B2257](B2257-one-change-doubles-its-columns.md) | The first change of an attribute copies its whole column, unpriced (open) |
-| [B2258](B2258-additions-outgrow-the-generation-before-a-refresh.md) | Additions can outgrow the generation from before a refresh (open) |
-| [B2274](B2274-clean-up-spoils-a-backup.md) | The clean-up can delete what a backup under way still needs (open) |
-| [B2275](B2275-snapshot-brings-back-a-drain.md) | A restored etcd snapshot brings back a drain that was undone (open) |
-| [B2310](B2310-ready-without-replicas.md) | A gateway that reaches no replica says that it is ready (open) |
+| [B2233](B2233-lost-manifest-holds-its-replacement.md) | With the serving manifest lost, another model's additions hold its replacement, fixed in part (open) |
+| [B2274](B2274-clean-up-spoils-a-backup.md) | The clean-up deleted what a backup under way still needed, fixed for the manual's steps (open) |
+| [B2310](B2310-ready-without-replicas.md) | A gateway that reached no replica said that it was ready, fixed in part (open) |
+| [B2340](B2340-stand-ins-block-a-rollout.md) | Stand-ins for a dead replica took the memory that a rollout needed, fixed in part (open) |
+| [B2341](B2341-first-publish-gets-no-stand-in.md) | A second model's first generation gets no stand-in (open) |
+| [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout (open) |
+| [B2371](B2371-drain-without-store-is-undone.md) | A drain that is made after a restore of etcd, while the store is away, is undone (open) |
+| [B2373](B2373-controller-on-empty-mount-point.md) | A controller that starts before its store is mounted fails writes with `DATA_LOSS`, and says that it is ready (open) |
+| [B2427](B2427-a-seal-ignored-common-vocabularies.md) | A seal ignored vocabularies that a module keeps in other forms, fixed in part (open) |
+| [B2433](B2433-serial-dates-pass-an-embargo.md) | A spreadsheet's serial dates passed an embargo, fixed in part (open) |
+| [B2441](B2441-seals-misread-containers-and-odd-values.md) | Seals missed encoders in containers, and failed on odd values, fixed in part (open) |
 
 ## Fixed
 
@@ -205,6 +180,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B82](B082-json-collapses.md) | JSON collapsed under overload |
 | [B83](B083-small-gateway-ends-stream.md) | A gateway with 512 MiB ended a sound stream under overload |
 | [B84](B084-large-count-starves.md) | Requests with a large `count` starved at half load |
+| [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster |
 | [B86](B086-malformed-date.md) | A certificate with a malformed date counted as valid |
 | [B86](B086-tower-environment.md) | A tower's process inherited the S3 keys |
 | [B88](B088-package-reads-build-paths.md) | The package read files under the paths of the machine that built it |
@@ -497,6 +473,8 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B811](B811-replacements-get-no-shards.md) | Under churn, replacements got no shards until nothing served |
 | [B812](B812-restarts-stop-repairs.md) | A rolling restart stopped repairs and drains |
 | [B813](B813-restarts-hold-a-rollback.md) | A rolling restart held a rollback, and `status` hid why |
+| [B814](B814-unreached-replicas-take-the-catalog.md) | Replicas out of reach were told to load the whole catalog |
+| [B816](B816-a-lost-zone-holds-a-rollout.md) | A lost zone held a sound generation |
 | [B817](B817-drained-names-fill-the-record.md) | Drained names filled the record |
 | [B818](B818-stopping-gateway-gave-no-notice.md) | A gateway that stopped in good order lost requests behind a balancer |
 | [B819](B819-slow-and-long-json-bodies.md) | Slow or long JSON bodies made others late |
@@ -519,6 +497,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1060](B1060-long-histories-take-the-lanes-time.md) | Long histories got cores that the lanes and ports needed |
 | [B1080](B1080-restart-behind-a-firewall.md) | A restart behind a firewall moved a spare |
 | [B1081](B1081-restarts-look-like-crashes.md) | Rolling restarts under frequent elections looked like crashes |
+| [B1082](B1082-a-cut-off-zone-tries-every-peer.md) | A zone that was cut off tried every peer before the store |
 | [B1200](B1200-later-rounds-overspend-the-bound.md) | Later rounds could spend more than their share of the bound |
 | [B1201](B1201-growing-uploads-leave-holes.md) | Uploads that grew together kept the memory of their earlier steps |
 | [B1300](B1300-an-answer-depended-on-its-crowd.md) | On a dealt index, an answer depended on the queries that shared its pass |
@@ -532,21 +511,29 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1520](B1520-capped-answers-depend-on-neighbours.md) | A capped answer depended on the requests beside it |
 | [B1540](B1540-benchmark-of-192-processes-held-768-copies.md) | The benchmark of 192 processes held 768 copies |
 | [B1560](B1560-costly-frames-double-a-long-pass.md) | Costly frames doubled a pass that was long already |
+| [B1580](B1580-an-arm-lost-its-first-keys.md) | An arm that was ramped up and back lost its first keys |
+| [B1581](B1581-holds-did-not-add-up-the-models.md) | The holds for cost, and the room for added items, did not add up the models |
 | [B1600](B1600-another-clusters-position.md) | A cluster took another's position for its own |
 | [B1602](B1602-cronjob-dropped-attributes.md) | The Kubernetes job published without attributes or a position |
 | [B1620](B1620-a-starting-gateway-denied-models.md) | A gateway that had just started said that models and routes did not exist |
 | [B1621](B1621-route-set-returned-early.md) | `route set` returned while a gateway still went by the old shares |
+| [B1622](B1622-an-idle-model-seemed-to-refuse.md) | The status of an idle model said that every request was refused |
 | [B1623](B1623-look-up-takes-a-lagging-shard-for-an-empty-one.md) | A look-up took a lagging shard for one that lacks the item |
+| [B1624](B1624-an-old-disk-without-etcd-lacks-the-canary.md) | A gateway that returned with an old disk and without etcd refused a canary's callers |
 | [B1625](B1625-two-staged-models-waited-for-each-other.md) | A node fetched neither of two staged generations |
 | [B1626](B1626-cut-off-relays-delayed-the-log.md) | Replicas that were cut off from the store delayed the item log for the others |
 | [B1627](B1627-a-cut-off-gateway-misses-the-opening.md) | A gateway that was cut off from etcd did not hear that a canary had opened |
 | [B1660](B1660-a-repeated-addition-dropped-attributes-in-silence.md) | A repeated addition dropped its attributes in silence |
 | [B1720](B1720-the-judge-made-other-vectors.md) | The record's judge made other vectors than the cluster had |
+| [B1760](B1760-least-window.md) | An overloaded cluster that slowed down answered nearly everything late |
+| [B1761](B1761-costly-on-shared-cores.md) | On shared cores, 1% of costly requests make others late |
 | [B1780](B1780-a-restored-log-used-a-position-again.md) | An index from before a restore hid later additions |
 | [B1781](B1781-a-canary-after-recover-asked-for-an-upgrade.md) | Just after `recover`, `publish --canary` asked for an upgrade |
+| [B1820](B1820-a-change-that-a-shard-could-not-read-stopped-filters.md) | A change of attributes that one shard could not read stopped all filtered requests |
 | [B1821](B1821-a-route-passed-the-holds-for-filters.md) | `route set` passed the holds for attributes and required filters |
 | [B1822](B1822-uploads-reached-one-model.md) | The Python writer gave uploads to one model only |
 | [B1823](B1823-an-explanation-was-behind-its-position.md) | An explanation called an item unknown that the response's position covered |
+| [B1824](B1824-a-relaying-gateway-lost-the-store.md) | Plain takedowns stopped gateways whenever several lacked the store |
 | [B2001](B2001-publish-drops-additions-of-an-earlier-run.md) | A publish dropped confirmed additions, once one export had had them |
 | [B2002](B2002-trimmed-log-lets-a-publish-drop-additions.md) | After a trim, an index without `--position` dropped additions |
 | [B2003](B2003-position-of-a-forgotten-run.md) | A trimmed `--position` passed once its run's additions were all deleted |
@@ -558,8 +545,9 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2009](B2009-change-reached-one-spelling.md) | `items set` changed only a retired generation's spelling of an attribute |
 | [B2010](B2010-repair-gave-up-intact-packs.md) | `items repair` gave up every intact pack before a lost object |
 | [B2011](B2011-repair-deleted-a-pack-after-one-bad-read.md) | `items repair` deleted an intact pack after one bad read |
+| [B2012](B2012-repair-followed-uncommitted-segments.md) | After a repair, readers followed segments that were never committed |
 | [B2013](B2013-second-loss-skipped-in-silence.md) | After a repair, a later loss beside the first was skipped in silence |
-| [B2015](B2015-restored-log-ignored-changes.md) | A restored cluster confirmed additions and changes, and ignored them |
+| [B2014](B2014-damaged-entry-hid-the-log.md) | With an empty etcd, one damaged entry hid the whole item log |
 | [B2016](B2016-controller-on-a-copy-confirmed-additions.md) | A controller on an outdated copy of the store confirmed additions into the copy |
 | [B2017](B2017-clean-up-deletes-restored-model.md) | The clean-up deleted a restored model's serving generation |
 | [B2018](B2018-confirmed-in-mid-upgrade.md) | `items add` and `keep` were confirmed in the midst of an upgrade, and did not hold |
@@ -576,6 +564,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2031](B2031-replica-on-copy-hides-videos.md) | A replica on a copy of the store hid allowed videos |
 | [B2032](B2032-region-without-a-lease.md) | Without a lease, a region that returned served what was taken down meanwhile |
 | [B2033](B2033-worse-model-after-an-overlapping-cutover.md) | A much worse model went live if a cutover happened during its publish |
+| [B2034](B2034-retry-undoes-rollback-of-attributes.md) | A retried publish undid the rollback of wrong attributes |
 | [B2035](B2035-late-refresh-undoes-a-newer-one.md) | A late refresh replaced a newer one |
 | [B2036](B2036-fill-gaps-brings-back-dropped-videos.md) | With two models, `fill_gaps` brought back what a refresh had dropped |
 | [B2037](B2037-mean-recall-missed-added-items.md) | Under `--mean-recall`, most added videos were never found |
@@ -600,11 +589,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2058](B2058-packing-exhausted-the-controller.md) | Packing changed attributes took one controller after another past its memory limit |
 | [B2059](B2059-calls-of-items-exhausted-a-controller.md) | Eight legal calls of `Items` exhausted a controller |
 | [B2060](B2060-item-vectors-exhausted-a-gateway.md) | One client's `return_item_vectors` took a gateway to four times its limit |
+| [B2062](B2062-routes-outgrow-etcd.md) | Changes of routes outgrew etcd's limit, and then stopped takedowns and rollbacks |
 | [B2063](B2063-missing-lists-nothing-for-a-shared-run.md) | `items missing` listed nothing for a held run that two models have |
 | [B2064](B2064-receipts-outgrow-etcd.md) | The receipts of a burst of takedowns outgrew etcd's limit |
 | [B2065](B2065-row-groups-took-quadratic-time.md) | Parquet took time by the square of its row groups |
 | [B2066](B2066-bad-text-flooded-the-log.md) | Any client could flood a gateway's log |
-| [B2067](B2067-rollouts-under-many-elections.md) | A rollout was suspected of never ending under churn and elections (not reproduced) |
+| [B2067](B2067-rollouts-under-many-elections.md) | A rollout never ended if no leader outlasted one of its waits |
 | [B2068](B2068-restored-backup-refused-all-filters.md) | The documented backup could restore to a cluster that refused every filtered request |
 | [B2069](B2069-backup-routes-to-missing-model.md) | The documented backup could route users to a model that it lacked |
 | [B2070](B2070-adopt-store-knows-one-model.md) | A store that was set back was noticed and adopted only for `default` |
@@ -620,12 +610,17 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2081](B2081-no-canary-without-etcd.md) | A gateway without etcd never loaded a canary after a cutover |
 | [B2082](B2082-a-held-model-kept-a-canary-from-loading.md) | Another model's held generation kept a new gateway from loading a canary |
 | [B2083](B2083-ready-before-the-canary.md) | A replica was ready before it had the canary |
+| [B2084](B2084-a-replica-that-cannot-load-an-arm.md) | A replica that cannot load a second model keeps its place |
+| [B2085](B2085-no-trial-in-a-lull.md) | A second model got no trial if it was staged in a lull |
 | [B2086](B2086-no-permit-for-a-new-model.md) | A gateway without the store refused a new model |
 | [B2087](B2087-a-route-to-a-model-without-a-record.md) | `route set` admitted a model that had no record |
 | [B2088](B2088-other-models-cost-the-permit.md) | Without etcd, reads for other models cost `default` its permit |
 | [B2089](B2089-stopped-gateways-block-takedowns.md) | Gateways that had stopped already blocked every takedown |
 | [B2090](B2090-long-log-kept-a-replica-down.md) | Without etcd, a replica could not restart if the item log was long or the store slow |
 | [B2091](B2091-added-items-needed-the-store.md) | A shard with added items could not be loaded without the store |
+| [B2092](B2092-a-silent-store-delayed-a-tower.md) | A silent store in a rollout kept a gateway from replacing its tower |
+| [B2093](B2093-a-stored-index-keeps-a-damaged-tower.md) | After `index build --store`, publishing again does not replace a damaged tower |
+| [B2094](B2094-a-returning-region-never-reaches-its-lease.md) | A returning region's queue never reached its lease |
 | [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller |
 | [B2096](B2096-lost-gateway-hid-the-reason.md) | One lost gateway hid the `reason` of every refusal |
 | [B2097](B2097-second-gateway-halved-the-deadline.md) | A second gateway halved the Python client's deadline |
@@ -635,13 +630,23 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2101](B2101-add-names-no-run-of-another-model.md) | `items add` named no staged run of another model |
 | [B2102](B2102-model-delete-wiped-rollback-files.md) | `model delete` wiped every model's rollback generation from the nodes' disks |
 | [B2103](B2103-copy-takes-another-models-id.md) | A publish through a copy of the store took another model's id |
+| [B2104](B2104-regions-give-users-other-arms.md) | Regions with equal shares gave users other arms |
 | [B2105](B2105-query-vectors-ended-a-canary.md) | Requests with `query_vectors` ended a sound canary |
+| [B2106](B2106-a-wiped-etcd-hides-a-retreat.md) | After a wipe of etcd, `status` had neither the canary nor why it retreated |
 | [B2107](B2107-clients-probe-held-a-rollout.md) | The Python client's own test request held a rollout |
 | [B2108](B2108-taken-down-videos-hold-an-export.md) | An export that left out taken-down videos was held for quality |
 | [B2109](B2109-get-many-kept-a-slow-gateway.md) | `get_many` never avoided a slow gateway |
+| [B2110](B2110-explain-gives-wrong-ranks.md) | `explain` gives wrong ranks |
 | [B2111](B2111-ordinary-inputs-refused.md) | Ordinary inputs were refused |
+| [B2201](B2201-one-lane-missed-a-replica-that-was-back.md) | A gateway left out a replica that had just answered it |
 | [B2202](B2202-forget-left-files-on-nodes.md) | `forget` left a generation's files on the nodes if a withdrawn one shared them |
 | [B2203](B2203-a-restart-deleted-another-models-files.md) | A restarting replica deleted another model's canary and rollback generation |
+| [B2204](B2204-a-repaired-set-blocks-rollouts.md) | After a lost set is repaired, no rollout or rollback can end |
+| [B2205](B2205-stand-ins-keep-lost-shards-unplaced.md) | Stand-ins for spare copies keep a shard with no copy from being placed |
+| [B2206](B2206-a-trade-of-sets-deadlocks.md) | With several models, two replicas that trade sets wait for each other |
+| [B2207](B2207-two-shard-counts-overfill-replicas.md) | Two models with different shard counts overfill the replicas |
+| [B2208](B2208-a-scale-out-unloads-a-canary.md) | A scale-out can unload every copy of part of a canary |
+| [B2209](B2209-a-rollback-and-a-publish-deadlock.md) | A rollback and another model's publish wait for each other's memory |
 | [B2210](B2210-moved-shards-orphaned-added-items.md) | After its shards had moved, a replica could not restart without the store |
 | [B2211](B2211-empty-replica-vouched-for-a-change.md) | A replica that had loaded nothing vouched for `items set` |
 | [B2212](B2212-replica-without-etcd-missed-the-first-addition.md) | A replica without etcd never found a cluster's first addition |
@@ -654,10 +659,13 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2253](B2253-writer-never-looked-its-name-up-again.md) | The writer never looked its controllers' name up again |
 | [B2255](B2255-handed-back-shards-filled-the-disk.md) | Shards that a replica had handed back filled its disk for good |
 | [B2256](B2256-frame-of-vectors-in-another-order.md) | A data frame of vectors in another order than the ids was confirmed |
+| [B2257](B2257-one-change-doubles-its-columns.md) | The first change of an attribute copies its whole column, unpriced |
+| [B2258](B2258-additions-outgrow-the-generation-before-a-refresh.md) | Additions can outgrow the generation from before a refresh |
 | [B2270](B2270-repair-deletes-before-it-writes.md) | One bad read could delete a version of the takedown list |
 | [B2271](B2271-lost-manifest-costs-kept-files.md) | One lost manifest made the clean-up delete a kept generation's intact files |
 | [B2272](B2272-hours-beside-a-canary.md) | The hours that a generation served beside a canary did not count |
 | [B2273](B2273-rollback-takes-a-place.md) | A rollback to an older generation deleted one of the last four |
+| [B2275](B2275-snapshot-brings-back-a-drain.md) | A restored etcd snapshot brought back a drain that was undone |
 | [B2276](B2276-damaged-lineup-has-no-remedy.md) | No command mended a backup's damaged lineup |
 | [B2290](B2290-client-returned-to-a-gateway-that-left.md) | The C++ client went back to a gateway that had left the name |
 | [B2291](B2291-clients-never-left-a-refusing-region.md) | Behind a balancer, the clients never left a region that refused or hung |
@@ -672,3 +680,58 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2312](B2312-no-stand-in-for-a-resharded-canary.md) | Nobody stood in for the lost shard of a canary with another shard count |
 | [B2313](B2313-two-test-stores-shared-a-socket.md) | The S3 stores of two tests could share a socket |
 | [B2314](B2314-a-test-counted-the-clients-probes.md) | A test took the client's probes for a trial's requests |
+| [B2320](B2320-no-leader-after-restarts-without-the-store.md) | Controllers that restarted while the store was away left a bad canary its users |
+| [B2321](B2321-the-use-of-an-attribute-was-forgotten.md) | The hold for `attributes` forgot a gateway that had restarted or lost etcd |
+| [B2322](B2322-a-try-without-a-filter-ended-a-canary.md) | One try without its required filter ended a sound canary |
+| [B2323](B2323-regions-parted-after-an-import.md) | After `route import`, regions parted again when changes were undone |
+| [B2360](B2360-retreats-hid-a-models-service.md) | After a canary's retreat, four brief runs pushed out a model that had served long |
+| [B2361](B2361-repeats-undid-a-later-export.md) | The upgrade of a restored cluster appended old writes again, over a later export |
+| [B2362](B2362-late-entry-replaces-a-new-clusters-log.md) | An old cluster's late entry replaced a new cluster's item log |
+| [B2363](B2363-dropped-takedown-was-called-pending.md) | A takedown was dropped after its command had said that it stays pending |
+| [B2364](B2364-controller-on-a-level-copy.md) | A controller on a level copy of the store still confirmed additions, and `chown` made the store a copy |
+| [B2365](B2365-commands-of-0.6.0-were-not-locked-out.md) | The commands of 0.6.0 could still act on an upgraded cluster |
+| [B2366](B2366-old-model-passed-for-new.md) | After a damaged lineup, a restored etcd alone could give a model its permit |
+| [B2367](B2367-uploads-confirmed-onto-a-mount-point.md) | While a directory store was unmounted, the leader confirmed uploads onto the empty mount point |
+| [B2368](B2368-damaged-settings-had-no-remedy.md) | No command mended a store whose `cluster.json` was damaged or lost |
+| [B2369](B2369-restore-deleted-a-kept-generation.md) | A restored cluster deleted a kept generation that its backup had whole |
+| [B2370](B2370-mended-end-repeats-old-writes.md) | Mending the item log's end can append old writes again, over a later export |
+| [B2372](B2372-wrong-digit-in-settings-is-believed.md) | A wrong digit in a backup's `cluster.json` is believed |
+| [B2380](B2380-replica-on-a-copy-served-its-item-log.md) | A replica on a copy of the store served the copy's item log |
+| [B2381](B2381-mean-recall-missed-for-long-answers.md) | `--mean-recall` was missed for a `count` over 200 |
+| [B2382](B2382-mean-recall-missed-for-own-vectors.md) | `--mean-recall` was missed with `like_item_ids` and `query_vectors` |
+| [B2383](B2383-room-left-out-what-a-replica-needs-itself.md) | The room for writes left out what a running replica needs itself |
+| [B2384](B2384-no-peer-was-found-after-a-cutover.md) | Without the store, a replica found no peer for its added items after a cutover |
+| [B2385](B2385-a-lagging-copy-counted-the-rank.md) | A copy that lagged in the item log counted the rank |
+| [B2386](B2386-explain-missed-a-shard-that-was-behind.md) | A complete answer explained an item as on a missing shard, if that was behind an `items set` |
+| [B2387](B2387-chown-kept-replicas-down-without-etcd.md) | After a `chown` of the store, no replica could restart while etcd was down |
+| [B2388](B2388-failing-loads-starved-other-fetches.md) | Without the store, failing loads kept a new replica from fetching its other shards |
+| [B2400](B2400-gateway-on-copy-kept-its-routes.md) | A gateway on a drill's store went by the drill's routes and takedowns |
+| [B2401](B2401-gateway-knew-only-default.md) | Parts of a gateway knew only `default` |
+| [B2402](B2402-answer-below-min-generation.md) | A request that the canary had refused was answered below its `min_generation` |
+| [B2403](B2403-complete-answer-explained-a-missing-shard.md) | A complete answer explained a video by a missing shard |
+| [B2404](B2404-late-replica-counted-as-missing.md) | After a reshard, replicas that were merely late counted as having no copy |
+| [B2405](B2405-few-item-vectors-were-underpriced.md) | `return_item_vectors` with a small `count` was priced far too low |
+| [B2420](B2420-a-second-upload-was-taken-for-a-copy.md) | A publish dropped a video that had been added twice |
+| [B2421](B2421-a-trim-hid-the-gap-of-a-deep-rollback.md) | After a rollback past a retired run, `items missing` listed none of its videos |
+| [B2422](B2422-a-forgotten-run-served-without-additions.md) | An old index of a forgotten run went live without its additions |
+| [B2423](B2423-a-bare-position-undid-a-respelt-change.md) | A bare `--position` undid a change of an attribute that the export spells another way |
+| [B2424](B2424-a-repeated-publish-ignored-above.md) | `publish --above N --if-serving M` exited 0 with an id below N |
+| [B2425](B2425-a-lost-segment-turned-the-size-hold-off.md) | One lost segment made `publish` ignore all added videos |
+| [B2426](B2426-a-writer-with-one-name-never-wrote.md) | A writer with one name for two controllers wrote nothing while one lacked etcd |
+| [B2428](B2428-a-seal-made-a-sparse-graph-dense.md) | A seal made a module's sparse graph dense |
+| [B2429](B2429-an-unsaved-buffer-changed-during-a-job.md) | Rows were sealed though an unsaved buffer had changed during the job |
+| [B2430](B2430-seals-refused-models-that-change-in-place.md) | Seals refused a `defaultdict`, and layers that count or keep scratch in place |
+| [B2431](B2431-the-text-of-a-list-was-one-member.md) | A JSON list that came as plain text was stored as one member of a list |
+| [B2432](B2432-the-writer-misjudged-a-frames-index.md) | The writer missed ids as text in a frame's index, and refused a sorted frame |
+| [B2434](B2434-sound-files-were-refused.md) | A handle like `may.99`, or one logged filter, stopped a pipeline |
+| [B2435](B2435-get-many-raised-index-error.md) | `get_many` raised `IndexError` |
+| [B2436](B2436-get-many-dropped-timely-answers.md) | The blocking `get_many` dropped the timely answers of a late group |
+| [B2437](B2437-a-hudi-partition-was-read.md) | A partition of a Hudi table was read as plain Parquet |
+| [B2438](B2438-a-takedown-hid-a-small-export.md) | After a large takedown, a small export went live unheld |
+| [B2439](B2439-a-second-gateways-overload-ended-the-first-attempt.md) | A second gateway's overload threw away the first one's answer |
+| [B2440](B2440-a-seal-kept-a-caches-first-value.md) | A seal kept the first value of an attribute that a layer had once touched |
+| [B2442](B2442-rolled-back-variants-still-returned.md) | Rolled-back attributes and flags still returned in three ways |
+| [B2443](B2443-sizes-were-compared-unevenly-without-files.md) | With the serving files damaged, the hold for `small` miscounted |
+| [B2444](B2444-copies-and-uploads-were-still-confused.md) | Copies and second uploads were still taken for each other |
+| [B2445](B2445-another-runs-loss-hid-a-rollbacks-gap.md) | Another run's lost segment failed `items missing` after a rollback |
+| [B2446](B2446-a-test-raced-a-stand-in.md) | The status page's test raced a stand-in |
