@@ -10,7 +10,6 @@ from test_stored_formats import STORED, publish_flags, unpack
 
 from harness.cluster import local_cluster
 from harness.footprint import fetched_bytes
-from harness.program import wait_until
 
 
 @shows("B815")
