@@ -61,6 +61,7 @@ def hold(cluster):
     return status["waiting_for"]
 
 
+@pytest.mark.quiet
 def test_a_tower_that_is_slow_only_on_live_histories_is_held_until_cores_are_added(start_cluster, export):
     cluster = start_cluster(2, 1)
     gateway = cluster.relaunch(cluster.nodes("gateway")[0], {"--cores": 0.5, "--host": "small"})

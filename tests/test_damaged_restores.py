@@ -1,12 +1,11 @@
 """A recovery from a damaged store changes nothing that was whole."""
 
 import json
-import shutil
 
 from arms import model
 from test_backup_beside_commands import add, attributed_model
 
-from harness.cluster import local_cluster
+from harness import faults
 from harness.program import wait_until
 
 
@@ -26,12 +25,18 @@ def test_mending_the_logs_end_appends_nothing_again(start_cluster, tmp_path):
     assert len(list(log.glob("segments/*/0*"))) == 4
 
 
-def test_a_wrong_digit_in_the_settings_loses_no_generation(tmp_path):
-    with local_cluster(tmp_path / "lost", 1, 1) as lost:
-        lost.publish(model(tmp_path, 0))
-        wait_until((lost.directory / "store/default/cluster-spare").exists, "the spare")
-    config = shutil.copytree(lost.directory / "store", tmp_path / "restored/store") / "default/cluster.json"
+def test_a_wrong_digit_in_the_settings_loses_no_generation(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(model(tmp_path, 0))
+    config = cluster.directory / "store/default/cluster.json"
+    wait_until(config.with_name("cluster-spare").exists, "the spare")
+    members = cluster.nodes("etcd")
+    cluster.kill(*cluster.nodes("controller"), *cluster.nodes("gateway"), *cluster.nodes("replica"), *members)
     own = json.loads(config.read_text())["cluster_id"]
     config.write_text(config.read_text().replace(own, own[:-1] + "01"[own[-1] == "0"]))
-    with local_cluster(tmp_path / "restored", 1, 1) as restored:
-        assert restored.status()["serving"] == 1
+    for member in members:
+        faults.wipe_disk(member)
+    cluster.restart(*members)
+    wait_until(lambda: cluster.run("recover", check=False).returncode == 0, "the recovery")
+    assert cluster.status()["serving"] == 1
+    assert json.loads(config.read_text())["cluster_id"] == own

@@ -8,6 +8,8 @@
 
 **Fix**. The spare is sealed, and decides at a recovery. Only a leader, which has checked the file against etcd, writes the spare.
 
+A node that starts before the recovery still joins under the wrong id. It serves nothing, and says to empty its data directory. The first test raced with that, and now recovers first.
+
 **Test**. `test_a_wrong_digit_in_the_settings_loses_no_generation`, which failed before.
 
 **Cost**. None.

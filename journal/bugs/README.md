@@ -16,7 +16,10 @@ machine with 32 AMD EPYC cores. All six sustained the rate through a `publish` w
 | Of that, the gateway | 145 to 156 | 150 to 152 |
 | p99, ms | 8.4 to 10.4 | 9.2 to 9.5 |
 
-So plain requests show no cost. The fixes were timed together, and not at the peak. Filters, JSON, writes and the Python client were not timed.
+So those fixes show no cost. The later ones were timed in the same way, on another such machine, and all six runs passed again.
+They took 1,004 to 1,112 µs a request (aa618a2), against 927 to 1,104 (eaf737c). They cost more in each pair, and 4% more in the one from which the host stole no time.
+
+The fixes were timed together, and not at the peak. Filters, JSON, writes and the Python client were not timed.
 
 ## What the fixes of 0.5.0 cost
 
@@ -93,6 +96,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2427](B2427-a-seal-ignored-common-vocabularies.md) | A seal ignored vocabularies that a module keeps in other forms, fixed in part (open) |
 | [B2433](B2433-serial-dates-pass-an-embargo.md) | A spreadsheet's serial dates passed an embargo, fixed in part (open) |
 | [B2441](B2441-seals-misread-containers-and-odd-values.md) | Seals missed encoders in containers, and failed on odd values, fixed in part (open) |
+| [B2448](B2448-a-python-process-aborted-at-its-exit.md) | A Python process that had used the clients aborted at its exit (open) |
 
 ## Fixed
 
@@ -735,3 +739,4 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2444](B2444-copies-and-uploads-were-still-confused.md) | Copies and second uploads were still taken for each other |
 | [B2445](B2445-another-runs-loss-hid-a-rollbacks-gap.md) | Another run's lost segment failed `items missing` after a rollback |
 | [B2446](B2446-a-test-raced-a-stand-in.md) | The status page's test raced a stand-in |
+| [B2447](B2447-a-test-of-a-hold-needed-a-fast-cluster.md) | A test of a hold needed a cluster that answers in 30 ms |

@@ -156,7 +156,7 @@ void FleetWorld::CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t sh
       continue;
     ++outcome_.drops;
     // An order from just before the commit was about a staged copy, which the commit must not have counted.
-    const bool just_committed = second_ == model.committed_at && id == model.record.floor().id();
+    const bool just_committed = second_ == model.committed_at && id == model.committed;
     size_t least = std::min(replicas(), just_committed ? model.commit_quorum[shard] : SIZE_MAX);
     const size_t left = Usable(Generation(id), shard, Unnoticed());
     if (left < least && machine.LackedMemory(second_ - kPlanArrives)) {
@@ -256,6 +256,7 @@ bool FleetWorld::Do(Model& model, const step::Rewrite& step) {
   if (model.record.floor().id() == before.floor().id() && !opened) return true;
   ++(opened ? outcome_.canaries : outcome_.commits);
   model.committed_at = second_;
+  model.committed = before.staged().id();
   model.commit_quorum = KeepingSpares(InReach(nodes, before.config()), before);
   if (Fewest(before.staged(), Unnoticed()) == 0) Fail("a cutover left a shard no usable copy");
   return true;

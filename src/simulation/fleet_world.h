@@ -37,6 +37,7 @@ class FleetWorld : protected SampleCluster {
     std::string waiting_for;
     int last_well = 0;
     int committed_at = 0;
+    uint64_t committed = 0;  // or opened as a canary
     Quorum commit_quorum;
   };
 
