@@ -2,7 +2,8 @@
 """Build, lint and test everything, with the stages overlapped and each one's time printed.
 
 Cluster tests mostly wait for leases and fences. The linters and the sanitizers' builds get the cores
-meanwhile, at idle priority, so that they delay no test. journal/ci-time.md has the measurements.
+meanwhile, at idle priority, so that they delay no test. Unit tests would, so they come afterwards.
+journal/ci-time.md has the measurements.
 """
 
 import argparse
@@ -64,8 +65,8 @@ def quick_stages() -> list[Stage]:
 
 
 def all_stages() -> list[Stage]:
-    beside = f"CTEST_PARALLEL_LEVEL={max(2, CORES // 3)} {COMMON_CORES}"
-    usual = f"{COMMON_CORES} pytest -m 'not quiet' --numprocesses {CORES * 3 // 4 + 1} --durations 10"
+    alone = f"CTEST_PARALLEL_LEVEL={max(2, CORES // 2)}"
+    usual = f"{COMMON_CORES} pytest -m 'not quiet' --numprocesses {CORES // 2 + 1} --durations 10"
     quiet = f"{QUIET_CORES} pytest -m quiet --numprocesses {CORES // 10}"
     return [
         Stage("program", "./dev build genpin straggler genpin_grpc_stubs"),
@@ -76,17 +77,25 @@ def all_stages() -> list[Stage]:
         Stage("test-programs", f"{IDLE} ./dev build all", ("program",)),
         Stage("lint", f"{IDLE} python tools/lint.py", ("program",), after=("thread-build",)),
         Stage("oldest-libraries", oldest_libraries(), ("program",), after=() if QUIET else ("quiet-tests",)),
-        Stage("unit-tests", f"{beside} {UNIT_TESTS}", ("test-programs",), after=("oldest-libraries",)),
+        Stage(
+            "unit-tests",
+            f"{alone} {UNIT_TESTS}",
+            ("test-programs",),
+            after=("cluster-tests", "oldest-libraries"),
+        ),
         Stage(
             "address-tests",
-            f"{beside} cmake/sanitizers/run address",
+            f"{alone} cmake/sanitizers/run address",
             ("address-build",),
             after=("unit-tests",),
         ),
         Stage(
-            "thread-tests", f"{beside} cmake/sanitizers/run thread", ("thread-build",), after=("unit-tests",)
+            "thread-tests",
+            f"{alone} cmake/sanitizers/run thread",
+            ("thread-build",),
+            after=("address-tests", "lint"),
         ),
-        Stage("fuzzing", f"{COMMON_CORES} fuzz/run 5", ("address-build",), after=("address-tests",)),
+        Stage("fuzzing", f"{COMMON_CORES} fuzz/run 5", ("address-build",), after=("thread-tests",)),
     ]
 
 

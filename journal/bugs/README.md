@@ -740,3 +740,4 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2445](B2445-another-runs-loss-hid-a-rollbacks-gap.md) | Another run's lost segment failed `items missing` after a rollback |
 | [B2446](B2446-a-test-raced-a-stand-in.md) | The status page's test raced a stand-in |
 | [B2447](B2447-a-test-of-a-hold-needed-a-fast-cluster.md) | A test of a hold needed a cluster that answers in 30 ms |
+| [B2449](B2449-unit-tests-starved-cluster-tests.md) | Unit tests starved the cluster tests beside them |
