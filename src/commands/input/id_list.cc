@@ -69,12 +69,22 @@ bool IsName(const std::string& cell) {
   return RE2::FullMatch(cell, *kWords) && !RE2::FullMatch(cell, *kLostNumber);
 }
 
-// Their numbers would take down whichever videos happen to have them.
+// Their numbers would take down whichever videos happen to have them. Anything can have ids, so those count
+// as others' unless they are named as items'.
 bool NamesOthers(const std::string& cell) {
+  static const LazyRE2 kPurpose = {"(?i)[_ ](to|for)[_ ].*"};
+  static const LazyRE2 kItems = {
+      "^(v|blocked|removed|deleted)?ids?$|"
+      "(item|video|clip|movie|film|episode|reel|content|media|asset|post|pin)s?ids?$|"
+      "(item|video|clip|movie|film)s?([gu]?uids?|keys?|numbers?)$"};
   static const LazyRE2 kOthers = {
-      "(creator|uploader|author|owner|channel|publisher|artist|user|account|playlist|category|comment|ticket|"
-      "case|claim|report)s?(ids?|number|no)?$"};
-  return RE2::PartialMatch(PlainName(cell), *kOthers);
+      "(id|key|number|creator|uploader|author|owner|channel|publisher|artist|user|account|playlist|category|"
+      "sound|hashtag|comment|ticket|case|claim|report)s?(no)?$"};
+  std::string subject = cell;
+  RE2::Replace(&subject, *kPurpose, "");
+  return std::ranges::any_of(Cells{PlainName(cell), PlainName(subject)}, [](const std::string& name) {
+    return RE2::PartialMatch(name, *kOthers) && !RE2::PartialMatch(name, *kItems);
+  });
 }
 
 // For a list in which no row names the ids. Moves `rows` past the first, if that is a header all the same.

@@ -99,6 +99,18 @@ TEST(ParseIdList, NeverChoosesBetweenColumnsThatCouldBeTheIds) {
   EXPECT_FALSE(ParseIdList("item_id\n1\n", "clip").ok());
 }
 
+TEST(ParseIdList, TakesNoIdsOfSomethingElse) {
+  for (const std::string name :
+       {"creator_uid", "sound_id", "uid", "UUID", "videoSoundId", "hashtagids", "Sound IDs to remove",
+        "Creators to ban", "id_creator", "user_key", "Sounds"}) {
+    ExpectRefused(name + "\n7\n", "--id-column");
+    EXPECT_THAT(Ids(name + "\n7\n", name), ElementsAre(7));
+  }
+  for (const std::string name : {"movieId", "clip_uid", "vid", "content_id", "blocked_ids", "IDs to remove",
+                                 "Reported videos", "user_video_id", "id_video", "Löschungen", "takedowns"})
+    EXPECT_THAT(Ids(name + "\n7\n"), ElementsAre(7));
+}
+
 TEST(ParseIdList, NeitherSkipsNorAltersAnId) {
   for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
            {"１２\n7\n", "line 1: "},
