@@ -1,7 +1,9 @@
 #include "rollout/manifest/choices.h"
 
+#include <set>
 #include <tuple>
 
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "base/sha256.h"
 
@@ -14,9 +16,13 @@ bool HaveSameChoices(const pb::Manifest& one, const pb::Manifest& other) {
 std::string ChoicesDigest(const pb::Manifest& manifest) {
   const pb::SearchSettings& settings = manifest.calibration().settings();
   const pb::IndexDescription& index = manifest.index();
+  std::set<std::string> types;  // The index's digest has only the values.
+  for (const pb::Attribute& one : index.attributes())
+    types.insert(absl::StrCat(one.name(), ":", one.type(), one.list() ? "[]" : ""));
   const std::tuple choices(manifest.pair_digest(), index.shards_size(), index.attributes_digest(),
                            index.position(), manifest.tower_ports().SerializeAsString(), settings.exact(),
-                           settings.mean_recall(), absl::StrJoin(manifest.required_filters(), ","));
+                           settings.mean_recall(), absl::StrJoin(manifest.required_filters(), ","),
+                           absl::StrJoin(types, ","));
   return Sha256Of(absl::StrJoin(choices, "\n"));
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/json.h"
 #include "base/sha256.h"
+#include "rollout/manifest/choices.h"
 
 namespace genpin {
 namespace {
@@ -34,6 +35,20 @@ TEST(Manifest, ListsEachRolesFiles) {
   EXPECT_EQ(Parse(Small()), absl::OkStatus());
   EXPECT_EQ(GatewayFiles(Small()).back().name(), "routing");
   EXPECT_EQ(AllFiles(Small()).size(), 4);
+}
+
+TEST(Manifest, TheTypesOfAttributesAreChoicesButTheirOrderIsNot) {
+  pb::Manifest manifest = Small();
+  for (const char* name : {"age", "creator"}) manifest.mutable_index()->add_attributes()->set_name(name);
+  pb::Manifest reordered = manifest;
+  reordered.mutable_index()->mutable_attributes()->SwapElements(0, 1);
+  EXPECT_TRUE(HaveSameChoices(manifest, reordered));
+
+  std::vector<pb::Manifest> others(3, manifest);
+  others[0].mutable_index()->mutable_attributes(0)->set_list(true);
+  others[1].mutable_index()->mutable_attributes(0)->set_type(pb::Attribute::FLOAT);
+  others[2].mutable_index()->add_attributes()->set_name("without_values");
+  for (const pb::Manifest& other : others) EXPECT_FALSE(HaveSameChoices(manifest, other));
 }
 
 TEST(Manifest, BoundsATowersPeakUnlessItWasMeasured) {
