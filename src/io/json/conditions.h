@@ -11,6 +11,7 @@ namespace genpin {
 
 // An empty one would arrive as no test at all, and pass what it is meant to stop.
 bool IsAnyOf(const google::protobuf::FieldDescriptor& field);
+bool IsBound(const google::protobuf::FieldDescriptor& field);
 
 // Whether `field` is a bound, and as a double would part the int64s elsewhere than `number` does.
 bool RoundsBound(const google::protobuf::FieldDescriptor& field, int64_t number);

@@ -93,11 +93,15 @@ class Filler {
     return PutInteger(number) || (PutReal(text) && !RoundsBound(*at_.field, number));
   }
   bool on_uint64(uint64_t number, Text text, Error&) { return PutInteger(number) || PutReal(text); }
-  bool on_double(double /*imprecise*/, Text text, Error&) { return PutReal(text); }
+  bool on_double(double imprecise, Text text, Error&) {
+    return PutReal(text) && (std::abs(imprecise) < 0x1p52 || !text.ends_with('0') || !IsBound(*at_.field));
+  }
   bool on_bool(bool value, Error&) {
     return Expected() == Field::CPPTYPE_BOOL && Put(&Reflection::SetBool, &Reflection::AddBool, value);
   }
-  bool on_null(Error&) const { return at_.field != nullptr && !at_.inside && !at_.is_entry; }
+  bool on_null(Error&) const {
+    return at_.field != nullptr && !at_.inside && !at_.is_entry && !IsAnyOf(*at_.field);
+  }
 
   static bool on_document_begin(Error&) { return true; }
   bool on_document_end(Error&) { return done_ = true; }

@@ -38,13 +38,21 @@ TEST(ReadJson, RefusesAConditionThatWouldArriveAsAnother) {
   for (const std::string start :
        {R"({"filter": [{"attribute": "a", )", R"({"filter": [{"attribute": "\u0061", )"}) {
     v1::CandidatesRequest request;
-    for (const char* tests : {R"("any_of_ints": [], "none_of_ints": [5])", R"("anyOf": [], "noneOf": ["x"])",
-                              R"("min": 9007199254740993)", R"("max": "-9007199254740993")"})
+    for (const char* tests :
+         {R"("any_of_ints": [], "none_of_ints": [5])", R"("anyOf": [], "noneOf": ["x"])",
+          R"("min": 9007199254740993)", R"("max": "-9007199254740993")", R"("min": 1880000000000000100.0)",
+          R"("max": "-9007199254740993.00")", R"("anyOfInts": null, "noneOfInts": [5])",
+          R"("any_of": null, "none_of": null, "min": 5)"})
       EXPECT_FALSE(ReadJson(start + tests + "}]}", UnknownFields::kRefuse, request).ok()) << tests;
     for (const char* tests :
          {R"("any_of": [], "any_of_ints": [5])", R"("none_of_ints": [], "min": 9007199254740994)",
           R"("anyOf": [], "noneOf": [], "anyOfInts": [], "noneOfInts": [], "max": 1e300)",
-          R"("min": -9223372036854775808, "max": 9223372036854775807)"})
+          R"("min": -9223372036854775808, "max": 9223372036854775807)",
+          R"("min": 9007199254740994.0, "max": 1.8800000000000003e+18)", R"("max": 9223372036854775807.0)",
+          R"("anyOf": null, "anyOfInts": [5])",
+          R"("anyOf": null, "noneOf": null, "anyOfInts": null, "noneOfInts": [5])",
+          R"("any_of": null, "min": 5, "max": null)",
+          R"("any_of": null, "none_of": null, "min": 1, "max": 5)"})
       EXPECT_EQ(ReadJson(start + tests + "}]}", UnknownFields::kRefuse, request), absl::OkStatus()) << tests;
   }
 }
