@@ -130,10 +130,15 @@ def test_a_cell_has_one_meaning(cluster, tmp_path, name, typed, text, meaning):
         assert passing & items == (items if meaning else set())
 
 
-@pytest.mark.parametrize("text", ['["US", null]\n', "{US,DE}", "('US',)"])
+@pytest.mark.parametrize("text", ['["US", null]\n', "{US,DE}", "('US',)", "{DE}", "[DE]", "[]"])
 def test_the_text_of_a_list_is_never_one_of_its_members(cluster, tmp_path, text):
     cell = pa.array([text])
     assert [add(cluster, tmp_path, way, "words", cell) for way in (pq.write_table, "writer")] == [None, None]
+
+
+def test_a_member_of_a_true_list_may_have_brackets(cluster, tmp_path):
+    cell = pa.array([["[Music]"]])
+    assert all(add(cluster, tmp_path, way, "words", cell) for way in (pq.write_table, "writer"))
 
 
 def test_an_unsigned_integer_never_wraps_into_a_float(cluster, tmp_path):
@@ -198,6 +203,18 @@ def test_the_row_numbers_of_a_sorted_frame_are_no_ids():
     ids, ages = (Series(column, Series([1, 0])) for column in ([0, 1], [18, 6]))
     assert encode_attributes({"age": ages}, ids)["age"][0].ints == [18]
     assert encode_attributes({"age": ages, "item_id": ids}, [0, 1])["age"][0].ints == [18]
+
+
+@pytest.mark.parametrize("rows", [[0, 1], [1, 0], ["a", "b"]])
+def test_the_rows_of_one_frame_must_keep_their_order(rows):
+    ids, order = Series([7, 8], Series(rows)), "another order"
+    ages, vectors = (Series(values, Series(rows[::-1])) for values in ([18, 6], [[1.0], [2.0]]))
+    with pytest.raises(ValueError, match=order):
+        encode_attributes({"age": ages}, ids)
+    with pytest.raises(ValueError, match=order):
+        next(seal.embed_rows([np.ones(1)], [{"id": ids}], lambda *_: vectors, id_column="id"))
+    with pytest.raises(ValueError, match=order):
+        encode_attributes({"creator": Series([1, 2], Series(rows)), "age": ages}, [7, 8])
 
 
 def test_vectors_whose_index_has_the_ids_must_have_their_order():

@@ -159,6 +159,13 @@ def test_ordinary_text_is_not_doubted(tmp_path):
     }
 
 
+@pytest.mark.parametrize(
+    "texts", [["[Live, 2020]", "a", "b", "c"], ['{"a": 1}'] * 4, ["(1.5, 2)"] * 4, ["{A-1}"] * 4]
+)
+def test_other_text_may_have_brackets(tmp_path, texts):
+    assert stored(tmp_path, build(tmp_path, pa.table({"item_id": IDS, "a": texts})))["a"][0] == "STRING"
+
+
 def test_one_table_may_hold_the_vectors_too(tmp_path):
     path = tmp_path / "items.parquet"
     pq.write_table(pa.table({"key": IDS, "embedding": np.eye(4).tolist(), "creator": [5, 6, 7, 8]}), path)
@@ -171,6 +178,9 @@ def test_one_table_may_hold_the_vectors_too(tmp_path):
     [
         ({"item_id": [0, -1, 77, -1], "a": IDS}, "row 3 is a duplicate of row 1, with id -1"),
         ({"item_id": [0, -1], "a": ["[]", '["US"]']}, "the text of a list"),
+        ({"item_id": IDS, "a": ["[]", "['DE', 'FR']", "[]", None]}, "the text of a list"),
+        ({"item_id": IDS, "a": ["{}", "{DE,FR}", "{US}", "{}"]}, "the text of a list"),
+        ({"item_id": IDS, "a": ["", '["DE"]', "nan", ""]}, "the text of a list"),
         ({"item_id": [0, None], "a": [1, 2]}, "row 1 has no id"),
         ({"item_id": [5, 6], "a": [1, 2]}, "has none of the items"),
         ({"item_id": IDS}, "no attribute"),

@@ -5,13 +5,20 @@
 #include "absl/strings/ascii.h"
 
 namespace genpin {
+namespace {
 
-bool LooksLikeList(std::string_view text) {
+bool HasCommaOrQuote(std::string_view text) { return text.find_first_of(",'\"") != std::string_view::npos; }
+
+}  // namespace
+
+bool CouldBeList(std::string_view text) {
   text = absl::StripAsciiWhitespace(text);
-  if (text.find_first_of(",'\"") == std::string_view::npos) return false;
+  if (text.empty()) return false;
   const std::string ends = {text.front(), text.back()};
-  return ends == "[]" || ends == "{}" || ends == "()";
+  return ends == "[]" || ends == "{}" || (ends == "()" && (text == ends || HasCommaOrQuote(text)));
 }
+
+bool LooksLikeList(std::string_view text) { return CouldBeList(text) && HasCommaOrQuote(text); }
 
 std::string ValidUtf8(std::string_view text) {
   std::string valid(text);

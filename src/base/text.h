@@ -11,5 +11,7 @@ std::string ValidUtf8(std::string_view text);
 
 // Whether it is a list of strings as JSON, Python or a database writes one.
 bool LooksLikeList(std::string_view text);
+// That, or one with a single bare member or none, such as {DE}.
+bool CouldBeList(std::string_view text);
 
 }  // namespace genpin

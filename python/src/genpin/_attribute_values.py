@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from genpin._labels import NAME_OF_IDS, check_labels
+from genpin._labels import NAME_OF_IDS, check_labels, index_of
 from genpin._rows import as_ids
 from genpin._values import attribute_value, in_order, int64s
 from genpin.v1 import items_pb2 as pb
@@ -45,7 +45,7 @@ def _member(member: Any, exact_below: int) -> Any:
 def _encode_cell(cell: Any, exact_below: int) -> pb.AttributeValue:
     if isinstance(cell, bytes | bytearray | Mapping):
         raise TypeError
-    if isinstance(cell, Iterable) and not isinstance(cell, str) and getattr(cell, "ndim", 1) > 0:
+    if is_list := isinstance(cell, Iterable) and not isinstance(cell, str) and getattr(cell, "ndim", 1) > 0:
         members = [_member(member, min(exact_below, _exact_below(cell))) for member in cell]
     else:
         members = [_member(cell, exact_below)]
@@ -53,7 +53,9 @@ def _encode_cell(cell: Any, exact_below: int) -> pb.AttributeValue:
     if all(isinstance(value, int) for value in values):
         return pb.AttributeValue(ints=int64s(values), fixed_type=max(values, default=0) >= 2**63)
     if isinstance(values[0], str):
-        return pb.AttributeValue(strings=values)
+        return pb.AttributeValue(
+            strings=values, fixed_type=is_list and values[0].lstrip().startswith(tuple("[{("))
+        )
     # One that is whole and has stayed a float may be a rounded integer.
     return pb.AttributeValue(
         floats=values, fixed_type=any(isinstance(it, float) and it.is_integer() for it in values)
@@ -91,8 +93,9 @@ def encode_attributes(
     if attributes is None:
         return {}
     encoded, ids, columns = {}, as_ids(item_ids), _by_name(attributes)
+    first = next((column for _, column in columns.items() if index_of(column) is not None), None)
     for name, column in columns.items():
-        check_labels(f"the attribute {name}", column, ids, columns.get("item_id", item_ids))
+        check_labels(f"the attribute {name}", column, ids, columns.get("item_id", item_ids), first)
         try:
             cells, exact_below = _cells(column), _exact_below(column)
             if name != "item_id":

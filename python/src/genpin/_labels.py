@@ -22,18 +22,38 @@ def _ids_in(level: Any, ids: set[int]) -> list[Any] | None:
     return next((labels for labels in readings if not ids.isdisjoint(labels)), None)
 
 
-def check_labels(what: str, table: Any, item_ids: np.ndarray, id_column: Any = None) -> None:
+def index_of(table: Any) -> Any:
+    """That of pandas, or None."""
+    index = getattr(table, "index", None)
+    return index if hasattr(index, "nlevels") else None
+
+
+def _is_shuffled(index: Any, other: Any) -> bool:
+    if other is None or len(index) != len(other) or index.equals(other):
+        return False
+    return set(index) == set(other) and list(index) != list(other)
+
+
+def check_labels(
+    what: str, table: Any, item_ids: np.ndarray, id_column: Any = None, neighbour: Any = None
+) -> None:
     """The index of pandas may say which item each row is, by its name or by holding the ids.
 
-    An unnamed one that the `id_column` shares only numbers the rows of their frame.
+    An unnamed one that the `id_column` shares only numbers the rows of their frame. Rows that it or a
+    `neighbour` has in another order would be paired by label in pandas, but by place here.
     """
-    index = getattr(table, "index", None)
-    if index is None or not hasattr(index, "nlevels"):
+    if (index := index_of(table)) is None:
         return
-    ids, is_shared = item_ids.tolist(), index.equals(getattr(id_column, "index", None))
+    ids, is_shared = item_ids.tolist(), index.equals(index_of(id_column))
+    has_ids = False
     for level in map(index.get_level_values, range(index.nlevels)):
         labels = _ids_in(level, set(ids))
         only_counts = level.name is None and (is_shared or labels == list(range(len(level))))
         names_items = level.name == "item_id" or (labels and NAME_OF_IDS.fullmatch(str(level.name)))
         if labels != ids and (names_items or (labels and set(labels) == set(ids) and not only_counts)):
             raise ValueError(f"{what} has an index of ids, which must be the ids given, in their order")
+        has_ids |= labels == ids and not only_counts
+    if not has_ids and _is_shuffled(index, index_of(neighbour if index_of(id_column) is None else id_column)):
+        raise ValueError(
+            f"{what} has the rows of the ids or of an attribute in another order: reindex it, or pass its to_numpy()"
+        )

@@ -128,8 +128,10 @@ def under_id(rows: Rows, checkpoint: str) -> Rows:
     return rows.carry_over(checkpoint) if is_other else rows
 
 
-def tagged(checkpoint: str, steps: tuple[str, ...], ids: np.ndarray, output: ArrayLike) -> Rows:
-    check_labels("the frame of vectors", output, ids)
+def tagged(
+    checkpoint: str, steps: tuple[str, ...], ids: np.ndarray, output: ArrayLike, id_column: Any = None
+) -> Rows:
+    check_labels("the frame of vectors", output, ids, id_column)
     vectors = as_array(output).copy()  # A model may fill the same array again.
     if vectors.dtype.kind != "f" or vectors.ndim != 2 or len(vectors) != len(ids):
         raise ValueError(

@@ -170,11 +170,11 @@ def embed_rows(
     snapshot, guard = Snapshot(model), only_weights_of(model)
     last, number = length_hint(batches), 0
     for number, batch in enumerate(batches, 1):
-        rows = None
-        if len(ids := as_ids(batch[id_column] if id_column else batch)):
+        rows, column = None, batch[id_column] if id_column else batch
+        if len(ids := as_ids(column)):
             with snapshot.in_use(), evaluating(model), guard:
                 vectors = embed(model, batch)
-            rows = tagged(snapshot.checkpoint, (), ids, vectors)
+            rows = tagged(snapshot.checkpoint, (), ids, vectors, column)
         # A caller that has its last rows need not ask for more.
         if number == last:
             snapshot.check()

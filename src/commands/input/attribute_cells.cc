@@ -149,6 +149,27 @@ Cells Scalars(const ArrayPtr& stored, pb::Attribute::Type type) {
                                         : Floats(array);
 }
 
+// Among plain strings, a few titles may be in brackets, and all may be objects or points.
+bool HoldsListsAsText(const arrow::LargeStringArray& texts, bool is_list) {
+  static const LazyRE2 kNoValue = {R"((?i)\s*(null|none|nan|<na>|n/a|\\N|-)?\s*)"};
+  static const LazyRE2 kObjectOrPoint = {R"(^\s*(\{\s*("[^"]*"|'[^']*')\s*:|\([^'")]))"};
+  const auto any = [&](auto test) {
+    return std::any_of(texts.begin(), texts.end(), [&](const auto& text) { return text && test(*text); });
+  };
+  if (is_list) return any(CouldBeList);
+  if (!any([](std::string_view text) {
+        return LooksLikeList(text) && !RE2::PartialMatch(text, *kObjectOrPoint);
+      }))
+    return false;
+  int64_t majority = 0;
+  for (const std::optional<std::string_view> text : texts) {
+    if (text && !RE2::FullMatch(*text, *kNoValue)) majority += CouldBeList(*text) ? 1 : -1;
+  }
+  const bool has_quote =
+      any([](std::string_view text) { return text.starts_with("[\"") || text.starts_with("['"); });
+  return majority >= (has_quote ? 1 : 2);
+}
+
 }  // namespace
 
 ArrayPtr ParseJsonLists(const ArrayPtr& cells) {
@@ -205,10 +226,7 @@ std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, s
   }
   if (!lists && as.type() == pb::Attribute::STRING && members->null_count() < members->length()) {
     const auto texts = std::static_pointer_cast<arrow::LargeStringArray>(Cast(members, arrow::large_utf8()));
-    const auto is_list = [](std::optional<std::string_view> text) {
-      return LooksLikeList(text.value_or(""));
-    };
-    if (std::any_of(texts->begin(), texts->end(), is_list) && (as.list() || ParseJsonLists(texts) != nullptr))
+    if (HoldsListsAsText(*texts, as.list()))
       throw std::invalid_argument("a value is the text of a list; parse that first");
   }
   const Cells decoded = Scalars(members, as.type());

@@ -45,7 +45,9 @@ absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVi
                         bool* has_list_text = nullptr) {
   v1::AttributeValue numbers;
   std::vector<Value> strings;
+  bool could_be_list = false;  // the last string
   const auto read_string = [&](std::string_view text) {
+    could_be_list = CouldBeList(text);
     strings.push_back(StringValue(text));
     if (has_list_text != nullptr) *has_list_text |= LooksLikeList(text);
     return ValidUtf8(text) == text ? absl::OkStatus() : Malformed();
@@ -53,6 +55,8 @@ absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVi
   const auto read_cell = [&](std::string_view cell) {
     strings.clear();
     RETURN_IF_ERROR(Split(cell, v1::AttributeValue::kStringsFieldNumber, read_string, numbers));
+    if (has_list_text != nullptr)
+      *has_list_text |= strings.size() == 1 && could_be_list && !numbers.fixed_type();
     return visit(numbers, strings);
   };
   return Split(wire, v1::AttributeColumn::kValuesFieldNumber, read_cell, rest);
@@ -67,7 +71,7 @@ absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire, bool& fixed, bool& h
   RETURN_IF_ERROR(VisitCells(
       wire, column,
       [&](const v1::AttributeValue& numbers, std::vector<Value>& strings) {
-        fixed |= numbers.fixed_type();
+        fixed |= numbers.fixed_type() && strings.empty();
         has_strings |= !strings.empty();
         has_ints |= !numbers.ints().empty();
         has_floats |= !numbers.floats().empty();
