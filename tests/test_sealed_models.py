@@ -2,6 +2,7 @@
 
 import copy
 import json
+import logging
 import pickle
 import sys
 from collections import defaultdict
@@ -197,9 +198,104 @@ def test_other_vocabularies_are_refused_and_seals_of_0_6_0_still_fit(start_clust
         assert writer.add("new", as_of_0_6_0(model, fresh[2:3])).position == 3
 
 
-@pytest.mark.xfail(strict=True, reason="B2427: a module's losses and settings have the same form")
-def test_a_table_of_floats_that_a_module_keeps_counts():
-    assert _models._is_vocabulary({"cats": 0.5, "news": 2.5})
+class BareModule:
+    """As much of PyTorch's as a checkpoint id reads."""
+
+    def __init__(self):
+        self.training, self._buffers = True, {}
+
+    def state_dict(self):
+        return {}
+
+    def named_modules(self):
+        return [("", self)]
+
+    def modules(self):
+        return [self]
+
+
+@pytest.fixture
+def module_with(monkeypatch):
+    if not find_spec("torch"):
+        nn = SimpleNamespace(
+            **dict.fromkeys(["Module", "ModuleDict", "ModuleList", "Sequential"], BareModule)
+        )
+        monkeypatch.setitem(sys.modules, "torch", SimpleNamespace(nn=nn, Tensor=(), dtype=()))
+
+    def make(**attributes):
+        module = sys.modules["torch"].nn.Module()
+        vars(module).update(attributes)
+        return module
+
+    return make
+
+
+class Vocab:
+    def __init__(self, *words):
+        self.itos, self.stoi, self.path = words, {word: n for n, word in enumerate(words)}, str(id(self))
+
+
+class StandardScaler(SimpleNamespace):
+    pass
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        lambda n: {"cats": n + 0.5, "history": 2, "news": 2.5},
+        lambda n: [0.5, n + 1.5],
+        lambda n: {"cats": f"pets{n}"},
+        lambda n: {"cats", f"news{n}"},
+        lambda n: {"adult": frozenset([n, 7])},
+        lambda n: Vocab(*np.roll(["cats", "news"], n)),
+        lambda n: StandardScaler(mean_=A + n, feature_names=["age", "length"]),
+    ],
+)
+def test_the_tables_that_a_module_keeps_count(module_with, table):
+    one, same, other = (seal.checkpoint_id([A, module_with(genres=table(n))]) for n in (0, 0, 1))
+    assert one == same != other and other.former == id_of_0_6_0([A])
+
+
+def test_what_a_module_notes_of_its_job_does_not_count(module_with):
+    trainer = module_with(
+        losses=[0.9, 0.5],
+        val_scores={1: 0.3},
+        latest={"loss": 0.5, "recall@10": 0.1},
+        where={"device": "cuda"},
+        config={"data": "/train"},
+        logger=logging.getLogger(),
+        args=SimpleNamespace(gpus=[0, 1]),
+    )
+    assert seal.checkpoint_id([A, trainer]) == seal.checkpoint_id([A, module_with(losses=[])])
+
+
+def test_nor_does_what_it_counts_or_collects_while_it_runs(module_with):
+    module = module_with(calls={"item": {"rows": 0, "by_size": [0, 0]}}, unknown={"cats"}, mean=[0.5])
+    checkpoint = seal.checkpoint_id([A, module])
+    for batch in range(2):
+        with _layers.running([module]):
+            module.calls["item"]["by_size"][batch] += 1
+            module.unknown.add(str(batch))
+            module.mean[0] += 1
+        assert seal.checkpoint_id([A, module]) == checkpoint
+    module.calls["item"]["rows"] = 7
+    assert seal.checkpoint_id([A, module]) != checkpoint
+
+
+@pytest.mark.xfail(strict=True, reason="B2427: a module's step, dropout and device have the same form")
+def test_a_single_number_that_a_module_keeps_counts(module_with):
+    assert seal.checkpoint_id([A, module_with(buckets=7)]) != seal.checkpoint_id([A, module_with(buckets=8)])
+
+
+@pytest.mark.xfail(strict=True, reason="B2025: NumPy counts no changes, and reading all is too slow")
+def test_a_change_to_one_row_of_a_large_array_is_seen_at_once(monkeypatch):
+    monkeypatch.setattr(_checkpoints.Snapshot, "_spent", property(lambda _: 1e9, lambda *_: None), False)
+    table = np.ones((100_000, 2))
+    rows = seal.embed_rows(table, [[0], [1], [2]], lambda it, ids: it[ids])
+    next(rows)
+    table[1] = 2
+    with pytest.raises(RuntimeError, match="weights changed"):
+        next(rows)
 
 
 @pytest.mark.xfail(strict=True, reason="B2441: its look-ups leave just such entries")

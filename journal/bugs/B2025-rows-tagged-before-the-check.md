@@ -6,8 +6,9 @@
 
 **Cause.** The weights were compared only when the generator was asked for more after its last batch.
 
-**Fix.** They are compared before each batch is handed out. A full comparison takes 0.9 s for each GB, so it is made for the first batch, for the last, for a second, and then for a fifth of the time. Between those, 4,096 values from all over each tensor, and PyTorch's count of changes, must be as they were. We did not read a batch ahead to find the last, since a stream of uploads would then wait for its next one. So a change to a few rows of a large NumPy array shows only at the next full comparison.
+**Fix.** They are compared before each batch is handed out. A full comparison takes 0.9 s for each GB, so it is made for the first batch, for the last, for a second, and then for a fifth of the time. Between those, 4,096 values from all over each tensor, and PyTorch's count of changes, must be as they were. We did not read a batch ahead to find the last, since a stream of uploads would then wait for its next one. So a change to a few rows of a large NumPy array shows only at the next full comparison. No export is sealed without the last one, but a stream's rows may be uploaded before it.
+Making the arrays read-only would not stop writes through views or by another process. A cheaper checksum would still read the whole model for each batch.
 
-**Test.** `test_no_rows_are_handed_out_after_the_weights_have_changed`.
+**Test.** `test_no_rows_are_handed_out_after_the_weights_have_changed`. `test_a_change_to_one_row_of_a_large_array_is_seen_at_once` is expected to fail.
 
 **Cost.** Up to a quarter more time for an item job with a large model.

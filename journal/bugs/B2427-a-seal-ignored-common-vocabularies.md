@@ -6,10 +6,12 @@
 
 **Cause.** Of a module's own attributes, only tensors, arrays, lists and dictionaries of integers counted (B2024).
 
-**Fix.** Those four forms count too.
+**Fix.** Those four forms count too. So do sets, tables of floats or of strings, and the tables of an object whose class is named as a vocabulary, tokenizer or scaler is.
+Modules keep losses and settings in just those forms, and these differ between sound jobs. Only names tell them apart, so a table counts unless it, or half of its few keys, is named as they are.
 
-**What is left.** Sets, dictionaries of floats, strings by name and other objects do not count unless they are passed beside the module. Modules keep losses, devices and loggers in just those forms, and these differ between sound jobs.
+**What is left.** Tables under such names, single numbers and strings, and other objects do not count unless they are passed beside the module. Counting them would refuse each trainer that keeps its step or a logger.
+Counting only what `embed` reads cannot work: the trainer reads another tower than the item job, and a job's driver reads none.
 
-**Test.** `test_what_a_module_does_not_save_counts`, whose new cases failed before. It needs PyTorch. `test_a_table_of_floats_that_a_module_keeps_counts` is expected to fail.
+**Test.** `test_what_a_module_does_not_save_counts`, which needs PyTorch, and `test_the_tables_that_a_module_keeps_count`. Their new cases failed before. `test_a_single_number_that_a_module_keeps_counts` is expected to fail.
 
-**Cost.** None.
+**Cost.** A sound pair is refused if only one job's module has a table, under a name that we do not know.

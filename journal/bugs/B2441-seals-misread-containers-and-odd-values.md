@@ -6,10 +6,11 @@
 
 **Cause.** The fixes of B2427 to B2429 looked only at the top of an attribute, and compared all unsaved parts after each batch.
 
-**Fix.** Containers are followed, and what cannot be read does not count. Unsaved tensors are compared only between batches.
+**Fix.** Containers are followed, and what cannot be read does not count. Unsaved tensors are compared only between batches. Counters at any depth of a small container count as they were loaded.
 
-**What is left.** A `defaultdict` with an entry that equals its default has another id than the same plain dictionary. Counters that lie deeper in a container change the id between two uploads. Both are refusals.
+**What is left.** A `defaultdict` with an entry that equals its default has another id than the same plain dictionary. That is a refusal, and no id can mend it.
+A look-up must change nothing, so `defaultdict(int, other=0, cats=1)` and `defaultdict(int, golf=0, cats=1)` have one id. If each had that of its plain dictionary, two different vocabularies would have one too.
 
-**Test.** The new case of `test_what_a_module_does_not_save_counts` failed before. It needs PyTorch. `test_a_defaultdict_may_be_loaded_as_a_dictionary` is expected to fail.
+**Test.** The new case of `test_what_a_module_does_not_save_counts` failed before. It needs PyTorch. `test_nor_does_what_it_counts_or_collects_while_it_runs` failed too. `test_a_defaultdict_may_be_loaded_as_a_dictionary` is expected to fail.
 
 **Cost.** None.

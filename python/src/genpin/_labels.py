@@ -55,5 +55,5 @@ def check_labels(
         has_ids |= labels == ids and not only_counts
     if not has_ids and _is_shuffled(index, index_of(neighbour if index_of(id_column) is None else id_column)):
         raise ValueError(
-            f"{what} has the rows of the ids or of an attribute in another order: reindex it, or pass its to_numpy()"
+            f"{what} has another column's rows in another order: reindex it, or pass its to_numpy()"
         )

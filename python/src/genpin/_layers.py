@@ -2,6 +2,7 @@
 
 import copy
 import threading
+from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 _MOST_COPIED, _MOST_ENTRIES = 1 << 20, 4096
+_ASSIGNABLE = dict, list, defaultdict, OrderedDict  # A subclass may be frozen.
 
 
 def _attributes(layer: Any) -> dict[str, Any]:
@@ -31,13 +33,31 @@ def _copy(value: Any) -> Any:
         return value.clone() if value.numel() <= _MOST_COPIED else None
     if isinstance(value, np.ndarray) and not value.dtype.hasobject:
         return value.copy() if value.size <= _MOST_COPIED else None
-    return copy.copy(value) if isinstance(value, dict | list) and len(value) <= _MOST_ENTRIES else None
+    return _copy_containers(value, _MOST_ENTRIES) if _is_small(value, _MOST_ENTRIES) else None
 
 
-def _content(value: Any) -> object:
+def _is_small(value: Any, most: int) -> bool:
+    return isinstance(value, dict | list | set) and len(value) <= most
+
+
+def _copy_containers(container: Any, most: int) -> Any:
+    """Those within it share its room."""
+    other = copy.copy(container)
+    each = most // (len(other) + 1)
+    for key, member in list(other.items() if isinstance(other, dict) else enumerate(other)):
+        if type(other) in _ASSIGNABLE and _is_small(member, each):
+            other[key] = _copy_containers(member, each)
+    return other
+
+
+def _content(value: Any, most: int = _MOST_ENTRIES) -> object:
     if isinstance(value, np.ndarray):
         return value.tobytes()
-    return list(map(id, list(value.values()) if isinstance(value, dict) else value))
+    if isinstance(value, set):
+        return frozenset(value)
+    members = list(value.values() if isinstance(value, dict) else value)
+    each = most // (len(members) + 1)
+    return [_content(it, each) if _is_small(it, each) else id(it) for it in members]
 
 
 class _Cache:
@@ -52,7 +72,7 @@ class _Cache:
             return version
         if _copy(value) is not None:
             return _content(value)
-        return len(value) if isinstance(value, dict | list) else None
+        return len(value) if isinstance(value, dict | list | set) else None
 
     def is_still(self, value: Any) -> bool:
         return value is self._left and self._state_of(value) == self._state

@@ -3,6 +3,7 @@
 import copy
 import dis
 import math
+import re
 import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
@@ -18,6 +19,16 @@ from genpin._layers import attributes_as_loaded, running
 
 _SCALARS = (str, bytes, int, float, np.generic, type(None))
 _FITTED = "classes_", "categories_", "vocabulary_"
+_LOOK_UP = re.compile(r"(Vocab(ulary)?|Tokeni[sz]er|Encoder|Indexer|Map(per|ping)?|Lookup|Scaler)$")
+# What a module notes of its training, or is told of its job, differs between sound jobs.
+_OF_A_JOB = re.compile(
+    r"loss|metric|histor|curve|stats|device|dtype|config|hparam|setting|option|optim|schedul|epoch|cache|seen|warn"
+    r"|(?<![a-z])(lr|log|logged|acc|accurac\w+|auc|recall|ndcg|score|result|best|last|step|train|training|val"
+    r"|valid|validation|eval|test|grad|time|timing|latenc\w+|cfg|conf|arg|kwarg|param|path|dir|file|meta"
+    r"|metadata|info|run)s?(?![a-z])",
+    re.IGNORECASE,
+)
+_MOST_SETTINGS = 16
 _SAMPLED = 4096  # values of a tensor, or members of a list
 
 
@@ -128,6 +139,8 @@ def _text(table: Any) -> str:
         # Keys without values, as from dict.fromkeys, mean something only by their order.
         has_values = any(value is not None for value in table.values())
         return "{" + ",".join(sorted(entries) if has_values else entries) + "}"
+    if isinstance(table, set | frozenset):
+        return "{" + ",".join(sorted(map(_text, table))) + "}"
     if isinstance(table, list | tuple):
         return "[" + ",".join(map(_text, table)) + "]"
     return ascii(table.item() if isinstance(table, np.generic) else table)
@@ -142,8 +155,24 @@ def _is_vocabulary(value: Any) -> bool:
     return all(isinstance(member, kinds) and not isinstance(member, bool) for member in _members(value))
 
 
+def _is_other_table(name: str, value: Any) -> bool:
+    """A set, or a table of numbers or of strings. Only their names tell those from losses and settings."""
+    if not isinstance(value, Mapping | list | tuple | set | frozenset) or not value or _OF_A_JOB.search(name):
+        return False
+    has_few_keys = isinstance(value, Mapping) and len(value) <= _MOST_SETTINGS
+    if has_few_keys and 2 * sum(bool(_OF_A_JOB.search(str(key))) for key in value) >= len(value):
+        return False
+    members = [
+        it for each in _members(value) for it in (each if isinstance(each, set | frozenset) else [each])
+    ]
+    return bool(members) and any(
+        all(isinstance(it, kinds) and not isinstance(it, bool) for it in members)
+        for kinds in (str, (int, float, np.number))
+    )
+
+
 def _plain(value: Any) -> Any:
-    """With the arrays behind each sparse tensor, pandas Index or Series, and encoder of scikit-learn."""
+    """With what lies behind each sparse tensor, pandas Index or Series, encoder, and other look-up."""
     if isinstance(value, Mapping | list | tuple):
         if _is_table(value):
             return value
@@ -155,8 +184,22 @@ def _plain(value: Any) -> Any:
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(value, pandas.Index | pandas.Series):
         return [np.asarray(value), *map(np.asarray, getattr(value, "axes", ()))]
-    fitted = [it for name, it in getattr(value, "__dict__", {}).items() if name in _FITTED]
-    return fitted or value
+    own = getattr(value, "__dict__", {})
+    if fitted := [it for name, it in own.items() if name in _FITTED]:
+        return fitted
+    if _LOOK_UP.search(type(value).__name__) and not hasattr(value, "state_dict"):
+        tables = {name: it for name, it in own.items() if not _OF_A_JOB.search(name)}
+        return {name: it for name, it in tables.items() if _is_vocabulary(it) or _is_constant(it)} or value
+    return value
+
+
+def _counts(name: str, value: Any) -> bool:
+    """Whether it is a vocabulary or constants, or holds only those."""
+    if _is_vocabulary(value) or all(map(_is_constant, _members(value))):
+        return True
+    if not isinstance(value, Mapping | list | tuple) or _OF_A_JOB.search(name):
+        return False
+    return all(_counts(name, it) for _, it in _entries(value))
 
 
 def _is_constant(value: Any) -> bool:
@@ -171,6 +214,7 @@ def _is_constant(value: Any) -> bool:
 def _unsaved(module: Any) -> Iterator[tuple[str, Any]]:
     """The buffers, tensors and vocabularies that a PyTorch module leaves out of its state_dict."""
     nn = sys.modules["torch"].nn
+    of_any_module = vars(nn.Module())
     for path, layer in module.named_modules():
         # What PyTorch's own layers and wrappers keep follows from their parameters, or tells of devices.
         is_bare = type(layer) in (nn.Module, nn.ModuleDict, nn.ModuleList, nn.Sequential)
@@ -180,9 +224,11 @@ def _unsaved(module: Any) -> Iterator[tuple[str, Any]]:
             if name in layer._buffers:
                 counts = name in layer._non_persistent_buffers_set
             else:
-                counts = is_users and (_is_vocabulary(value) or all(map(_is_constant, _members(value))))
+                counts = is_users and _counts(name, value)
             if counts:
                 yield f"{path}.{name}".lstrip("."), value
+            elif is_users and name not in of_any_module and _is_other_table(name, value):
+                yield f"{path}.{name}".lstrip("."), _text(value)
 
 
 def parts_of(model: Any, name: str = "", saved: bool = True) -> Iterator[Part]:
