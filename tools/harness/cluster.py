@@ -1,5 +1,6 @@
 """Drives a local cluster through the genpin commands, and keeps the timeline for the checker."""
 
+import hashlib
 import json
 import re
 import shutil
@@ -234,7 +235,9 @@ class Cluster:
     # Generations
 
     def index(self, export: Export) -> Path:
-        out = self._indexes / f"{export.directory.name}-{export.training_run}-shards{self.shards}"
+        # Exports of one name and run may hold different items.
+        place = hashlib.sha256(bytes(export.directory.resolve())).hexdigest()[:12]
+        out = self._indexes / f"{export.directory.name}-{place}-{export.training_run}-shards{self.shards}"
         self._indexes.mkdir(parents=True, exist_ok=True)
         return out if out.exists() else export.build_index(self.shards, out)
 
