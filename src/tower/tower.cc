@@ -232,6 +232,17 @@ std::vector<absl::Status> Tower::Embed(Requests requests, std::span<float> vecto
   return Embed(requests, 0, kPatience, vectors, seconds, rest);
 }
 
+absl::Status Tower::EmbedAll(Requests requests, std::span<float> vectors) const {
+  constexpr int kFurtherTries = 3;
+  std::vector<absl::Status> outcomes = Embed(requests, vectors);
+  for (size_t i = 0; i < requests.size(); ++i) {
+    for (int tries = 0; !outcomes[i].ok() && tries < kFurtherTries; ++tries)
+      outcomes[i] = Embed(requests.subspan(i, 1), vectors.subspan(i * vectors_ * dim_))[0];
+    RETURN_IF_ERROR(outcomes[i]);
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest& request,
                                                      size_t padding) const {
   std::vector<float> vectors(vectors_ * dim_);

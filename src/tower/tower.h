@@ -74,6 +74,10 @@ class Tower {
   std::vector<absl::Status> Embed(Requests requests, std::span<float> vectors, std::span<double> seconds = {},
                                   double rest = 0) const;
 
+  // The same for a caller that has no deadline. A machine that stalls charges a run for the time, so a
+  // request fails only if it does so again on its own. Returns the first such failure.
+  absl::Status EmbedAll(Requests requests, std::span<float> vectors) const;
+
   // The vectors of one request, with `padding` further empty slots unless its length is fixed.
   absl::StatusOr<std::vector<float>> EmbedAlone(const v1::CandidatesRequest& request,
                                                 size_t padding = 0) const;

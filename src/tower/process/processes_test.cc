@@ -5,9 +5,11 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
+#include <csignal>
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/strings/match.h"
 #include "absl/time/clock.h"
 #include "base/threads.h"
 #include "tower/files_test.h"
@@ -45,6 +47,16 @@ double SecondsFor(const Tower& tower, const std::vector<int64_t>& ids) {
   const double began = ThreadAndTowerCpuSeconds();
   Together(tower, ids);
   return ThreadAndTowerCpuSeconds() - began;
+}
+
+std::vector<pid_t> ChildrenOf(pid_t parent) {
+  std::vector<pid_t> children;
+  for (const auto& process : std::filesystem::directory_iterator("/proc")) {
+    const std::string status = ReadFile(process.path() / "status").value_or("");
+    if (absl::StrContains(status, absl::StrCat("\nPPid:\t", parent, "\n")))
+      children.push_back(std::stoi(process.path().filename()));
+  }
+  return children;
 }
 
 // For the calling thread and what it starts, for good.
@@ -102,6 +114,30 @@ TEST_F(TowerFiles, ARunawayIsStoppedAfter200Ms) {
   EXPECT_THAT(Load().value()->Embed({{&endless, &endless, &brief}}, vectors),
               ElementsAre(stopped, stopped, absl::OkStatus()));
   EXPECT_EQ(vectors[2], 1);
+}
+
+TEST_F(TowerFiles, AStalledMachineFailsNoSample) {
+  Replace(kLoop);
+  const std::unique_ptr<Tower> tower = Load().value();
+  v1::CandidatesRequest sound;
+  sound.add_item_ids(3000);
+  const std::vector<const v1::CandidatesRequest*> sample(16, &sound);
+  std::vector<float> vectors(sample.size());
+  ASSERT_EQ(tower->EmbedAll(sample, vectors), absl::OkStatus());
+  std::atomic<int> rounds = 0;
+  const std::jthread embedding([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++rounds) {
+      std::ranges::fill(vectors, 0);
+      EXPECT_EQ(tower->EmbedAll(sample, vectors), absl::OkStatus());
+      EXPECT_THAT(vectors, testing::Each(1));
+    }
+  });
+  while (rounds == 0) absl::SleepFor(absl::Milliseconds(1));
+  int stalled = 0;
+  for (const pid_t host : ChildrenOf(getpid())) {
+    for (const pid_t runner : ChildrenOf(host)) stalled += kill(runner, SIGPROF) == 0 ? 1 : 0;
+  }
+  EXPECT_GT(stalled, 0);
 }
 
 TEST_F(TowerFiles, ManyRunawaysLeaveTimeForAnAnswer) {

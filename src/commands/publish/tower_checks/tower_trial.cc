@@ -117,12 +117,10 @@ absl::StatusOr<double> EmbedAll(const Tower& tower, TowerTrial& trial) {
   RETURN_IF_ERROR(ParallelTry((all.size() + kChunk - 1) / kChunk, [&](size_t chunk) {
     const size_t first = chunk * kChunk;
     const double began = ThreadAndTowerCpuSeconds();
-    const std::vector<absl::Status> outcomes =
-        tower.Embed(std::span(all).subspan(first, std::min(kChunk, all.size() - first)),
-                    std::span(trial.vectors).subspan(first * width));
+    absl::Status outcome = tower.EmbedAll(std::span(all).subspan(first, std::min(kChunk, all.size() - first)),
+                                          std::span(trial.vectors).subspan(first * width));
     seconds += ThreadAndTowerCpuSeconds() - began;
-    for (const absl::Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
-    return absl::OkStatus();
+    return outcome;
   }));
   return 1e6 * seconds / static_cast<double>(all.size());
 }
@@ -155,7 +153,7 @@ bool KeepsUsersApart(const Tower& tower, const std::vector<Request>& requests) {
   std::vector<const Request*> some;
   for (const Request& request : requests | std::views::take(kProbes)) some.push_back(&request);
   std::vector<float> vectors(some.size() * tower.vectors() * tower.dim());
-  Tower::Create(tower.session(), ports).value()->Embed(some, vectors);
+  Tower::Create(tower.session(), ports).value()->EmbedAll(some, vectors).IgnoreError();  // it shows below
   // A batch rounds otherwise, which tips a quantised value over for a rare user. Mixing moves most of a
   // batch.
   constexpr size_t kUsersForEachException = 32;
