@@ -220,7 +220,10 @@ def module_with(monkeypatch):
         nn = SimpleNamespace(
             **dict.fromkeys(["Module", "ModuleDict", "ModuleList", "Sequential"], BareModule)
         )
-        monkeypatch.setitem(sys.modules, "torch", SimpleNamespace(nn=nn, Tensor=(), dtype=()))
+        monkeypatch.setitem(
+            sys.modules, "torch", SimpleNamespace(nn=nn, Tensor=(), dtype=(), no_grad=nullcontext)
+        )
+        monkeypatch.setattr(seal, "only_weights_of", nullcontext)
 
     def make(**attributes):
         module = sys.modules["torch"].nn.Module()
@@ -280,6 +283,55 @@ def test_nor_does_what_it_counts_or_collects_while_it_runs(module_with):
         assert seal.checkpoint_id([A, module]) == checkpoint
     module.calls["item"]["rows"] = 7
     assert seal.checkpoint_id([A, module]) != checkpoint
+
+
+def test_a_cached_tensor_counts_once_the_weights_have_changed(module_with):
+    def embed_once(model, ids):
+        weights, module = model
+        module.calls["embed"] += 1
+        if module.table is None:
+            module.table = np.tanh(weights)
+        return module.table[ids]
+
+    worker, trainer = ([np.eye(2), module_with(table=None, calls={"embed": 0})] for _ in range(2))
+
+    def fits():
+        return next(seal.embed_rows(worker, [[0]], embed_once)).checkpoint == seal.checkpoint_id(trainer)
+
+    assert fits() and fits()
+    worker[0][:] = trainer[0][:] = 2
+    assert not fits() and not fits()
+    worker[1].table = None
+    assert fits() and fits()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda module: setattr(module, "genres", {"news": 0, "cats": 1}),
+        lambda module: module.genres.update(cats=1, news=0),
+        lambda module: module.side.update(text=B),
+        lambda module: module.side["text"].fill(0),
+        lambda module: setattr(module.encoder, "classes_", B),
+    ],
+)
+def test_a_modules_tables_may_not_change_between_batches(module_with, change):
+    genres = defaultdict(lambda: 9, cats=0, news=1)
+    module = module_with(
+        genres=genres, side={"text": A.copy()}, encoder=SimpleNamespace(classes_=A), times=[]
+    )
+    rows = seal.embed_rows([A, module], [[0], [1], [2]], lambda *_: [A])
+    next(rows)
+    module.times.append(genres["golf"] / 2)
+    module.side = dict(module.side)
+    next(rows)
+    change(module)
+    with pytest.raises(RuntimeError, match="weights changed"):
+        next(rows)
+
+
+def test_no_id_is_another_models_former_one():
+    assert not _checkpoints.same_model(seal.checkpoint_id([A]), seal.checkpoint_id([A, ["cats", "news"]]))
 
 
 @pytest.mark.xfail(strict=True, reason="B2427: a module's step, dropout and device have the same form")

@@ -8,7 +8,15 @@ from contextlib import contextmanager
 from hashlib import sha256
 from typing import Any
 
-from genpin._models import Part, parts_of, sample_of, tensor_digests, tensors_kept_by
+from genpin._models import (
+    Part,
+    expire_caches_of,
+    glance_at_tables,
+    parts_of,
+    sample_of,
+    tensor_digests,
+    tensors_kept_by,
+)
 
 _CHANGED = "the weights changed during the export: load them first, and pause any training"
 
@@ -61,25 +69,34 @@ class Snapshot:
 
     def __init__(self, model: Any) -> None:
         self._model, self._began, self._spent = model, time.monotonic(), 0.0
-        self._sample, self._kept = sample_of(model), sample_of(tensors_kept_by(model))
+        self._sample = sample_of(model)
         parts = [(part, _digest(part)) for part in sorted(parts_of(model), key=_place)]
-        self._saved = {(part.name, digest) for part, digest in parts if part.saved}
-
         values: set[str] = set()
-        alike: dict[int, dict[str, None]] = defaultdict(dict)  # Only parts of one size can trade places.
         for part, digest in parts:
-            alike[part.size][digest] = None
             if part.saved:
                 values |= tensor_digests(part.value) if part.text else {digest}
         if not values:
             raise ValueError("the model has no weights: pass the loaded model, not its name or its path")
+        if expire_caches_of(model, values):
+            parts = [(part, _digest(part)) for part in sorted(parts_of(model), key=_place)]
+        self._kept, self._tables = sample_of(tensors_kept_by(model)), glance_at_tables(model)
+        self._saved = {(part.name, digest) for part, digest in parts if part.saved}
+        self._unsaved = {(part.name, digest) for part, digest in parts if not part.saved}
+
+        alike: dict[int, dict[str, None]] = defaultdict(dict)  # Only parts of one size can trade places.
+        for part, digest in parts:
+            alike[part.size][digest] = None
         orders = {_joined(digests) for digests in alike.values() if len(digests) > 1}
         whole = orders | {digest for _, digest in parts}
-        self.checkpoint = _with_former(_joined(sorted(whole)), _joined(sorted(values)))
+        # The prefix keeps it from being another model's former id.
+        self.checkpoint = _with_former(_joined(["whole", *sorted(whole)]), _joined(sorted(values)))
 
     def is_intact(self) -> bool:
         """A model may keep a cache among its unsaved parts, so those may have changed."""
-        return self._saved == {(part.name, _digest(part)) for part in parts_of(self._model) if part.saved}
+        return self._saved == self._digests(saved=True)
+
+    def _digests(self, saved: bool) -> set[tuple[str, str]]:
+        return {(part.name, _digest(part)) for part in parts_of(self._model) if part.saved == saved}
 
     def check(self) -> None:
         began = time.monotonic()
@@ -89,11 +106,13 @@ class Snapshot:
 
     @contextmanager
     def in_use(self) -> Iterator[None]:
-        """Only within it may the model change the tensors that it does not save."""
+        """Only within it may the model change what it does not save."""
         if sample_of(tensors_kept_by(self._model)) != self._kept:
             raise RuntimeError(_CHANGED)
+        if glance_at_tables(self._model) != self._tables and self._digests(saved=False) != self._unsaved:
+            raise RuntimeError(_CHANGED)
         yield
-        self._kept = sample_of(tensors_kept_by(self._model))
+        self._kept, self._tables = sample_of(tensors_kept_by(self._model)), glance_at_tables(self._model)
 
     def check_briefly(self) -> None:
         """In full for a second, and then for a fifth of the time. In between, a sample must be as it was."""

@@ -3,7 +3,7 @@
 import copy
 import threading
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import islice
@@ -121,6 +121,7 @@ class _Use:
 _lock = threading.Lock()
 _uses: dict[Any, _Use] = {}
 _caches = WeakKeyDictionary[Any, dict[str, _Cache]]()
+_weights = WeakKeyDictionary[Any, set[str]]()  # the digests of those beside which a layer made its caches
 
 
 def _before_caching(layer: Any) -> dict[str, Any]:
@@ -160,3 +161,16 @@ def attributes_as_loaded(layer: Any) -> dict[str, Any]:
         use = _uses.get(layer)
         own = use.attributes | use.changed(layer) if use else _attributes(layer)
         return own | _before_caching(layer)
+
+
+def expire_caches(layer: Any, weights: set[str], may_be_stale: Callable[[Any], bool]) -> bool:
+    """What it cached beside other `weights` counts from now on. Returns whether there was any."""
+    with _lock:
+        known = _weights.get(layer, weights)
+        if weights <= known or known <= weights:  # One model may be a part of the other.
+            _weights[layer] = max(weights, known, key=len)
+            return False
+        caches, own = _caches.get(layer, {}), _attributes(layer)
+        _weights[layer] = weights
+        _caches[layer] = {name: it for name, it in caches.items() if not may_be_stale(own.get(name))}
+        return len(_caches[layer]) < len(caches)

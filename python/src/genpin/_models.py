@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from genpin._layers import attributes_as_loaded, running
+from genpin._layers import attributes_as_loaded, expire_caches, running
 
 _SCALARS = (str, bytes, int, float, np.generic, type(None))
 _FITTED = "classes_", "categories_", "vocabulary_"
@@ -29,6 +29,7 @@ _OF_A_JOB = re.compile(
     re.IGNORECASE,
 )
 _MOST_SETTINGS = 16
+_GLANCED = 32
 _SAMPLED = 4096  # values of a tensor, or members of a list
 
 
@@ -171,6 +172,10 @@ def _is_other_table(name: str, value: Any) -> bool:
     )
 
 
+def _is_look_up(value: Any) -> bool:
+    return bool(_LOOK_UP.search(type(value).__name__)) and not hasattr(value, "state_dict")
+
+
 def _plain(value: Any) -> Any:
     """With what lies behind each sparse tensor, pandas Index or Series, encoder, and other look-up."""
     if isinstance(value, Mapping | list | tuple):
@@ -187,7 +192,7 @@ def _plain(value: Any) -> Any:
     own = getattr(value, "__dict__", {})
     if fitted := [it for name, it in own.items() if name in _FITTED]:
         return fitted
-    if _LOOK_UP.search(type(value).__name__) and not hasattr(value, "state_dict"):
+    if _is_look_up(value):
         tables = {name: it for name, it in own.items() if not _OF_A_JOB.search(name)}
         return {name: it for name, it in tables.items() if _is_vocabulary(it) or _is_constant(it)} or value
     return value
@@ -275,13 +280,41 @@ def sample_of(model: Any) -> list[object]:
 
 def tensors_kept_by(model: Any) -> list[Any]:
     """The buffers of its modules, and their attributes that are tensors."""
-    layers = (layer for module in _modules(model) for layer in module.modules())
     return [
         value
-        for layer in layers
+        for layer in _layers_of(model)
         for value in attributes_as_loaded(layer).values()
         if isinstance(value, np.ndarray) or _is_constant(value)
     ]
+
+
+def glance_at_tables(model: Any) -> list[object]:
+    """Which containers and objects its modules keep, and what is at the start of each."""
+    kept = (value for layer in _layers_of(model) for value in attributes_as_loaded(layer).values())
+    return [_glance(value, 2) for value in kept if not isinstance(value, _SCALARS)]
+
+
+def _glance(value: Any, depth: int) -> object:
+    if isinstance(value, np.ndarray) or _is_constant(value):
+        return sample_of(value)
+    if depth and isinstance(value, dict | list | tuple | set):
+        # A look-up lengthens a defaultdict.
+        length = None if isinstance(value, defaultdict) else len(value)
+        first = list(islice(_entries(value), _GLANCED))
+        return id(value), length, [(key, _glance(member, depth - 1)) for key, member in first]
+    own = getattr(value, "__dict__", {})
+    if depth and (_is_look_up(value) or any(name in own for name in _FITTED)):
+        return _glance(own, depth)
+    return id(value)
+
+
+def expire_caches_of(model: Any, weights: set[str]) -> bool:
+    """A cached tensor may follow from earlier weights. Returns whether its modules had any."""
+
+    def has_tensor(value: Any) -> bool:
+        return any(map(_is_constant, _members(value, _GLANCED)))
+
+    return sum(expire_caches(layer, weights, has_tensor) for layer in _layers_of(model)) > 0
 
 
 def _spread(shape: tuple[int, ...]) -> tuple[slice, ...]:
@@ -293,14 +326,15 @@ def _modules(model: Any) -> Iterator[Any]:
         yield from (member for member in _members(model) if isinstance(member, torch.nn.Module))
 
 
+def _layers_of(model: Any) -> list[Any]:
+    return [layer for module in _modules(model) for layer in module.modules()]
+
+
 @contextmanager
 def evaluating(model: Any) -> Iterator[None]:
     """Runs PyTorch modules without dropout and gradients, and leaves them as they were."""
-    torch, layers = (
-        sys.modules.get("torch"),
-        [layer for module in _modules(model) for layer in module.modules()],
-    )
-    with torch.no_grad() if torch else nullcontext(), running(layers):
+    torch = sys.modules.get("torch")
+    with torch.no_grad() if torch else nullcontext(), running(_layers_of(model)):
         yield
 
 

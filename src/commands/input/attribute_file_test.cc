@@ -85,6 +85,10 @@ TEST(AttributeFile, CsvTakesTheClustersType) {
   EXPECT_THAT(ValuesOf("a", read("18.0", pb::Attribute::INT64)), ElementsAre(18));
   EXPECT_THAT(ValuesOf("a", read("", pb::Attribute::STRING, true)), IsEmpty());
   EXPECT_THAT(read("DE FR", pb::Attribute::STRING, true).status().message(), HasSubstr("is no list"));
+  for (const char* cell : {"4.81516E+11", "4.815162342e+17", "481516234200.0"})
+    EXPECT_THAT(read(cell, pb::Attribute::STRING).status().message(), HasSubstr("saved as a float"));
+  for (const char* cell : {"2.0", "4e11"})
+    EXPECT_THAT(ValuesOf("a", read(cell, pb::Attribute::STRING)), ElementsAre(StringValue(cell)));
 }
 
 }  // namespace

@@ -123,6 +123,13 @@ class TextColumn {
     static const LazyRE2 kStrings = {R"(\[\s*(".*"|'.*')\s*\])"};
     if (const auto row = Find(*kStrings))
       return Bad(*row, "is a list, but the attribute is one string; write that alone");
+    static const LazyRE2 kRewritten = {R"(-?\d([.,]\d+)?[eE]\+\d\d+)"};
+    static const LazyRE2 kWholeFloat = {R"(-?\d+\.0)"};
+    static const LazyRE2 kLongFloat = {R"(-?\d{5,}\.0)"};  // A version may be 2.0.
+    for (const RE2* form : {&*kRewritten, NamesAnId(name_) ? &*kWholeFloat : &*kLongFloat}) {
+      if (const auto row = Find(*form))
+        return Bad(*row, "was saved as a float, but the attribute is a string; write it as it was");
+    }
     if (const auto row = Find(*kNull)) return Bad(*row, "could be text or no value; leave the cell empty");
     return Convert(AsText, "is not UTF-8; save the file as that");
   }
