@@ -117,12 +117,17 @@ absl::Status ItemGap::KeepLacking(const pb::ItemLogHead& head, const Ids& served
   };
   ASSIGN_OR_RETURN(const std::vector<int64_t> in_next, added_in(next_));
   for (const int64_t id : in_next) added.erase(id);
-  if (std::ranges::all_of(added, [&](int64_t id) { return served.contains(id); })) return absl::OkStatus();
+  Ids doubted = added;
+  for (const int64_t id : served) doubted.erase(id);
+  const absl::Status earlier =
+      Erase(StreamOf(head, from_.index.training_run()), from_.index.position(), counted_, doubted);
+  if (!IsLost(earlier)) RETURN_IF_ERROR(earlier);
+  if (doubted.empty()) return absl::OkStatus();
   const absl::StatusOr<std::vector<int64_t>> in_from = added_in(from_);
   if (!IsLost(in_from.status())) RETURN_IF_ERROR(in_from.status());
   if (!in_from.ok() && from_.role == kServing) return absl::OkStatus();  // it may have any of them
   absl::erase_if(added, [&](int64_t id) {
-    return !served.contains(id) && !(in_from.ok() && std::ranges::binary_search(*in_from, id));
+    return doubted.contains(id) && !(in_from.ok() && std::ranges::binary_search(*in_from, id));
   });
   return absl::OkStatus();
 }

@@ -37,7 +37,7 @@ class ItemGap {
   using Ids = absl::flat_hash_set<int64_t>;
 
   absl::StatusOr<Ids> FindMissing(const pb::ItemLogHead& head, uint64_t through);
-  // Leaves those of `added` that `from_` has and `next_` lacks. It has the `served` ones from the log.
+  // Leaves those of `added` that `from_` has and `next_` lacks. It has just been given the `served` ones.
   absl::Status KeepLacking(const pb::ItemLogHead& head, const Ids& served, Ids& added) const;
   absl::Status LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) const;
   absl::Status LeaveOutTrimmed(Ids& ids) const;

@@ -245,6 +245,15 @@ TEST_F(ItemGapTest, ARepeatInAnyRunIsAnUploadButACanarysCopyIsNot) {
   EXPECT_THAT(Missing("c").value(), ElementsAre(2));
 }
 
+TEST_F(ItemGapTest, ARepeatCountsIfAnEarlierAdditionServesIt) {
+  Add("a", {1});
+  const uint64_t own = Add("w", {1, 2, 3});
+  const uint64_t position = Add("a", {2});
+  kept = {Export("b", kStaged, position), Served(Export("a", kServing, own))};
+  Add("w", {1, 2, 3});
+  EXPECT_THAT(Missing("b").value(), ElementsAre(2));
+}
+
 TEST_F(ItemGapTest, AnotherRunsLossDoesNotHideTheGapOfARollback) {
   const uint64_t first = Served(Export("a", kServing, 0)).id;
   const KeptGeneration undone = Served(Export("c", kRollbackTarget, 0, {9}));
