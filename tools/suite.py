@@ -28,7 +28,7 @@ COMMON_CORES = f"taskset -c {','.join(CPUS[QUIET:])}"
 IDLE = "chrt --idle 0"
 UNIT_TESTS = "ctest --test-dir build --output-on-failure"
 EVERYDAY_COMMANDS = "tests/test_docs.py::test_the_tutorial_works"
-RECORD = "tests/record/run.py 4101 --seconds 90 --rate 150 --catalog 10000 --may-miss"
+RECORD = "tests/record/run.py 4101 --seconds 90 --rate 150 --catalog 10000"
 
 
 @dataclass

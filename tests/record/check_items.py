@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import attributes
 import numpy as np
-from attributes import MISSING
+from attributes import MISSING, Columns
 from hashes import Array
 from history import History
 from reference import capped_list, reserved_list
@@ -88,10 +88,11 @@ class Listing:
         ):
             yield "item-vectors", "they are not this generation's, or not as asked"
 
-    def _passes(self, rows: Array) -> Array:
+    def _passes(self, rows: Array, states: list[Columns] | None = None) -> Array:
         """A line for each state that the attributes may be in."""
-        passes = np.ones((len(self._values), len(rows)), bool)
-        for line, values in zip(passes, self._values):
+        states = states or self._values
+        passes = np.ones((len(states), len(rows)), bool)
+        for line, values in zip(passes, states):
             for name, table in self._conditions:
                 line &= table[values[name][rows]]
         return passes
@@ -204,19 +205,27 @@ class Listing:
 
     def _check_rank(self, place: int) -> Findings:
         """It ignores caps and reserved places, and counts the items that the search missed."""
-        told, generation = self._response.explanation, self._generation
+        told, generation, history = self._response.explanation, self._generation, self._history
         lead, slack = self._best - self._best[place], 1e-4 * self._sizes.max() * generation.lengths.max()
         rivals = np.flatnonzero(lead >= -slack)
         rows = generation.rows[rivals]
         possible = (generation.allowed_since[rivals] <= self._row.received) & ~self._excluded[rows]
-        possible &= ~self._down[self._history.takedown_group[rows]] & self._passes(rows).any(axis=0)
         if self._row.seen is not None:
-            possible &= ~self._history.seen(self._row.seen)[rows]
-        certain = np.isin(rivals, self._places)
-        if told.rank_is == Explanation.COUNTED:
-            certain |= self._owed(rivals)
+            possible &= ~history.seen(self._row.seen)[rows]
+        groups, certain = history.takedown_group[rows], np.isin(rivals, self._places)
+        if told.rank_is == Explanation.ABOUT:
+            # A replica may have had any version of the takedown list, and been behind the answer's position.
+            passes = self._passes(rows, history.values(fenced(self._row), self._row.received, 0))
+            _, never_down = history.taken_down(-np.inf, self._row.received, -np.inf)
+            certain |= (
+                self._owed(rivals) & passes.all(axis=0) & never_down[groups] & ~generation.added[rivals]
+            )
+            possible &= passes.any(axis=0)
+        else:
+            certain |= self._owed(rivals) & (told.rank_is == Explanation.COUNTED)
+            possible &= self._passes(rows).any(axis=0) & ~self._down[groups]
         least, most = 1 + (certain & (lead[rivals] > slack)).sum(), 1 + (possible & (rivals != place)).sum()
-        if told.rank_is != Explanation.ABOUT and not least <= told.rank <= most:
+        if not least <= told.rank <= most:
             yield "explanations", f"rank {told.rank} in place of {least} to {most}"
 
     def _check_explanation(self, tally: Counter[str]) -> Findings:
@@ -231,6 +240,7 @@ class Listing:
         if name not in true:
             yield "explanations", f"{name} in place of {true}: {told.message}"
         if place >= 0 and (told.rank or name == "RETURNED"):
+            tally[f"ranked as {Explanation.Precision.Name(told.rank_is)}"] += 1
             yield from self._check_rank(place)
         if name != "RETURNED" and told.HasField("shard") and place >= 0:
             row = generation.rows[place]

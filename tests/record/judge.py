@@ -190,7 +190,6 @@ def judge(folder: Path) -> Verdict:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folders", type=Path, nargs="+", help="one for each seed")
-    parser.add_argument("--may-miss", action="store_true", help="as for run.py")
     options, total = parser.parse_args(), Verdict()
     with threadpool_limits(1):
         for folder in options.folders:
@@ -208,7 +207,7 @@ def main() -> int:
     leads = sum(tables["Findings"].pop(kind, 0) for kind in _UNBROKEN)
     print(f"{tables['Answers']['all']:,} answers, {tables['Refusals'].total():,} refusals, {leads:,} leads")
     print(f"Broken promises: {dict(tables['Findings']) or 'none'}")
-    blind = (tables["MISSED"] and not options.may_miss) or not tables["Caught"]
+    blind = tables["MISSED"] or not tables["Caught"]
     return 1 if tables["Findings"] else 2 if blind else 0
 
 

@@ -75,9 +75,6 @@ def main() -> int:
     parser.add_argument(
         "--keep", type=Path, help="a new directory for logs and records, which else stay only on failure"
     )
-    parser.add_argument(
-        "--may-miss", action="store_true", help="pass a record that is too short to show each planted error"
-    )
     options = parser.parse_args()
     needed = ["ip", "nft", "unshare", "etcd", "weed", str(options.genpin)]
     lacking = [name for name in needed if not shutil.which(name, path=_ENVIRONMENT["PATH"])] + [
@@ -94,8 +91,7 @@ def main() -> int:
     with ThreadPoolExecutor(len(folders)) as pool:
         played = list(pool.map(record, folders, options.seeds, [options] * len(folders)))
     whole = [folder for folder, ended in zip(folders, played) if ended]
-    flags = ["--may-miss"] * options.may_miss
-    code = subprocess.call([sys.executable, HERE / "judge.py", *flags, *whole]) if whole else 2
+    code = subprocess.call([sys.executable, HERE / "judge.py", *whole]) if whole else 2
     code = code or 2 * (not all(played))
     if not code and not options.keep:
         shutil.rmtree(top)
