@@ -210,3 +210,31 @@ def test_the_generation_before_a_refresh_keeps_its_room_until_it_is_forgotten(
             cluster.run("rollback", "--to", first, "--no-wait")
             assert loads(cluster, 3)
             wait_until(lambda: added_items(cluster) == added + later, "all additions")
+
+
+def test_after_a_scale_out_replicas_have_only_their_own_shards_additions(start_cluster, exports):
+    def assert_held_once(count):
+        wait_until(
+            lambda: sum(one.total("genpin_added_items") for one in replicas) == count, "one copy of each"
+        )
+        for item in range(-count, 0, count // 40):
+            request = {"item_ids": [1], "explain_item_id": item, "require_complete": True}
+            told = wait_until(lambda asked=request: cluster.query(asked)[1].get("explanation"), "an answer")
+            assert told["reason"] in ("RETURNED", "OUTSCORED", "MISSED")
+
+    cluster = start_cluster(2, 1, "--gateways", 1, "--hosts", 2)
+    cluster.publish(exports[0])
+    replicas = cluster.nodes("replica")
+    with Writer.local(cluster.directory) as writer:
+        cluster.run("drain", replicas[1].name)
+        replicas[0] = cluster.relaunch(replicas[0], {})  # so that it loads both shards together
+        replicas[0].wait_until_ready()
+        run = writer.state().serving
+        writer.add_unsealed(run, -1 - np.arange(STEP), vectors_from(0))
+        cluster.run("drain", "--undo", replicas[1].name)
+        wait_until(lambda: replicas[1].total("genpin_added_items"), "the move")
+        assert_held_once(STEP)
+        writer.add_unsealed(run, -1 - STEP - np.arange(STEP), vectors_from(STEP))
+        assert_held_once(2 * STEP)
+        cluster.run("drain", replicas[1].name)
+        assert_held_once(2 * STEP)

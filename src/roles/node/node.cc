@@ -200,6 +200,10 @@ std::shared_ptr<const Resident> Node::Find(uint64_t generation, uint32_t shard) 
 
 Takedowns Node::takedowns() const { return parts_->context->serving.Get(&Serving::Terms::takedowns); }
 
+bool Node::IsAssigned(uint32_t shard_count, uint32_t shard) const {
+  return Holds(*parts_->context->view.ReadShared().assignment, shard_count, shard);
+}
+
 uint64_t Node::scan_memory() const { return parts_->context->scan_memory; }
 
 MemoryRoom Node::room() const { return parts_->keeper->room(); }

@@ -236,6 +236,8 @@ class Node {
   Takedowns takedowns() const;
   // Replicas: the bytes that waiting scans may take. What its shards leave, up to a quarter of its limit.
   uint64_t scan_memory() const;
+  // Replicas: whether its plan has that shard, of any generation.
+  bool IsAssigned(uint32_t shard_count, uint32_t shard) const;
   MemoryRoom room() const;
   // The highest floor of the model that this node has heard of.
   uint64_t FloorOf(const ModelName& model) const;

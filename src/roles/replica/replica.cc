@@ -46,7 +46,8 @@ class RunningReplica final : public Replica {
         [this](uint64_t position, const absl::Status& problem) {
           if (started_) node_->ReportItemLog(position, problem);
         },
-        std::bind_front(&RunningReplica::Spare, this));
+        std::bind_front(&RunningReplica::Spare, this),
+        [this](uint32_t count, uint32_t shard) { return !started_ || node_->IsAssigned(count, shard); });
     repeats_.emplace(*follower_);
     options.peer_methods[kFindRepeatsMethod] = [this] { return repeats_->NewCall(); };
     options.other_memory = [this] { return counted_bytes_ = follower_->bytes(); };
@@ -96,7 +97,8 @@ class RunningReplica final : public Replica {
   absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files) {
     ASSIGN_OR_RETURN(std::shared_ptr<AddedShards> added, follower_->Join(files));
     ASSIGN_OR_RETURN(std::unique_ptr<ServedShard> shard, ServedShard::Load(back_end_, files, takedowns()));
-    added->Attach(shard->shared_data(), shard->shared_places());
+    if (!added->Attach(shard->shared_data(), shard->shared_places()))
+      return absl::AbortedError("the shard left this replica and came back while it was loaded");
     shard->added = std::move(added);
     return shard;
   }

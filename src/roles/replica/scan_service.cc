@@ -170,7 +170,7 @@ uint64_t ScanService::AddAddedItems(const Frame& request, const Takedowns& taked
         hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
       // The gateway drops what is taken down, if the mask does not.
       scan.targets.push_back(
-          {shard, shards == added->shards() ? MaskFor(*shard, request.terms) : part->Only(shards)});
+          {shard, shards == part->shards() ? MaskFor(*shard, request.terms) : part->Only(shards)});
     }
   }
   return position;

@@ -28,11 +28,7 @@ absl::StatusOr<std::unique_ptr<ServedShard>> ServedShard::Load(const ScanBackEnd
   return loaded;
 }
 
-Growth ServedShard::growth() const {
-  if (added == nullptr) return {};
-  const Growth all = added->growth();
-  return {all.added_bytes / added->shards().size(), all.changed_bytes / added->shards().size(), all.position};
-}
+Growth ServedShard::growth() const { return added == nullptr ? Growth() : added->GrowthOfOneShard(); }
 
 std::unique_ptr<Resident> ServedShard::Share() const {
   auto twin = std::make_unique<ServedShard>(data_, places_);

@@ -15,32 +15,35 @@ constexpr size_t kMostPartItems = 1 << 18;
 
 }  // namespace
 
-void AddedRows::Append(std::span<const Shard* const> parts) {
+void AddedRows::Append(std::span<const Shard* const> parts, absl::FunctionRef<bool(int64_t)> wanted) {
+  if (parts.empty()) return;
+  const auto for_each_row = [&](auto visit) {
+    for (size_t part = 0; part < parts.size(); ++part) {
+      for (size_t item = 0; item < parts[part]->size(); ++item) {
+        if (wanted(parts[part]->items().ids[item])) visit(part, item);
+      }
+    }
+  };
   std::vector<Attributes> attributes;
+  for (const Shard* part : parts) attributes.push_back(part->attributes().Current()->attributes());
+  const size_t dim = parts.front()->items().dim;
   size_t total = size();
-  for (const Shard* part : parts) {
-    attributes.push_back(part->attributes().Current()->attributes());
-    total += part->size();
-  }
+  for_each_row([&](size_t, size_t) { ++total; });
   ids.reserve(total);
-  for (const Shard* part : parts) {
-    const Items& items = part->items();
-    vectors.reserve(total * items.dim);
-    ids.insert(ids.end(), items.ids.begin(), items.ids.end());
-    vectors.insert(vectors.end(), items.rows.begin(), items.rows.end());
-    columns.resize(items.attributes.columns.size());
-  }
+  vectors.reserve(total * dim);
+  for_each_row([&](size_t part, size_t item) {
+    const Items& items = parts[part]->items();
+    const auto row = items.rows.subspan(item * dim, dim);
+    ids.push_back(items.ids[item]);
+    vectors.insert(vectors.end(), row.begin(), row.end());
+  });
+  columns.resize(parts.front()->items().attributes.columns.size());
   for (size_t number = 0; number < columns.size(); ++number) {
     size_t values = columns[number].values();
-    for (const Attributes& own : attributes) {
-      for (size_t item = 0; item < own.columns[number].size(); ++item)
-        values += own.columns[number][item].size();
-    }
+    for_each_row([&](size_t part, size_t item) { values += attributes[part].columns[number][item].size(); });
     columns[number].Reserve(total, values);
-    for (const Attributes& own : attributes) {
-      for (size_t item = 0; item < own.columns[number].size(); ++item)
-        columns[number].Add(own.columns[number][item]);
-    }
+    for_each_row(
+        [&](size_t part, size_t item) { columns[number].Add(attributes[part].columns[number][item]); });
   }
 }
 

@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "search/scan/shard.h"
 
@@ -21,8 +22,8 @@ inline constexpr size_t kTailItems = 512;
 
 struct AddedRows {
   size_t size() const { return ids.size(); }
-  // With the attributes that they have now. It takes no more memory than they need.
-  void Append(std::span<const Shard* const> parts);
+  // Those with `wanted` ids, with the attributes that they have now. It takes no more memory than they need.
+  void Append(std::span<const Shard* const> parts, absl::FunctionRef<bool(int64_t)> wanted);
 
   std::vector<int64_t> ids;
   std::vector<float> vectors;

@@ -51,6 +51,15 @@ Parts WorthMerging(Parts parts, uint64_t most_bytes) {
   return {};
 }
 
+// A part of more than so many shards, whose items of those have at most so many bytes. Empty if there is
+// none.
+Parts WorthNarrowing(Parts parts, size_t shards, uint64_t most_bytes) {
+  const auto found = std::ranges::find_if(parts, [&](const auto& part) {
+    return part->shards().size() > shards && part->bytes() / part->shards().size() * shards <= most_bytes;
+  });
+  return found == parts.end() ? Parts() : Parts(found, 1);
+}
+
 // False if the store has been set back, and has lost `last`.
 bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread, const SegmentName& last) {
   if (last.position <= stream.trimmed()) return true;
@@ -60,9 +69,11 @@ bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread
 
 }  // namespace
 
-AddedPart::AddedPart(std::shared_ptr<const Shard> data, uint32_t shard_count, const Takedowns& takedowns)
+AddedPart::AddedPart(std::shared_ptr<const Shard> data, std::vector<uint32_t> shards, uint32_t shard_count,
+                     const Takedowns& takedowns)
     : data_(std::move(data)),
       served_(std::make_shared<ServedShard>(data_)),
+      shards_(std::move(shards)),
       shard_count_(shard_count),
       bytes_(AddedBytes(items().dim, items().size(), items().attributes)) {
   served_->Hide(takedowns);
@@ -84,16 +95,21 @@ AddedShards::AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<
                          std::vector<uint32_t> shards, Path data_dir, const std::vector<uint32_t>& shelved)
     : reader_(std::move(reader)),
       manifest_(std::move(manifest)),
-      shards_(std::move(shards)),
       held_(index().shards_size()),
       data_dir_(std::move(data_dir)),
-      shelf_(data_dir_, LabelOfAdditions(index(), shelved.empty() ? shards_ : shelved)) {
+      shelf_(data_dir_, LabelOfAdditions(index(), shelved.empty() ? shards : shelved)),
+      shards_(std::move(shards)) {
   for (const uint32_t shard : shards_) held_[shard] = true;
 }
 
 std::shared_ptr<const AddedShards::View> AddedShards::view() const {
   const absl::MutexLock lock(mutex_);
   return view_;
+}
+
+std::vector<uint32_t> AddedShards::shards() const {
+  const absl::MutexLock lock(mutex_);
+  return shards_;
 }
 
 size_t AddedShards::items() const {
@@ -110,12 +126,41 @@ Growth AddedShards::growth() const {
   return growth;
 }
 
-void AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard,
+Growth AddedShards::GrowthOfOneShard() const {
+  const absl::MutexLock lock(mutex_);
+  Growth growth{.changed_bytes = changed_bytes_ / shards_.size(), .position = view_->position};
+  for (const auto& part : view_->parts) growth.added_bytes += part->bytes() / part->shards().size();
+  return growth;
+}
+
+bool AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard,
                          const std::shared_ptr<const IdPlaces>& places) {
   const absl::MutexLock lock(advancing_);
   if (!index().attributes().empty()) changes_.ApplyTo({{&shard->attributes()}}, index().position());
   std::erase_if(attached_, [](const Attached& one) { return one.shard.expired(); });
   attached_.push_back({shard, places});
+  ever_attached_.insert(shard->number());
+  return held_[shard->number()];
+}
+
+void AddedShards::LetGo(absl::FunctionRef<bool(uint32_t, uint32_t)> assigned) {
+  const absl::MutexLock lock(advancing_);
+  if (taken_.size() > 0) return;
+  std::vector<bool> stays(held_.size());
+  for (const Attached& one : attached_) {
+    if (const std::shared_ptr<const LoadedShard> shard = one.shard.lock()) stays[shard->number()] = true;
+  }
+  std::vector<uint32_t> kept = shards();
+  for (const uint32_t shard : kept) {
+    if (!ever_attached_.contains(shard)) stays[shard] = assigned(held_.size(), shard);
+  }
+  if (std::erase_if(kept, [&](uint32_t shard) { return !stays[shard]; }) == 0 || kept.empty()) return;
+  held_.assign(held_.size(), false);
+  for (const uint32_t shard : kept) held_[shard] = true;
+  absl::erase_if(added_, [&](const auto& one) { return !Holds(one.first); });
+  added_.rehash(0);
+  const absl::MutexLock showing(mutex_);
+  shards_ = std::move(kept);
 }
 
 absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
@@ -194,7 +239,7 @@ absl::Status AddedShards::ReadCatalog() {
   if (in_catalog_) return absl::OkStatus();
   const auto local = [&](std::string_view digest) { return DiskCache(data_dir_).OpenFile(digest); };
   if (index().format() >= kFormatWithHomes) {
-    ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards_, local));
+    ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards(), local));
     return absl::OkStatus();
   }
   Sha256 catalog;
@@ -385,11 +430,10 @@ absl::Status AddedShards::Take(const pb::ItemBatch& batch, const Attributes& giv
 absl::Status AddedShards::Show(uint64_t position, const Takedowns& takedowns) {
   std::shared_ptr<const AddedPart> part;
   if (taken_.size() > 0) {
-    AddedRows rows = taken_;
-    // Merge leaves the tail alone.
-    if (const std::shared_ptr<const View> now = view(); !now->parts.empty() && IsTail(now->parts.back()))
-      rows.Append({{&now->parts.back()->data()}});
-    ASSIGN_OR_RETURN(part, Build(std::move(rows), takedowns));
+    // Merge changes no part meanwhile.
+    const std::shared_ptr<const View> now = view();
+    const bool has_tail = !now->parts.empty() && IsTail(now->parts.back());
+    ASSIGN_OR_RETURN(part, Build(taken_, Parts(now->parts).last(has_tail ? 1 : 0), takedowns));
     taken_ = {};
   }
   std::shared_ptr<const View> old;  // freed after the lock is released
@@ -403,33 +447,37 @@ absl::Status AddedShards::Show(uint64_t position, const Takedowns& takedowns) {
 
 absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns, uint64_t most_bytes) {
   const std::shared_ptr<const View> before = view();
-  const Parts merged = WorthMerging(before->parts, most_bytes);
+  Parts merged = WorthNarrowing(before->parts, shards().size(), most_bytes);
+  if (merged.empty()) merged = WorthMerging(before->parts, most_bytes);
   if (merged.empty()) return false;
-  std::vector<const Shard*> data;
-  for (const auto& part : merged) data.push_back(&part->data());
-  AddedRows rows;
-  rows.Append(data);
-  ASSIGN_OR_RETURN(std::shared_ptr<const AddedPart> whole, Build(std::move(rows), takedowns));
+  ASSIGN_OR_RETURN(std::shared_ptr<const AddedPart> whole, Build({}, merged, takedowns));
 
   const absl::MutexLock no_changes(advancing_);
-  if (last_change_.position > before->position)
+  if (whole && last_change_.position > before->position)
     changes_.ApplyTo({{&whole->data().attributes()}}, before->position);
   const absl::MutexLock lock(mutex_);
   View next = *view_;
   const auto found = std::ranges::search(next.parts, merged);
   if (found.empty()) return false;
-  next.parts.insert(next.parts.erase(found.begin(), found.end()), std::move(whole));
+  const auto place = next.parts.erase(found.begin(), found.end());
+  if (whole) next.parts.insert(place, std::move(whole));
   view_ = std::make_shared<View>(std::move(next));
   return true;
 }
 
-absl::StatusOr<std::shared_ptr<const AddedPart>> AddedShards::Build(AddedRows rows,
+absl::StatusOr<std::shared_ptr<const AddedPart>> AddedShards::Build(AddedRows rows, Parts parts,
                                                                     const Takedowns& takedowns) const {
+  std::vector<uint32_t> own = shards();
+  const uint32_t count = index().shards_size();
+  std::vector<const Shard*> data;
+  for (const auto& part : parts) data.push_back(&part->data());
+  rows.Append(data, [&](int64_t id) { return std::ranges::binary_search(own, HomeShard(id, count)); });
+  if (rows.size() == 0) return nullptr;
   ASSIGN_OR_RETURN(std::shared_ptr<const Codebook> codebook,
                    Codebook::Guaranteed(index().dim(), SeedOf(index()), manifest_->calibration().settings()));
   ASSIGN_OR_RETURN(std::unique_ptr<Shard> part,
                    BuildPart(std::move(rows), index().attributes(), std::move(codebook)));
-  return std::make_shared<const AddedPart>(std::move(part), held_.size(), takedowns);
+  return std::make_shared<const AddedPart>(std::move(part), std::move(own), count, takedowns);
 }
 
 }  // namespace genpin

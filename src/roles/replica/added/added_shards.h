@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -31,8 +32,11 @@ namespace genpin {
 // Immutable, but for what it remembers. Thread-safe.
 class AddedPart {
  public:
-  AddedPart(std::shared_ptr<const Shard> data, uint32_t shard_count, const Takedowns& takedowns);
+  AddedPart(std::shared_ptr<const Shard> data, std::vector<uint32_t> shards, uint32_t shard_count,
+            const Takedowns& takedowns);
 
+  // It has no item of any other.
+  const std::vector<uint32_t>& shards() const { return shards_; }
   const Shard& data() const { return *data_; }
   const Items& items() const { return data_->items(); }
   const std::shared_ptr<const ServedShard>& served() const { return served_; }
@@ -43,6 +47,7 @@ class AddedPart {
  private:
   const std::shared_ptr<const Shard> data_;
   const std::shared_ptr<const ServedShard> served_;
+  const std::vector<uint32_t> shards_;
   const uint32_t shard_count_;
   const uint64_t bytes_;
   mutable absl::Mutex mutex_;
@@ -77,7 +82,7 @@ class AddedShards {
   AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
               std::vector<uint32_t> shards, Path data_dir = {}, const std::vector<uint32_t>& shelved = {});
 
-  const std::vector<uint32_t>& shards() const { return shards_; }
+  std::vector<uint32_t> shards() const;
   std::shared_ptr<const View> view() const;
   const RecentIds& recent() const { return recent_; }
   const SegmentShelf& shelf() const { return shelf_; }
@@ -86,16 +91,23 @@ class AddedShards {
   size_t items() const;
   // For all its shards together.
   Growth growth() const;
+  // Without the items of shards that it has let go.
+  Growth GrowthOfOneShard() const;
 
-  // Keeps the attributes of one of its shards level with the log, from now on.
-  void Attach(const std::shared_ptr<const LoadedShard>& shard,
+  // Keeps the attributes of one of its shards level with the log, from now on. Returns false if it has
+  // let that shard go, which must then not serve with it.
+  bool Attach(const std::shared_ptr<const LoadedShard>& shard,
               const std::shared_ptr<const IdPlaces>& places = nullptr);
+  // Takes no more items for the shards that were attached and are gone, nor for those that never were and are
+  // no longer `assigned`. Merge frees their items. The last shards go only with the object.
+  void LetGo(absl::FunctionRef<bool(uint32_t shard_count, uint32_t shard)> assigned);
   // Reads the log up to `head`. After an error it has what it could read, and goes on from there.
   absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
                        const Allowance& allowance = {});
   // Fills in `repeats` for the ids that belong here, unless it is advancing or has yet to read the addition.
   void FindRepeats(const pb::FindRepeatsRequest& addition, std::span<std::optional<Repeat>> repeats);
-  // Merges some frozen parts, if that pays and they have at most so many bytes. Returns whether it did.
+  // Rids a part of the shards that were let go, or else merges some frozen parts if that pays. It builds at
+  // most so many bytes. Returns whether it did.
   absl::StatusOr<bool> Merge(const Takedowns& takedowns, uint64_t most_bytes = UINT64_MAX);
   // Swaps the changes of attributes on the disk for the store's packs, if that halves them. A load does too.
   absl::Status PackShelvedChanges(const pb::ItemLogHead& head, uint64_t spare) const;
@@ -130,13 +142,15 @@ class AddedShards {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // Makes what has been taken visible, as all of the log up to `position`.
   absl::Status Show(uint64_t position, const Takedowns& takedowns) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  absl::StatusOr<std::shared_ptr<const AddedPart>> Build(AddedRows rows, const Takedowns& takedowns) const;
+  // Of the rows, and what the parts have of its shards. Null if that is nothing.
+  absl::StatusOr<std::shared_ptr<const AddedPart>> Build(
+      AddedRows rows, std::span<const std::shared_ptr<const AddedPart>> parts,
+      const Takedowns& takedowns) const;
 
   const std::shared_ptr<SegmentReader> reader_;
   const ItemLog log_ = reader_->log();
   const std::shared_ptr<const pb::Manifest> manifest_;
-  const std::vector<uint32_t> shards_;
-  std::vector<bool> held_;  // by shard
+  std::vector<bool> held_;  // by shard; needs `advancing_`
   const Path data_dir_;
   const SegmentShelf shelf_;
   const SegmentShelf changes_shelf_{data_dir_, {}};
@@ -155,12 +169,14 @@ class AddedShards {
   uint64_t parked_through_ ABSL_GUARDED_BY(advancing_) = 0;
   SegmentName last_change_ ABSL_GUARDED_BY(advancing_);
   std::vector<Attached> attached_ ABSL_GUARDED_BY(advancing_);
+  std::set<uint32_t> ever_attached_ ABSL_GUARDED_BY(advancing_);
   std::map<std::string, uint32_t> regains_ ABSL_GUARDED_BY(advancing_);  // by run; see pb::ItemRepairs
   std::atomic<uint64_t> changes_read_ = 0;
   std::atomic<uint64_t> changed_bytes_ = 0;
   RecentIds recent_;
 
   mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(advancing_);
+  std::vector<uint32_t> shards_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const View> view_ ABSL_GUARDED_BY(mutex_) = std::make_shared<View>();
 };
 

@@ -183,6 +183,34 @@ TEST_F(AddedShardsTest, HoldsEachNewIdOfItsRunAndItsShardsOnceInFewParts) {
   EXPECT_LE(added.view()->parts.size(), 4);
 }
 
+TEST_F(AddedShardsTest, AShardThatLeavesTakesItsItemsAlong) {
+  const auto open = [&](int number) -> std::shared_ptr<const Shard> {
+    const pb::IndexDescription& index = manifest->index();
+    return Shard::Open(index, {}, number, directory / index.shards(number).name()).value();
+  };
+  AddedShards added(reader, manifest, {0, 1, 2, 3});
+  // Shard 0 was unloaded, 1 still answers, 2 was never loaded, and 3 is yet to be.
+  const std::shared_ptr<const Shard> loaded = open(1);
+  ASSERT_TRUE(added.Attach(open(0)) && added.Attach(loaded));
+  Write("run", Ids(200, 3000), 1);
+  CHECK_OK(Advance(added));
+  Write("run", {Due(Ids(-50, 50), 1, {0}).begin()->first}, 1);
+  CHECK_OK(Advance(added));
+  const uint64_t each = added.GrowthOfOneShard().added_bytes;
+  added.LetGo([](uint32_t, uint32_t shard) { return shard % 3 == 0; });
+  EXPECT_EQ(added.shards(), own);
+  EXPECT_EQ(added.GrowthOfOneShard().added_bytes, each);
+  EXPECT_FALSE(added.Attach(open(0)));
+
+  Write("", Ids(200, 3000), 2);
+  CHECK_OK(Advance(added));
+  while (added.Merge({}).value()) continue;
+  EXPECT_EQ(Held(added), Due(Ids(200, 3000), 2, own));
+  Write("run", Ids(3000, 400), 2);
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(Held(added), Due(Ids(200, 3200), 2, own));
+}
+
 TEST_F(AddedShardsTest, NoMergeTakesMoreThanItIsAllowed) {
   AddedShards added(reader, manifest, own);
   for (int64_t first = kCatalog; first < 40'000; first += 2000) {

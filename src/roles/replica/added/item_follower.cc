@@ -41,7 +41,7 @@ pb::ItemLogHead WithoutNewestEntry(pb::ItemLogHead head) {
 
 ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
                            std::function<Takedowns()> takedowns, prometheus::Registry& registry,
-                           OnRead on_read, SpareMemory spare)
+                           OnRead on_read, SpareMemory spare, Assigned assigned)
     : etcd_(etcd),
       log_(catalog),
       data_dir_(std::move(data_dir)),
@@ -49,6 +49,7 @@ ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsCo
       takedowns_(std::move(takedowns)),
       on_read_(std::move(on_read)),
       spare_(std::move(spare)),
+      assigned_(std::move(assigned)),
       position_(
           Gauge(registry, "genpin_item_log_position", "The position that all its shards have reached.")),
       lag_(Gauge(registry, "genpin_item_log_lag_seconds",
@@ -68,8 +69,9 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
   std::vector<uint32_t> shards = files.shards;
   if (!std::ranges::binary_search(shards, files.shard)) shards = {files.shard};
   for (const std::shared_ptr<AddedShards>& added : Of(files.key.manifest)) {
-    if (std::ranges::binary_search(added->shards(), files.shard)) return added;
-    std::erase_if(shards, [&](uint32_t shard) { return std::ranges::binary_search(added->shards(), shard); });
+    const std::vector<uint32_t> its = added->shards();
+    if (std::ranges::binary_search(its, files.shard)) return added;
+    std::erase_if(shards, [&](uint32_t shard) { return std::ranges::binary_search(its, shard); });
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
   std::shared_ptr<AddedShards> added;
@@ -289,7 +291,10 @@ absl::Status ItemFollower::FindHead() {
 absl::Status ItemFollower::Advance() {
   pb::ItemLogHead head;
   absl::Status status;
-  for (const auto& added : All(&head)) status.Update(added->Advance(head, takedowns_(), {spare_()}));
+  for (const auto& added : All(&head)) {
+    added->LetGo(assigned_);
+    status.Update(added->Advance(head, takedowns_(), {spare_()}));
+  }
   merger_wakeup_.Notify();
   return status;
 }

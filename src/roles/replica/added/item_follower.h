@@ -23,10 +23,13 @@ class ItemFollower {
   // It is told, again and again, up to where all shards have the changes of attributes, and what part of the
   // log is lost, if one stops them.
   using OnRead = std::function<void(uint64_t, const absl::Status&)>;
+  // Whether the replica is to hold that shard.
+  using Assigned = std::function<bool(uint32_t shard_count, uint32_t shard)>;
   ItemFollower(
       Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls, std::function<Takedowns()> takedowns,
       prometheus::Registry& registry, OnRead on_read = [](uint64_t, const absl::Status&) {},
-      SpareMemory spare = [] { return UINT64_MAX; });
+      SpareMemory spare = [] { return UINT64_MAX; },
+      Assigned assigned = [](uint32_t, uint32_t) { return true; });
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
   // as long as anyone holds them.
@@ -34,7 +37,7 @@ class ItemFollower {
 
   std::vector<std::shared_ptr<AddedShards>> Of(std::string_view manifest) const;
 
-  // Ends its threads, and so its calls of `takedowns` and `on_read`.
+  // Ends its threads, and so its calls of `takedowns`, `on_read` and `assigned`.
   void Stop();
 
   // The memory that all added items keep.
@@ -74,6 +77,7 @@ class ItemFollower {
   const std::function<Takedowns()> takedowns_;
   const OnRead on_read_;
   const SpareMemory spare_;
+  const Assigned assigned_;
   prometheus::Gauge& position_;
   prometheus::Gauge& lag_;
   prometheus::Gauge& items_;
