@@ -1,4 +1,4 @@
-# B2341: a second model's first generation gets no stand-in (open)
+# B2341: a second model's first generation gets no stand-in
 
 **Found by** a model testing the fix of B2084.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only floors and canaries get stand-ins, and only the leading model's first generation can fail a replica.
 
-**Fix.** None yet. It must not simply count as serving, or it would take other models' spare copies.
+**Fix.** A further model's first generation gets a stand-in for each shard that no owner can load. It does not count as serving: it takes only memory that no rollout needs, and never another model's spare copy.
+A replica that has failed on its own shards of it is not chosen, so a broken export moves nothing.
 
-**Test.** `TightMemory.ASecondModelsFirstGenerationStillGetsNoStandIn` is expected to fail.
+**Tests.** `TightMemory.ASecondModelsFirstGenerationGetsAStandIn` and `test_a_second_models_first_publish_gets_past_a_full_disk` fail without the fix. The two tests after the first have its end and its bounds.
+
+**Cost.** None. If no replica has such memory, the publish waits as before, and names the fault.

@@ -37,9 +37,9 @@ class TightFleet final : FleetWorld {
       if (model.record.has_canary()) SteerCanary(model.record);
     }
     Stage(Below(models_.size()), /*rollback=*/Below(2) == 0);
-    Await(kTimeToHeal, [&, patient_until = second_ + kTimeToPlace] {
+    Await(kTimeToHeal, [&] {
       for (Model& model : models_) {
-        if (Working() < sets_ * replicas() && second_ > patient_until)
+        if (Working() < sets_ * replicas() && !model.record.objections().empty())
           model.record.set_fewer_copies_accepted(true);
       }
       return Working() >= sets_ && FitsAsItIsCut() ? Unended() : "";

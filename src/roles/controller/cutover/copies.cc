@@ -49,6 +49,16 @@ Group OnlyCopiesInReach(const pb::Record& record, const std::vector<Group>& grou
   return needed;
 }
 
+bool LacksMemoryBesideSpares(const pb::NodeStatus& node, const pb::Record& record, uint32_t shard) {
+  const pb::GenerationStatus* const copy = FindCopy(node, record.staged(), shard);
+  const auto is_spare = [&](const pb::GenerationStatus& held) {
+    const auto& layout = LayoutOf(node.member().assignment(), ShardCount(held.generation(), record.config()));
+    return held.state() == pb::GenerationStatus::READY &&
+           std::ranges::binary_search(layout.leaving(), held.shard());
+  };
+  return copy != nullptr && copy->short_of_memory() && std::ranges::any_of(node.generations(), is_spare);
+}
+
 }  // namespace
 
 void LoadWatch::Observe(const pb::Record& record, const LiveNodes& nodes, const LiveNodes& listed,
@@ -66,7 +76,7 @@ void LoadWatch::Observe(const pb::Record& record, const LiveNodes& nodes, const 
   shortage_ = Lacking(groups, staged, quorum);
   const std::vector<Group> all = GroupsOf(listed, record.config(), staged);
   NoteProgress(record, all, now);
-  NoteShortages(staged, groups, quorum, now);
+  NoteShortages(record, groups, quorum, now);
   NoteNeeded(record,
              covered_at_ && !record.fewer_copies_accepted() ? OnlyCopiesInReach(record, all) : Group(), now);
 
@@ -90,12 +100,19 @@ void LoadWatch::NoteProgress(const pb::Record& record, const std::vector<Group>&
   }
 }
 
-void LoadWatch::NoteShortages(const pb::GenerationRef& staged, const std::vector<Group>& groups,
+void LoadWatch::NoteShortages(const pb::Record& record, const std::vector<Group>& groups,
                               const Quorum& quorum, Instant now) {
-  stalled_ = false;
+  const pb::GenerationRef& staged = record.staged();
+  const bool keeps_spares = record.config().replicas() > 1 && !record.fewer_copies_accepted();
+  stalled_ = spares_in_the_way_ = false;
   for (size_t index = 0; index < groups.size(); ++index) {
-    // No operator can make do with none.
-    if (const size_t ready = CountReady(groups[index], staged, index); ready == 0 || ready >= quorum[index]) {
+    const size_t ready = CountReady(groups[index], staged, index);
+    const bool crowded =
+        ready == 0 && keeps_spares && std::ranges::any_of(groups[index], [&](const auto* node) {
+          return LacksMemoryBesideSpares(*node, record, index);
+        });
+    // No operator can make do with none, but one can let spare copies make room.
+    if ((ready == 0 && !crowded) || ready >= quorum[index]) {
       short_since_.erase(index);
       continue;
     }
@@ -103,7 +120,9 @@ void LoadWatch::NoteShortages(const pb::GenerationRef& staged, const std::vector
     for (const pb::NodeStatus* node : groups[index]) {
       if (!IsReady(*node, staged, index)) moved = std::max(moved, progress_.at(node->member().name()).at);
     }
-    stalled_ = stalled_ || now - moved >= kPatience;
+    if (now - moved < kPatience) continue;
+    stalled_ = true;
+    spares_in_the_way_ |= crowded;
   }
 }
 

@@ -41,6 +41,8 @@ class LoadWatch {
   // Whether one shard, or the gateways, have been short for kPatience, and no node has come nearer to mending
   // that. Only then is it a matter for an operator.
   bool is_stalled() const { return stalled_; }
+  // Whether such a shard has no copy at all, since copies of other sets' shards take its replica's memory.
+  bool spares_are_in_the_way() const { return spares_in_the_way_; }
 
  private:
   struct Progress {
@@ -49,7 +51,7 @@ class LoadWatch {
   };
 
   void NoteProgress(const pb::Record& record, const std::vector<Group>& groups, Instant now);
-  void NoteShortages(const pb::GenerationRef& staged, const std::vector<Group>& groups,
+  void NoteShortages(const pb::Record& record, const std::vector<Group>& groups,
                      const std::vector<size_t>& quorum, Instant now);
 
   // Waits for `needed`, which only a minority of gateways may reach.
@@ -63,6 +65,7 @@ class LoadWatch {
   std::optional<Instant> needed_since_;
   bool overdue_ = false;
   bool stalled_ = false;
+  bool spares_in_the_way_ = false;
   std::string shortage_;
   std::string stragglers_;
 };

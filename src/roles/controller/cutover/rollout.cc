@@ -142,11 +142,11 @@ std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& tr
 }
 
 // The objection is in the record before it is shown, so that `genpin accept` can release it alone.
-Step WaitOrGoWithout(const Candidate& it, std::string_view objection, std::string_view what) {
+Step WaitOrGoWithout(const Candidate& it, std::string_view objection, std::string_view what,
+                     std::string_view effect = "go on without") {
   pb::Record record = it.record;
   if (Object(record, {std::string(objection)})) return step::Rewrite{record};
-  return step::Wait{pb::WAIT_OPERATOR,
-                    absl::StrCat(what, ", or ", AcceptCommand(record), " to go on without")};
+  return step::Wait{pb::WAIT_OPERATOR, absl::StrCat(what, ", or ", AcceptCommand(record), " to ", effect)};
 }
 
 std::optional<Step> AwaitUpgrades(const Candidate& it) {
@@ -159,6 +159,8 @@ std::optional<Step> AwaitUpgrades(const Candidate& it) {
 std::optional<Step> AwaitCoverage(const Candidate& it) {
   std::string lacking = Lacking(it.groups, it.record.staged(), OneOfEach(it.groups));
   if (lacking.empty()) return std::nullopt;
+  if (it.memory.loading.spares_are_in_the_way())
+    return WaitOrGoWithout(it, objection::kCopies, lacking, "let spare copies make room");
   return step::Wait{pb::WAIT_NODES, std::move(lacking)};
 }
 

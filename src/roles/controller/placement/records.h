@@ -82,6 +82,12 @@ class Records {
     });
     return serving;
   }
+  // Whether it is staged as the first generation of a model other than the leading one.
+  bool IsNewcomer(uint64_t id) const {
+    return id != 0 && std::ranges::any_of(all_, [&](const pb::Record* record) {
+             return record->staged().id() == id && record->floor().id() == 0 && record != &Leading();
+           });
+  }
   bool IsFloor(uint64_t id) const {
     return std::ranges::any_of(all_, [&](const pb::Record* record) { return record->floor().id() == id; });
   }

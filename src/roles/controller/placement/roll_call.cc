@@ -35,7 +35,7 @@ bool MayGetRoom(const Records& records, const pb::NodeStatus& node, const pb::As
 bool FailsToServe(const Records& records, const pb::NodeStatus& node) {
   return absl::c_any_of(node.generations(), [&](const pb::GenerationStatus& held) {
     return held.state() != pb::GenerationStatus::READY && !held.problem().empty() &&
-           records.Serves(held.generation().id());
+           (records.Serves(held.generation().id()) || records.IsNewcomer(held.generation().id()));
   });
 }
 

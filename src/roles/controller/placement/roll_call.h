@@ -38,7 +38,7 @@ struct Machine {
   bool trusted = false;        // it works, and has no trouble on record
   bool current = false;        // its status is no old one, and gateways have had time to find it out of reach
   bool starting = false;       // it has not yet been seen to serve all its shards
-  bool keeps_failing = false;  // for some time, to load something that serves
+  bool keeps_failing = false;  // for some time, to load something that serves, or a newcomer
   bool full = false;           // as Relief::IsFull
 };
 

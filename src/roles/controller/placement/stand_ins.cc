@@ -6,6 +6,8 @@
 #include <set>
 #include <tuple>
 
+#include "rollout/record/fleet/readiness.h"
+
 namespace genpin {
 namespace {
 
@@ -47,7 +49,8 @@ std::vector<size_t> CountCopies(const LayoutTurn& turn, const pb::GenerationRef&
   }
   const Rank rank = turn.records.RankOf(generation.id());
   for (uint32_t shard = 0; shard < turn.shards; ++shard) {
-    const bool lacks = kept[shard] == 0 || (turn.losses_known && expected[shard] < turn.replicas());
+    const bool lacks =
+        kept[shard] == 0 || (rank.serves() && turn.losses_known && expected[shard] < turn.replicas());
     if (lacks && failed_stand_ins[shard] < kMostFailedStandIns)
       needs.push_back({&turn, rank, shard, kept[shard] > 0});
   }
@@ -59,10 +62,14 @@ Price PriceOf(const Need& need, const Machine& machine, const CopyCounts& counts
   const uint64_t room = MemoryAccount::Room(machine);
   // What serves goes before a staged generation, which may be too large for any machine.
   const auto all = [&](const Generation& one) {
-    return one.serves ? MemoryAccount::Planned(machine, one) + (one.id == need.rank.id ? 1 : 0) : 0;
+    if (one.id == need.rank.id) return MemoryAccount::Planned(machine, one) + 1;
+    return one.serves ? MemoryAccount::Planned(machine, one) : 0;
   };
+  // It would not load the copy.
+  if (!need.rank.serves() && IsCramped(*machine.node, need.turn->records.Of(need.rank.id)))
+    return Price::kTooHigh;
   if (!machine.full && account.WithARollout(all) <= room) return Price::kFreeMemory;
-  if (need.is_spare) return Price::kTooHigh;
+  if (need.is_spare || !need.rank.serves()) return Price::kTooHigh;
   if (!machine.full && account.Serving(all) <= room) return Price::kRoomForRollouts;
   const auto without_spares = [&](const Generation& one) {
     const pb::Assignment& assignment = machine.plan->assignment();
@@ -118,11 +125,14 @@ void PlaceStandIns(std::span<const LayoutTurn> turns) {
   std::vector<Need> needs;
   CopyCounts counts;
   for (const LayoutTurn& turn : turns) {
-    for (const pb::GenerationRef& generation : turn.serving)
-      counts[generation.id()] = CountCopies(turn, generation, needs);
+    for (const pb::GenerationRef& generation : turn.records.Wanted()) {
+      const uint64_t id = generation.id();
+      if (turn.Has(generation) && (turn.records.Serves(id) || turn.records.IsNewcomer(id)))
+        counts[id] = CountCopies(turn, generation, needs);
+    }
   }
   std::ranges::stable_sort(needs, {}, [](const Need& one) {
-    return std::tuple(one.is_spare, one.rank.kind, one.turn->shards, one.shard);
+    return std::tuple(!one.rank.serves(), one.is_spare, one.rank.kind, one.turn->shards, one.shard);
   });
   for (const Need& need : needs) {
     if (need.turn->cut.sets == 0) continue;

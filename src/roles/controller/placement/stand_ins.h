@@ -9,7 +9,8 @@
 
 namespace genpin {
 
-// A spare copy gets only memory that no rollout needs. A shard's only copy may also take that, then the place
+// A spare copy, or one of a further model's first generation, gets only memory that no rollout needs.
+// A serving shard's only copy may also take that, then the place
 // of spare copies, which relief.h frees, and at last whatever the replica can load.
 void PlaceStandIns(std::span<const LayoutTurn> turns);
 

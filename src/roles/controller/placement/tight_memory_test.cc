@@ -5,6 +5,7 @@
 #include "roles/controller/placement/placement.h"
 #include "rollout/record/fleet/readiness.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/objections.h"
 #include "testing/sample_cluster.h"
 
 namespace genpin {
@@ -38,6 +39,12 @@ struct Tight : SampleCluster {
     other.set_acknowledged(id);
   }
 
+  void StageModel(uint32_t shards) {
+    ServeModel(shards);
+    others.back().set_allocated_staged(others.back().release_floor());
+    others.back().clear_acknowledged();
+  }
+
   // Returns the fewest copies that any shard of a floor has had meanwhile.
   size_t Run(Duration duration) {
     size_t fewest = SIZE_MAX;
@@ -50,7 +57,9 @@ struct Tight : SampleCluster {
       const Records records(state);
       placement.Update(records, nodes, now, plans);
       for (auto& [name, node] : nodes) Follow(records, node);
-      for (const pb::Record* one : records) fewest = std::min(fewest, Fewest(one->floor().id()));
+      for (const pb::Record* one : records) {
+        if (one->has_floor()) fewest = std::min(fewest, Fewest(one->floor().id()));
+      }
     }
     return fewest;
   }
@@ -66,7 +75,8 @@ struct Tight : SampleCluster {
       const bool cramped = std::ranges::count(plans[name].cramped_for(), one.id()) > 0;
       for (const uint32_t shard :
            HeldCopies(node.member().assignment(), one.id(), ShardCount(one, record.config()), cramped)) {
-        if (IsReady(before, one, shard)) {
+        // What is only staged gives way to an earlier rank.
+        if (IsReady(before, one, shard) && records.RankOf(one.id()).serves()) {
           Set(name, one.id(), pb::GenerationStatus::READY, shard).set_load_bytes(100);
         } else {
           lacking.emplace_back(one.id(), shard);
@@ -178,30 +188,74 @@ TEST(TightMemory, AStandInForOneModelStagesNothingForAnother) {
   EXPECT_EQ(cluster.nodes["1"].generations_size(), 4);
 }
 
-// An open fault: B2341.
-TEST(TightMemory, ASecondModelsFirstGenerationStillGetsNoStandIn) {
+TEST(TightMemory, ASecondModelsFirstGenerationGetsAStandIn) {
   Tight cluster(2, 1, /*machines=*/2, /*fitting=*/100);
   cluster.cannot_load = [](std::string_view name, uint64_t id) { return name == "0" && id == 2; };
-  cluster.ServeModel(2);
-  cluster.others[0].mutable_staged()->Swap(cluster.others[0].mutable_floor());
+  cluster.StageModel(2);
+  EXPECT_EQ(cluster.Run(15s), 1);
+  EXPECT_EQ(cluster.Fewest(2), 1);
+  const uint64_t version = cluster.plans["1"].assignment().version();
   cluster.Run(10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.Fewest(2), 0), "Fewest");
+  CommitStaged(cluster.others[0]);
+  EXPECT_EQ(cluster.Run(1min), 1);
+  EXPECT_EQ(cluster.plans["1"].assignment().version(), version);
+  EXPECT_EQ(cluster.nodes["1"].generations_size(), 3);
+}
+
+TEST(TightMemory, AFirstGenerationsStandInEndsWithItOrWhenItsOwnerLoads) {
+  for (const bool aborted : {false, true}) {
+    Tight cluster(2, 1, /*machines=*/2, /*fitting=*/100);
+    cluster.cannot_load = [](std::string_view name, uint64_t id) { return name == "0" && id == 2; };
+    cluster.StageModel(2);
+    cluster.Run(1min);
+    ASSERT_EQ(cluster.Fewest(2), 1);
+    cluster.cannot_load = [](auto, auto) { return false; };
+    if (aborted) cluster.others[0].clear_staged();
+    EXPECT_EQ(cluster.Run(1min), 1);
+    EXPECT_THAT(LayoutOf(cluster.plans["1"].assignment(), 2).leaving(), testing::IsEmpty());
+  }
+}
+
+TEST(TightMemory, AFirstGenerationGetsNoStandInIfNobodyLoadsItOrRolloutsNeedTheRoom) {
+  for (const bool broken : {false, true}) {
+    Tight cluster(2, 1, /*machines=*/2, /*fitting=*/broken ? 100 : 3);
+    cluster.cannot_load = [&](std::string_view name, uint64_t id) {
+      return (broken || name == "0") && id == 2;
+    };
+    const Plans before = cluster.plans;
+    cluster.StageModel(2);
+    EXPECT_EQ(cluster.Run(10min), 1);
+    for (const auto& [name, plan] : before)
+      EXPECT_EQ(cluster.plans[name].assignment().version(), plan.assignment().version());
+  }
+}
+
+TEST(TightMemory, AHeldGenerationRanksBehindOtherRolloutsUntilItIsAccepted) {
+  Tight cluster(1, 1, /*machines=*/2, /*fitting=*/3);
+  cluster.ServeModel(1);
+  pb::Record& other = cluster.others[0];
+  *other.mutable_staged() = cluster.Generation(3);
+  cluster.Run(1min);
+  other.add_objections("older");
+  other.mutable_held_at();
+  *cluster.record.mutable_staged() = cluster.Generation(4);
+  EXPECT_EQ(cluster.Run(1min), 2);
+  EXPECT_EQ(cluster.Fewest(4), 2);
+  ASSERT_TRUE(AcceptStaged(other, {}).ok());
+  EXPECT_EQ(cluster.Run(1min), 2);
+  EXPECT_EQ(cluster.Fewest(3), 2);
 }
 
 // An open fault: B2342.
-TEST(TightMemory, AnotherModelsCanaryOrHeldGenerationStillBlocksARollout) {
-  for (const bool canary : {false, true}) {
-    Tight cluster(1, 1, /*machines=*/2, /*fitting=*/3);
-    cluster.ServeModel(1);
-    pb::Record& other = cluster.others[0];
-    *other.mutable_staged() = cluster.Generation(3);
-    if (canary) *other.mutable_canary()->mutable_generation() = other.staged();
-    if (!canary) other.add_objections("older");
-    cluster.Run(1min);
-    *cluster.record.mutable_staged() = cluster.Generation(4);
-    cluster.Run(10min);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.Fewest(4), 0), "Fewest");
-  }
+TEST(TightMemory, AnotherModelsCanaryStillBlocksARollout) {
+  Tight cluster(1, 1, /*machines=*/2, /*fitting=*/3);
+  cluster.ServeModel(1);
+  pb::Record& other = cluster.others[0];
+  *other.mutable_canary()->mutable_generation() = *other.mutable_staged() = cluster.Generation(3);
+  cluster.Run(1min);
+  *cluster.record.mutable_staged() = cluster.Generation(4);
+  cluster.Run(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.Fewest(4), 0), "Fewest");
 }
 
 TEST(TightMemory, ReplicasTradeSetsOneCopyAtATime) {

@@ -346,7 +346,7 @@ bool Keeper::Line::UnderWay(uint64_t id) {
 Rank Keeper::Line::RankOf(uint64_t id) const {
   if (id == heard.ids.floor) return {Rank::kFloor, id};
   if (id == heard.ids.canary) return {Rank::kCanary, id};
-  return Rank::OfStaged(id, heard.staged_is_rollback, heard.ids.floor);
+  return Rank::OfStaged(id, heard.staged_is_rollback, heard.staged_is_held, heard.ids.floor);
 }
 
 RightOfWay::Demand Keeper::Line::DemandOf(uint64_t id) {

@@ -107,6 +107,7 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
     wakeups_.heartbeat.Notify();  // to echo it
   line.epoch = record.epoch();
   line.forgotten = record.forgotten();
+  line.staged_is_held = record.has_held_at();
   line.staged_is_rollback = StagedIsRollback(record);
   line.trial_gateways.clear();
   for (const pb::Trial::Gateway& gateway : record.trial().gateways())
@@ -240,7 +241,7 @@ std::vector<ModelName> ClusterView::Models() const {
 
 const ClusterView::Line& ClusterView::LineFor(uint64_t id) const {
   for (const Line& line : std::views::values(lines_)) {
-    if (id == line.ids.floor || id == line.ids.staged) return line;
+    if (id == line.ids.floor || id == line.ids.staged || id == line.fence.canary.id) return line;
   }
   return first();
 }
@@ -252,6 +253,7 @@ ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
       .fence = line.fence,
       .staged = line.staged,
       .epoch = line.epoch,
+      .staged_is_held = line.staged_is_held,
       .staged_is_rollback = line.staged_is_rollback,
       .staged_is_unhurried = absl::c_linear_search(plan_.unhurried_rollbacks(), line.ids.staged),
       .staged_is_cramped = absl::c_linear_search(plan_.cramped_for(), line.ids.staged),

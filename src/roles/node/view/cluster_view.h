@@ -47,6 +47,7 @@ class ClusterView {
     Fence fence;
     GenerationKey staged;
     uint64_t epoch = 0;
+    bool staged_is_held = false;
     bool staged_is_rollback = false;
     bool staged_is_unhurried = false;
     bool staged_is_cramped = false;        // it is not held for the shards that are leaving
@@ -131,6 +132,7 @@ class ClusterView {
     GenerationKey staged;
     uint64_t epoch = 0;
     uint64_t forgotten = 0;
+    bool staged_is_held = false;
     bool staged_is_rollback = false;
     std::vector<uint64_t> trial_gateways;
   };

@@ -11,15 +11,16 @@ namespace genpin {
 
 // The lesser goes first.
 struct Rank {
-  enum Kind : uint8_t { kFloor, kCanary, kRollback, kFirstPublish, kPublish };
+  enum Kind : uint8_t { kFloor, kCanary, kRollback, kFirstPublish, kPublish, kHeld };
 
-  static Rank OfStaged(uint64_t id, bool is_rollback, uint64_t floor) {
-    return {is_rollback ? kRollback : floor == 0 ? kFirstPublish : kPublish, id};
+  static Rank OfStaged(uint64_t id, bool is_rollback, bool is_held, uint64_t floor) {
+    if (is_rollback) return {kRollback, id};
+    return {is_held ? kHeld : floor == 0 ? kFirstPublish : kPublish, id};
   }
   static Rank Of(uint64_t id, const pb::Record& record) {
     if (id <= record.floor().id()) return {kFloor, id};
     if (id == record.canary().generation().id()) return {kCanary, id};
-    return OfStaged(id, StagedIsRollback(record), record.floor().id());
+    return OfStaged(id, StagedIsRollback(record), record.has_held_at(), record.floor().id());
   }
 
   bool serves() const { return kind <= kCanary; }

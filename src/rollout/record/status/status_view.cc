@@ -12,10 +12,12 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/strip.h"
+#include "absl/strings/substitute.h"
 #include "absl/time/clock.h"
 #include "google/protobuf/json/json.h"
 #include "rollout/record/canary.h"
 #include "rollout/record/fleet/assignment.h"
+#include "rollout/record/fleet/rank.h"
 #include "rollout/record/fleet/reach.h"
 #include "rollout/record/fleet/readiness.h"
 #include "rollout/record/fleet/traffic.h"
@@ -365,6 +367,38 @@ pb::ClusterStatus StatusOfOneModel(const ClusterState& state) {
   return status;
 }
 
+// Follows "waiting for ...", if a node lacks memory for the model's staged generation and holds another
+// model's that goes first. Otherwise it is empty.
+std::string WhoHasTheMemory(const ClusterState& state, const ModelName& model) {
+  const absl::StatusOr<pb::Record>& own = state.Of(model).record;
+  if (!own.ok() || !own->has_staged()) return "";
+  for (const ModelName& name : state.Models()) {
+    const pb::Record& other = *state.Of(name).record;
+    const uint64_t id = other.staged().id();
+    if (id == 0 || Rank::Of(id, other) >= Rank::Of(own->staged().id(), *own)) continue;
+    const auto holds = [&](const pb::GenerationStatus& one) {
+      return one.generation().id() == id && one.state() == pb::GenerationStatus::READY;
+    };
+    const auto lacks = [&](const pb::GenerationStatus& one) {
+      return one.generation().id() == own->staged().id() && one.short_of_memory();
+    };
+    for (const pb::NodeStatus& node : std::views::values(state.nodes)) {
+      if (std::ranges::none_of(node.generations(), holds) || std::ranges::none_of(node.generations(), lacks))
+        continue;
+      return StagedIsCanary(other)
+                 ? absl::Substitute(
+                       ". Canary $0 of the model $1 has the memory until it ends, as by `genpin promote "
+                       "$0 --model $1` or `genpin rollback --model $1 --to $2`",
+                       id, name.text(), other.floor().id())
+                 : absl::Substitute(
+                       ". Generation $0 of the model $1 has the memory until it serves, or until "
+                       "`genpin abort --model $1`",
+                       id, name.text());
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 const pb::GenerationStatus& Described(const LiveNodes& nodes, const pb::GenerationRef& generation) {
@@ -380,7 +414,9 @@ pb::ClusterStatus BuildStatus(const ClusterState& state, const ModelName& model)
   const bool alone = model.is_default() && state.others.empty();
   pb::ClusterStatus status = alone ? StatusOfOneModel(state) : StatusOfOneModel(state.For(model));
   status.set_model(model.text());
-  if (state.record.ok()) AddModels(state, status);
+  if (!state.record.ok()) return status;
+  AddModels(state, status);
+  if (!status.waiting_for().empty()) status.mutable_waiting_for()->append(WhoHasTheMemory(state, model));
   return status;
 }
 

@@ -39,6 +39,31 @@ TEST_F(StatusView, NamesANodeThatIsAheadOfTheRecord) {
   EXPECT_THAT(Shown().problems(), ElementsAre(HasSubstr("gb: it has heard of generation 3")));
 }
 
+TEST_F(StatusView, NamesTheOtherModelThatHasARolloutsMemory) {
+  Serve(1);
+  const ModelName wide = *ModelName::Parse("wide");
+  ClusterState state;
+  state.record = state.others[wide].record = record;
+  state.record->mutable_lineup()->add_models("wide");
+  *state.record->mutable_staged() = Generation(4);
+  pb::Record& other = *state.others[wide].record;
+  *other.mutable_floor() = Generation(2);
+  *other.mutable_staged() = Generation(3);
+  const auto wait = [&] {
+    state.nodes = nodes;
+    return BuildStatus(state, ModelName::Default()).waiting_for();
+  };
+  Set("ga", 3, pb::GenerationStatus::READY);
+  pb::GenerationStatus& ours = Set("ga", 4, pb::GenerationStatus::FETCHED);
+  EXPECT_THAT(wait(), Not(HasSubstr("wide")));
+  ours.set_short_of_memory(true);
+  EXPECT_THAT(wait(), HasSubstr("Generation 3 of the model wide has the memory"));
+  other.mutable_held_at();
+  EXPECT_THAT(wait(), Not(HasSubstr("wide"))) << "it gives way by itself";
+  *other.mutable_canary()->mutable_generation() = other.staged();
+  EXPECT_THAT(wait(), HasSubstr("`genpin promote 3 --model wide`"));
+}
+
 TEST_F(StatusView, AnIdleModelIsNotBlamedForTheRefusalsOfOneThatAnswers) {
   Serve(1);
   Refuse("ga", "INVALID_ARGUMENT", 2);
