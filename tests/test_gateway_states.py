@@ -6,6 +6,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from hashlib import sha256
 
 import pytest
 from arms import RARE, asking, generation, keyed, model, picky, wait_for_generations
@@ -20,9 +21,21 @@ def test_a_gateway_is_ready_only_while_it_reaches_a_replica(start_cluster, tmp_p
     [gateway], [replica] = cluster.nodes("gateway"), cluster.nodes("replica")
     for fault, mend in (cluster.pause, cluster.resume), (cluster.kill, cluster.restart):
         fault(replica)
-        wait_until(lambda: "reaches no replica" in gateway.fetch("/readyz")[1], "a balancer to be told", 60)
+        wait_until(lambda: "reaches no replica" in gateway.fetch("/readyz")[1], "a balancer to be told", 30)
         mend(replica)
         gateway.wait_until_ready()  # No request helps it.
+
+
+def test_a_gateway_that_reaches_only_a_drained_replica_is_not_ready(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1, "--hosts", 2)
+    cluster.publish(model(tmp_path, 0))
+    [gateway], [drained, serving] = cluster.nodes("gateway"), cluster.nodes("replica")
+    cluster.run("drain", drained.name)
+    cluster.pause(*cluster.nodes("controller"), serving)
+    wait_until(lambda: "reaches no replica" in gateway.fetch("/readyz")[1], "a balancer to be told", 20)
+    cluster.resume(*cluster.nodes("controller"))
+    cluster.run("drain", "--undo", drained.name)
+    gateway.wait_until_ready()
 
 
 def test_a_region_whose_lease_has_ended_can_publish(start_cluster, tmp_path):
@@ -35,7 +48,7 @@ def test_a_region_whose_lease_has_ended_can_publish(start_cluster, tmp_path):
         "a lease",
     )
     wait_until(lambda: "lease" in str(generation(gateway, {})), "the lease to end")
-    cluster.publish(model(tmp_path, 1), "--timeout", 90)
+    cluster.publish(model(tmp_path, 1), "--timeout", 40)
     assert "lease" in generation(gateway, {}) and not gateway.ready()
 
 
@@ -49,7 +62,7 @@ def test_a_model_that_is_staged_in_a_lull_gets_its_trial(start_cluster, tmp_path
         cluster.wait_for_status("the day's peak", lambda status: status["peak_requests_per_second"] > 2)
     cluster.wait_for_status("a lull", lambda status: not status["requests_per_second"])
     cluster.publish(picky(tmp_path, 1), "--model", "wide", "--no-wait")
-    wait_until(lambda: "have ceased" in cluster.run("status", "--model", "wide").stdout, "the trial", 60)
+    wait_until(lambda: "have ceased" in cluster.run("status", "--model", "wide").stdout, "the trial", 15)
     with asking(gateway, lambda number: keyed(number, model="wide", **RARE)):
         wait_until(
             lambda: json.loads(cluster.run("status", "--model", "wide", "--json").stdout)["held"], "a hold"
@@ -75,6 +88,22 @@ def test_a_gateway_that_starts_in_a_retreat_takes_the_canarys_min_generation(sta
     wait_for_generations(gateway, {3}, min_generation=2)
 
 
+def test_a_gateway_that_starts_in_a_named_models_retreat_lets_it_end(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.run("model create", "wide")
+    cluster.publish(model(tmp_path, 0), "--model", "wide")
+    cluster.publish(picky(tmp_path, 1), "--model", "wide", "--canary", 50)
+    [gateway] = cluster.nodes("gateway")
+    cluster.kill(gateway)
+    cluster.start_rollback(1, "--model", "wide")
+    wait_until(
+        lambda: json.loads(cluster.run("status", "--model", "wide", "--json").stdout)["staged"] == 3,
+        "the retreat",
+    )
+    cluster.restart(gateway)
+    wait_for_generations(gateway, {3}, 60, model="wide", min_generation=2)
+
+
 def test_a_gateway_that_serves_only_a_named_model_keeps_its_stop_delay(start_cluster, tmp_path):
     cluster = start_cluster(1, 1, "--gateways", 1)
     cluster.run("model create", "wide")
@@ -85,6 +114,32 @@ def test_a_gateway_that_serves_only_a_named_model_keeps_its_stop_delay(start_clu
     time.sleep(4)  # longer than it takes to stop
     assert "stop" in gateway.fetch("/readyz")[1]
     cluster.kill(gateway)
+
+
+def test_a_gateway_that_serves_only_a_named_model_takes_part_in_its_trial(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.run("model create", "wide")
+    cluster.publish(model(tmp_path, 0), "--model", "wide")
+    with asking(cluster.nodes("gateway")[0], lambda number: keyed(number, model="wide", **RARE)):
+        cluster.wait_for_status("traffic", lambda status: status["peak_requests_per_second"] > 2)
+        cluster.start_publish(picky(tmp_path, 1), "--model", "wide", "--leave-held").result()
+    assert json.loads(cluster.run("status", "--model", "wide", "--json").stdout)["held_for"] == ["refusals"]
+
+
+def test_a_gateway_that_cannot_load_the_canary_still_names_it(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(model(tmp_path, 0))
+    cluster.publish(canary := picky(tmp_path, 1), "--canary", 50)
+    [gateway] = cluster.nodes("gateway")
+    cluster.kill(gateway)
+    faults.wipe_disk(gateway)
+    [tower] = (cluster.directory / "store").rglob(f"*{sha256(canary.tower.read_bytes()).hexdigest()}*")
+    tower.unlink()
+    cluster.kill(*cluster.nodes("controller"))  # They would end the canary.
+    cluster.restart(gateway)
+    gateway.wait_until_ready()
+    currency = wait_until(lambda: gateway.query({"return_currency": True})[1].get("currency"), "an answer")
+    assert currency.get("canary") == "2"
 
 
 def test_what_a_lost_canary_has_refused_is_not_answered_below_its_min_generation(start_cluster, tmp_path):

@@ -1,4 +1,4 @@
-# B2310: a gateway that reached no replica said that it was ready, fixed in part (open)
+# B2310: a gateway that reached no replica said that it was ready
 
 **Found by** a model testing the clients.
 
@@ -13,4 +13,5 @@ So it dials the others by itself, one after another, for as long as it reaches n
 
 **Cost.** While all replicas are away, callers get their balancer's error in place of the gateway's. An idle gateway takes up to 20 s to notice a silent cut.
 
-**What is left.** A model testing the fix found that a replica without shards counts too, such as a drained one. `test_a_gateway_that_reaches_only_a_drained_replica_is_not_ready` is expected to fail.
+**A second fix.** A model testing the first found that a replica without shards counted too, such as a drained one. Now it does not, and `test_a_gateway_that_reaches_only_a_drained_replica_is_not_ready` fails without that.
+A gateway without etcd cannot know who has shards by now, and only requests would tell it. So there any replica counts, or else it might stay out of a balancer for the whole outage.

@@ -26,6 +26,11 @@ bool IsToHold(const ReplicaEntry& entry, uint32_t shard_count, uint32_t shard) {
   return held != entry.held.end() && std::ranges::binary_search(held->second, shard);
 }
 
+bool HasShards(const ReplicaEntry& entry) {
+  const auto any = [](const auto& shards) { return !shards.second.empty(); };
+  return std::ranges::any_of(entry.held, any) || std::ranges::any_of(entry.ready, any);
+}
+
 }  // namespace
 
 void Links::Follow(std::shared_ptr<const ReplicaList> directory, const Standpoint& standpoint) {
@@ -158,7 +163,7 @@ void Links::Upkeep(Instant now) {
 bool Links::KeepInTouch() {
   Held* outside = nullptr;
   for (Held& held : std::views::values(links_)) {
-    if (!held.link->greeted()) continue;
+    if (!held.link->greeted() || !(standpoint_.list_is_old || HasShards(held.link->entry()))) continue;
     if (held.in_aperture) return true;
     outside = &held;
   }

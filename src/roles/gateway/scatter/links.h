@@ -27,6 +27,7 @@ class Links {
   void Upkeep(Instant now);
   // Call before each Upkeep. While no replica answers, it dials one after another beyond its apertures, since
   // a gateway that is not ready gets no request that would widen them. Returns whether one answers.
+  // One that is known to have no shard does not count.
   bool KeepInTouch();
   // The incarnations to report to the controller.
   std::vector<uint64_t> Unreached() const;
