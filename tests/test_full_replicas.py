@@ -66,13 +66,15 @@ class Catalog:
 
     def add(self, writer):
         count = self.rng.integers(1, 8_000_000 // (200 + 6 * self.dim + 80 * self.members))
-        count = min(count, 1_900_000 // (8 + 4 * self.dim))  # one call, so that a refusal is of all
         vectors = topical(self.rng, count, self.dim)
         columns = {name: self.lists(count, self.members) for name in self.columns}
-        writer.add_unsealed("run", len(self.vectors) + np.arange(count), vectors, columns)
-        self.vectors = np.concatenate([self.vectors, vectors])
-        for name, column in columns.items():
-            self.columns[name] += column
+        step = 1_900_000 // (8 + 4 * self.dim)  # one call each, so that a refusal is of all its rows
+        for rows in (slice(first, first + step) for first in range(0, count, step)):
+            ids = len(self.vectors) + np.arange(len(vectors[rows]))
+            writer.add_unsealed("run", ids, vectors[rows], {name: one[rows] for name, one in columns.items()})
+            self.vectors = np.concatenate([self.vectors, vectors[rows]])
+            for name, column in columns.items():
+                self.columns[name] += column[rows]
 
     def change(self, writer):
         count = min(len(self.vectors), self.rng.integers(1, 20_000_000 // (128 + 50 * self.members)))

@@ -1,7 +1,10 @@
 """What guards a rollout outlasts restarts, changes of leader, and a gateway's loss of etcd."""
 
+import json
+
 import pytest
 from arms import RARE, gateway_behind, generations, model, picky, wait_for_generations, with_canary
+from test_control_faults import etcdctl
 
 from harness import faults
 from harness.cable import Cable
@@ -66,6 +69,13 @@ def test_the_use_of_an_attribute_outlasts_its_gateways(fault, start_cluster, exp
         assert is_known()
         cluster.start_publish(exports[1], "--leave-held", "--accept-cost").result()
         assert "attributes" in cluster.status()["held_for"]
+
+
+def test_a_leader_leaves_in_etcd_how_long_it_has_waited_for_stragglers(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 2)
+    cluster.relaunch(cluster.nodes("gateway")[0], {"--memory-limit": "16MiB"})
+    cluster.publish(model(tmp_path, 0), "--no-wait")
+    wait_until(lambda: "kvs" in json.loads(etcdctl(cluster, "get", "/genpin/default/waited")), "its note")
 
 
 def test_status_keeps_why_a_canary_retreated_when_etcd_was_wiped(start_cluster, tmp_path):

@@ -13,6 +13,7 @@ from towers import DIM, item_vectors, tower, write_export
 
 from genpin.v1 import candidates_pb2 as pb
 from harness.cluster import local_cluster
+from harness.footprint import Footprint
 from harness.program import wait_until
 
 WIDE, LIMIT_MIB = 8192, 384
@@ -71,6 +72,20 @@ def test_large_answers_keep_a_gateway_within_its_limit(cluster):
     peak_kib = int(Path(f"/proc/{gateway.pid}/status").read_text().partition("VmHWM:")[2].split()[0])
     assert peak_kib >> 10 < LIMIT_MIB
     assert len(answer_to(cluster, request)["itemVectors"]) == 117 * WIDE
+
+
+def test_one_item_vector_of_many_queries_keeps_a_gateway_within_its_limit(cluster):
+    gateway = cluster.relaunch(cluster.nodes("gateway")[0], {})
+    gateway.wait_until_ready()
+    answer_to(cluster, {"item_ids": [1]})
+    before = Footprint.of(gateway).peak_memory
+    request = {"like_item_ids": list(range(14)), "count": 1, "return_item_vectors": True}
+    assert len(answer_to(cluster, request)["itemVectors"]) == WIDE
+    # A vector with each hit would be 92 MB.
+    assert Footprint.of(gateway).peak_memory - before < 40 << 20
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(cluster.query, [request] * 24))
+    assert Footprint.of(gateway).peak_memory >> 20 < LIMIT_MIB
 
 
 def test_bad_text_does_not_flood_the_log(start_cluster):

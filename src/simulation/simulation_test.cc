@@ -16,6 +16,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kSeeds = 12'000;
+constexpr uint64_t kSeedsWithoutRetries = 15'000;
 constexpr uint64_t kCopySeeds = 3000;
 constexpr uint64_t kTakedownSeeds = 600;
 constexpr uint64_t kCanarySeeds = 1500;
@@ -50,8 +51,10 @@ void CheckStorms(decltype(&Simulate) simulate, uint64_t seeds, double commits_a_
 TEST(Simulation, KeepsEveryPromiseAndHeals) { CheckStorms(Simulate, kSeeds, 2, 480); }
 
 // Each further call that a publish needs lowers its commits. All runs together must have over 20,000.
-// Any change to the calls draws all runs anew, which moves the holds by about 20.
-TEST(Simulation, KeepsEveryPromiseWithoutRetries) { CheckStorms(SimulateWithoutRetries, kSeeds, 1.9, 424); }
+// Any change to the calls draws all runs anew, which moves the holds by about 25.
+TEST(Simulation, KeepsEveryPromiseWithoutRetries) {
+  CheckStorms(SimulateWithoutRetries, kSeedsWithoutRetries, 1.9, 530);
+}
 
 TEST(Simulation, CopiesOfTheStoreBreakNoPromise) {
   const std::vector<Outcome> outcomes =
