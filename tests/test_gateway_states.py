@@ -95,7 +95,7 @@ def test_a_gateway_that_starts_in_a_named_models_retreat_lets_it_end(start_clust
     cluster.publish(picky(tmp_path, 1), "--model", "wide", "--canary", 50)
     [gateway] = cluster.nodes("gateway")
     cluster.kill(gateway)
-    cluster.start_rollback(1, "--model", "wide")
+    cluster.start_rollback(1)
     wait_until(
         lambda: json.loads(cluster.run("status", "--model", "wide", "--json").stdout)["staged"] == 3,
         "the retreat",
