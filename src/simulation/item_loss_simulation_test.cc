@@ -40,10 +40,11 @@ struct LossOutcome {
 
 class LossRun final : public Environment {
  public:
-  template <bool kCompacts>
+  template <bool kCompacts, bool kRepairsFirst = false>
   static LossOutcome Simulate(uint64_t seed, ServiceBug bug, std::string* trace) {
     LossRun run(seed, bug, trace);
     if (kCompacts) run.StartCompactor();
+    run.repairs_first_ = kRepairsFirst;
     bool ended = false;
     run.dice_.Spawn(run.process_, [&] {
       run.Live();
@@ -167,16 +168,22 @@ class LossRun final : public Environment {
   }
 
   void EmptyEtcd() {
+    if (repairs_first_ && !StoreReachesEtcd()) {
+      Note("a repair comes before the wipe");
+      Repair();
+    }
     Etcd::Transaction wipe;
     for (const auto& [key, value] : world_.Execute({.reads = {"/"}}).values) wipe.writes.push_back({key});
     Note("etcd is wiped");
     world_.Execute(wipe);
   }
 
+  bool StoreReachesEtcd() { return CheckStoreReaches(log_, ItemLog::ReadHint(*etcd_).value()).ok(); }
+
   void WipeEtcd() {
-    const bool reached = CheckStoreReaches(log_, ItemLog::ReadHint(*etcd_).value()).ok();
+    const bool reached = StoreReachesEtcd();
     EmptyEtcd();
-    if (reached) return;
+    if (reached || repairs_first_) return;
     Note("the newest entries are lost with etcd");
     StartFromTheStore();
   }
@@ -371,6 +378,8 @@ class LossRun final : public Environment {
     if (compactor_) StartCompactor();
     Elect();
     if (!log_.ReadHead(*etcd_).ok()) Repair();
+    if (repairs_first_ && log_.FindLastSegment().value() <= end)
+      return;  // The next event meets the leader at its start.
     for (int step = 0; step < 5; ++step) Sleep({});
   }
 
@@ -495,6 +504,7 @@ class LossRun final : public Environment {
   std::set<Joint> committed_;
   std::map<std::string, std::map<uint64_t, SegmentName>> chains_;  // the same by run and position
   bool lacks_entries_ = false;  // and so may not know which segments were committed
+  bool repairs_first_ = false;  // the operator does what `status` says before etcd is lost
   LossOutcome outcome_;
 };
 
@@ -509,6 +519,16 @@ TEST(ItemLossSimulationTest, ReadersGetWhatWasConfirmedLessWhatARepairHasPrinted
                            "a late change is refused", "a controller leads from a copy",
                            "a segment outlasts its entry", "the newest entries are lost with etcd"})
     EXPECT_GT(seen[what], 0) << what;
+}
+
+TEST(ItemLossSimulationTest, ARepairedLogOutlastsTheLossOfEtcd) {
+  std::map<std::string, int> seen;
+  for (const LossOutcome& outcome : Play(LossRun::Simulate<false, true>, 1,
+                                         Setting("GENPIN_ITEM_SEEDS").value_or(40), ServiceBug::kNone)) {
+    EXPECT_EQ(outcome.violation, "") << "GENPIN_SEED=" << outcome.seed;
+    for (const auto& [what, count] : outcome.seen) seen[what] += count;
+  }
+  for (const char* what : {"a repair comes before the wipe", "a restore"}) EXPECT_GT(seen[what], 0) << what;
 }
 
 TEST(ItemLossSimulationTest, CompactionLosesNoLastValueEvenInARestoredCopy) {
