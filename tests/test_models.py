@@ -171,6 +171,21 @@ def test_a_new_model_that_takes_the_memory_for_rollouts_is_held(start_cluster, t
     assert rollout.generation() == 2
 
 
+def test_an_import_of_the_same_shares_moves_no_keys_past_a_filter(
+    start_cluster, exports, attributed, tmp_path
+):
+    cluster = start_cluster(1, 1)
+    cluster.run("model create", "exp")
+    cluster.publish(attributed[0], "--require-filter", "creator")
+    cluster.publish(exports[1], *EXP)
+    cluster.run("route set", "feed", "default=50", "exp=50", "--accept-filters")
+    copy = json.loads(cluster.run("route export", "feed").stdout)
+    low, high = copy["routes"][0]["stretches"]
+    low["model"], high["model"] = high["model"], low["model"]
+    (tmp_path / "route.json").write_text(json.dumps(copy))
+    assert "without --require-filter" in refusal(cluster, "route import", "feed", tmp_path / "route.json")
+
+
 def test_no_route_moves_keys_to_an_arm_that_would_not_filter_them(start_cluster, exports, attributed):
     cluster = start_cluster(1, 1)
     cluster.run("model create", "exp")

@@ -1,4 +1,5 @@
 #include <iostream>
+#include <set>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
@@ -65,27 +66,40 @@ absl::Status CheckGrowingArmsServe(const ClusterState& state, const pb::Route& r
   return absl::OkStatus();
 }
 
-// A new route's keys may come from any of its arms.
+// Each model that loses keys, with each that gets some of them. A new route's keys may come from any of its
+// arms.
+std::set<std::pair<std::string, std::string>> MovesOf(const pb::Route* before, const pb::Route& route) {
+  std::set<std::pair<std::string, std::string>> moves;
+  if (before != nullptr) {
+    for (uint32_t place = 0; place < kRoutePlaces; ++place)
+      moves.emplace(ModelAt(*before, place), ModelAt(route, place));
+  } else {
+    for (const auto shares = PlacesOf(route); const auto& from : shares) {
+      for (const auto& to : shares) moves.emplace(from.first, to.first);
+    }
+  }
+  std::erase_if(moves, [](const auto& move) { return move.first == move.second; });
+  return moves;
+}
+
 absl::Status CheckMovedKeysCanFilter(const StoreLayout& catalog, const ClusterState& state,
                                      const pb::Route& route) {
-  std::map<std::string, uint32_t> gets = PlacesOf(route);
-  const pb::Route* const before = FindRoute(state.record->lineup(), route.name());
-  std::map<std::string, uint32_t> had;
-  if (before != nullptr) had = PlacesOf(*before);
-  std::map<ModelName, Profile> shrinking;
-  std::map<ModelName, Profile> growing;
+  const auto moves = MovesOf(FindRoute(state.record->lineup(), route.name()), route);
+  std::map<ModelName, Profile> arms;
   for (const ModelName& model : state.Models()) {
-    const std::string arm(model.text());
     const pb::GenerationRef& floor = state.Of(model).record->floor();
-    if (gets[arm] == had[arm] || floor.id() == 0) continue;
+    const auto involves = [&](const auto& move) {
+      return move.first == model.text() || move.second == model.text();
+    };
+    if (std::ranges::none_of(moves, involves) || floor.id() == 0) continue;
     const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(floor.manifest());
     if (IsLost(manifest.status())) continue;  // Nothing must keep keys on a damaged arm.
     RETURN_IF_ERROR(manifest.status());
-    if (gets[arm] > had[arm]) growing[model] = ProfileOf(*manifest);
-    if (gets[arm] < had[arm] || before == nullptr) shrinking[model] = ProfileOf(*manifest);
+    arms[model] = ProfileOf(*manifest);
   }
-  for (const auto& [from, serving] : shrinking) {
-    for (const auto& [to, next] : growing) {
+  for (const auto& [from, serving] : arms) {
+    for (const auto& [to, next] : arms) {
+      if (!moves.contains({std::string(from.text()), std::string(to.text())})) continue;
       const std::string why = FiltersWouldDiffer({serving, next}, state.For(from).nodes,
                                                  AttributesInUse(state.known_gateways, from));
       if (why.empty()) continue;
