@@ -41,3 +41,24 @@ def test_a_drain_stays_undone_when_etcd_is_restored(start_cluster, mender):
     if mender == "recover":
         wait_until(lambda: cluster.run("recover", check=False).returncode == 0, "a recovery")
     cluster.wait_for_status("the drain to end", lambda status: status["drained"] == [lasting])
+
+
+def test_a_drain_without_the_store_outlasts_an_earlier_restore(start_cluster):
+    cluster = start_cluster(1, 1, "--hosts", 2)
+    first, second = (node.name for node in cluster.nodes("replica"))
+
+    def with_etcd_stopped(action):
+        cluster.kill(*(members := cluster.nodes("etcd")))
+        for member in members:
+            action(member)
+        cluster.restart(*members)
+        cluster.wait_for_status("etcd", lambda _: True)
+
+    with_etcd_stopped(faults.save_disk)
+    wait_until(lambda: cluster.run("drain", first, check=False).returncode == 0, "a drain")
+    cluster.run("drain", "--undo", first)
+    with faults.away(cluster.directory / "store"):
+        with_etcd_stopped(faults.restore_disk)
+        wait_until(lambda: cluster.run("drain", second, check=False).returncode == 0, "a drain")
+    cluster.run("recover")
+    assert cluster.status()["drained"] == [second]

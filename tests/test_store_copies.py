@@ -3,8 +3,10 @@
 import os
 import shutil
 
+import grpc
 import pytest
 
+from genpin.v1 import items_pb2 as pb
 from harness.cluster import local_cluster
 from harness.program import genpin, wait_until
 
@@ -70,3 +72,27 @@ def test_a_change_of_owner_does_not_make_the_store_a_copy(original):
     gateway = original.relaunch(original.nodes("gateway")[0], {})
     gateway.wait_until_ready()
     wait_until(lambda: gateway.query({"require_complete": True})[0] == 200, "a complete answer")
+
+
+def test_a_controller_on_an_empty_mount_point_sends_writers_elsewhere(original, tmp_path):
+    mount = tmp_path / "mount"
+    mount.mkdir()
+    controller = original.relaunch(original.nodes("controller")[0], {"--store": mount})
+    addition = pb.AddItemsRequest(training_run="any", item_ids=[1]).SerializeToString()
+    with grpc.insecure_channel(controller.grpc) as channel:
+        for method, request in (("GetState", b""), ("AddItems", addition), ("ListMissing", b"")):
+            with pytest.raises(grpc.RpcError, match="holds no cluster") as refusal:
+                channel.unary_unary(f"/genpin.v1.Items/{method}")(request, wait_for_ready=True, timeout=60)
+            assert refusal.value.code() == grpc.StatusCode.UNAVAILABLE
+    assert not controller.ready()
+    (mount / "default").symlink_to(original.directory / "store/default")
+    wait_until(controller.ready, "its readiness")
+
+
+def test_no_backup_is_held_and_no_log_repaired_in_a_copy(original, tmp_path):
+    etcd = ",".join(member.grpc for member in original.nodes("etcd"))
+    for name, function in (("copy", shutil.copy2), ("links", os.link)):
+        store = copy_store(original, tmp_path / name, copy_function=function)
+        for command in (("backup", "begin"), ("items", "repair")):
+            done = genpin(*command, "--etcd", etcd, "--store", store, check=False)
+            assert done.returncode == 1 and "a copy of the one" in done.stderr, (name, done)

@@ -1,4 +1,4 @@
-# B2371: a drain that is made after a restore of etcd, while the store is away, is undone (open)
+# B2371: a drain that is made after a restore of etcd, while the store is away, is undone
 
 **Found by** a model testing the fixes to the store.
 
@@ -6,8 +6,9 @@
 
 **Cause**. The restored record's version was below the store's, so the fix of B2275 dropped the new name too.
 
-**Fix**. None yet, and none tried. A token for each drain would tell it from one that was undone.
+**Fix**. A `drain` that cannot read the store gives each name a random token. The store's list undoes such a drain only if it has that token, and so has seen it.
+Such a command also leaves the version alone. Before, a few of them lifted a restored record above the store, which brought back drains that were undone.
 
-**Test**. `tests/known_bugs/test_open_restores.py`.
+**Test**. `test_a_drain_without_the_store_outlasts_an_earlier_restore`, which failed before, and `DrainTest.ThoseWithoutTheStoreOutlastAnEarlierRestoreAndBringNoneBack`.
 
-**Cost**. None.
+**Cost**. The record keeps the last 1,000 tokens, of 8 bytes each.

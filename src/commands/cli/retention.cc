@@ -2,6 +2,7 @@
 
 #include "commands/cli/operate.h"
 #include "rollout/record/store/backup_holds.h"
+#include "rollout/record/store/own_store.h"
 
 namespace genpin {
 namespace {
@@ -40,6 +41,10 @@ const Command kForget(34, [](CLI::App& app) {
 // It passes without etcd, so that a cluster that is down can be backed up.
 absl::Status CheckControllersHeedBackups(Operator& cluster) {
   const ClusterState state = cluster.ReadAllModels().value_or(ClusterState());
+  if (state.record.ok()) {
+    const absl::Status own = CheckCurrentStore(cluster.catalog(), state);
+    if (IsWrongStore(own)) return own;
+  }
   for (const auto& [key, controller] : state.controllers) {
     if (controller.record_format() >= kNewestRecordFormat) continue;
     return absl::FailedPreconditionError(

@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "rollout/items/item_repair.h"
 #include "rollout/items/log_end.h"
+#include "rollout/record/store/own_store.h"
 
 namespace genpin {
 namespace {
@@ -54,6 +55,9 @@ absl::StatusOr<bool> RepairLogEnd(Operator& cluster, PrintLine print) {
 
 absl::StatusOr<uint64_t> RepairItems(Operator& cluster, PrintLine print) {
   RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
+  RETURN_IF_ERROR(state.record.status());
+  RETURN_IF_ERROR(CheckCurrentStore(cluster.catalog(), state));
   ASSIGN_OR_RETURN(bool changed, RepairLogEnd(cluster, print));
   const ItemLog log(cluster.catalog());
   ASSIGN_OR_RETURN(pb::ItemLogHead head, log.ReadHead(cluster.etcd()));

@@ -91,7 +91,7 @@ class RunningController final : public Controller {
 
   absl::Status Begin() {
     if (const absl::Status status = Join(); absl::IsInvalidArgument(status)) return status;
-    HttpRoutes routes = NodeRoutes(metrics_, [this] { return Shown()->record.status(); });
+    HttpRoutes routes = NodeRoutes(metrics_, [this] { return Readiness(); });
     routes.get["/"] = [] {
       return HttpResponse{.content_type = "text/html; charset=utf-8", .body = std::string(StatusPage())};
     };
@@ -123,6 +123,14 @@ class RunningController final : public Controller {
     unknown->record = absl::UnavailableError("etcd, which this controller cannot read; ask another");
     unknown->alarms = {"this controller cannot read etcd, and so knows nothing of the cluster"};
     return unknown;
+  }
+
+  // An outage of the store leaves it ready, since that meets all controllers, and their status is needed
+  // then.
+  absl::Status Readiness() {
+    RETURN_IF_ERROR(Shown()->record.status());
+    const absl::MutexLock lock(mutex_);
+    return store_found_;
   }
 
   // Whether etcd shows that this controller has the --store and the --replicas of the last leader.
@@ -459,7 +467,7 @@ class RunningController final : public Controller {
           announced.Update(AnnounceForgotten(*etcd_, own, *state->Of(model).record));
           announced.Update(ListRollbackTargets(own));
         }
-        status = SweepStore(catalog_, RealEnvironment(), memory);
+        status = SweepStore(catalog_, RealEnvironment(), memory, state->queued_takedowns);
       }
       // An outage, or any fault of etcd, shows in other ways, and may be over long before the next attempt.
       const bool lasting = !status.ok() && !absl::IsUnavailable(status);
@@ -546,6 +554,10 @@ class RunningController final : public Controller {
       const StoreDeadline deadline(kStoreTimeout * std::ssize(state->Models()), stop);
       const absl::Status status =
           state->record.ok() ? CheckCurrentStore(catalog_, *state) : catalog_.ReadConfig().status();
+      {
+        const absl::MutexLock lock(mutex_);
+        store_found_ = absl::IsNotFound(status) ? status : absl::OkStatus();
+      }
       fitness_.Note(Fitness::Duty::kStore, status.ok() ? items_.CheckStore() : status, BootClock::now());
       TryToStoreRoster();
       if (const absl::Status sound = store_->CheckCreateOnly(); absl::IsFailedPrecondition(sound))
@@ -620,6 +632,8 @@ class RunningController final : public Controller {
   std::set<std::string> in_roster_ ABSL_GUARDED_BY(mutex_);          // addresses
   pb::PlacementReport placement_report_ ABSL_GUARDED_BY(mutex_);
   std::map<ModelName, std::string> bakes_ ABSL_GUARDED_BY(mutex_);  // what each canary waits for
+  absl::Status store_found_ ABSL_GUARDED_BY(mutex_) =
+      absl::UnavailableError("the store is yet to be checked");
   std::string sweep_problem_ ABSL_GUARDED_BY(mutex_);
   std::string takedown_problem_ ABSL_GUARDED_BY(mutex_);
 

@@ -94,7 +94,8 @@ bool LacksSuccessor(const pb::NodeStatus& node, const ClusterState& state) {
 
 }  // namespace
 
-absl::Status Operator::ChangeDrains(absl::FunctionRef<absl::Status(pb::Record&)> change) {
+absl::Status Operator::ChangeDrains(const std::vector<std::string>& added,
+                                    absl::FunctionRef<absl::Status(pb::Record&)> change) {
   const auto read = [&]() -> absl::StatusOr<pb::Record> {
     const StoreDeadline deadline(kStoreTimeout);
     RETURN_IF_ERROR(CheckNoCopy());
@@ -102,8 +103,12 @@ absl::Status Operator::ChangeDrains(absl::FunctionRef<absl::Status(pb::Record&)>
   };
   const absl::StatusOr<pb::Record> stored = read();
   const auto apply = [&](pb::Record& record) {
-    if (stored.ok()) ReconcileDrains(*stored, record);
-    record.set_drains_version(record.drains_version() + 1);
+    if (stored.ok()) {
+      ReconcileDrains(*stored, record);
+      record.set_drains_version(record.drains_version() + 1);
+    } else {
+      for (const std::string& name : added) NoteBlindDrain(name, environment_->Random(), record);
+    }
     return change(record);
   };
   ASSIGN_OR_RETURN(const pb::Record changed, Update(apply));
@@ -123,7 +128,7 @@ absl::Status Operator::Drain(const std::vector<std::string>& names) {
     return absl::NotFoundError(absl::StrCat("no live replica has the name or the host ", name,
                                             "; `genpin status --json` lists them"));
   }
-  return ChangeDrains([&](pb::Record& record) {
+  return ChangeDrains(names, [&](pb::Record& record) {
     for (const std::string& name : names) {
       if (!absl::c_linear_search(record.drained(), name)) record.add_drained(name);
     }
@@ -141,7 +146,7 @@ absl::Status Operator::Undrain(const std::vector<std::string>& names) {
     if (!absl::c_linear_search(before.drained(), name))
       return absl::NotFoundError(absl::StrCat(name, " is not drained; `genpin status` lists what is"));
   }
-  return ChangeDrains([&](pb::Record& record) {
+  return ChangeDrains({}, [&](pb::Record& record) {
     auto& drained = *record.mutable_drained();
     const auto named = [&](const std::string& name) { return absl::c_linear_search(names, name); };
     drained.erase(std::remove_if(drained.begin(), drained.end(), named), drained.end());

@@ -50,6 +50,32 @@ TEST_F(DrainTest, ForgetsTheOldestNamesOfStoppedMachinesAndNoneThatRuns) {
   EXPECT_THAT(drained, Not(Contains(Name(0, 40))));
 }
 
+TEST_F(DrainTest, ThoseWithoutTheStoreOutlastAnEarlierRestoreAndBringNoneBack) {
+  class AwayStore final : public MemoryStore {
+   public:
+    using MemoryStore::MemoryStore;
+    absl::Status Read(std::string_view /*key*/, uint64_t /*offset*/, Sink /*sink*/) override {
+      return absl::UnavailableError("away");
+    }
+    absl::StatusOr<std::vector<StoredObject>> List(std::string_view /*prefix*/) override {
+      return absl::UnavailableError("away");
+    }
+  };
+  Operator blind(etcd, std::make_shared<AwayStore>(absl::UnixEpoch), RealEnvironment(), ModelName::Default());
+  for (const char* name : {"undone", "again", "a", "b", "c"}) Start(name);
+  ASSERT_EQ(cluster.Drain({"undone", "again"}), absl::OkStatus());
+  int64_t snapshot = etcd->Run({})->revision;
+  ASSERT_EQ(cluster.Undrain({"undone", "again"}), absl::OkStatus());
+  etcd->Restore(snapshot);
+  for (const char* name : {"again", "a", "b"}) ASSERT_EQ(blind.Drain({name}), absl::OkStatus());
+  snapshot = etcd->Run({})->revision;
+  ASSERT_EQ(cluster.Undrain({"b"}), absl::OkStatus());
+  EXPECT_THAT(cluster.ReadRecord()->drained(), testing::ElementsAre("again", "a"));
+  etcd->Restore(snapshot);
+  ASSERT_EQ(cluster.Drain({"c"}), absl::OkStatus());
+  EXPECT_THAT(cluster.ReadRecord()->drained(), testing::ElementsAre("again", "a", "c"));
+}
+
 TEST_F(DrainTest, RefusesToFillTheRecordWithNamesOfRunningMachines) {
   ASSERT_EQ(StartAndDrain(Name(0, 200'000)), absl::OkStatus());
   EXPECT_THAT(StartAndDrain(Name(1, 200'000)).message(), HasSubstr("stop some of them first"));

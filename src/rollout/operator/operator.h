@@ -165,7 +165,8 @@ class Operator {
   // The same for a record that must be there. Returns the new record.
   absl::StatusOr<pb::Record> Update(absl::FunctionRef<absl::Status(pb::Record&)> change);
   // The same for a change of the drained names, of which the store gets a copy.
-  absl::Status ChangeDrains(absl::FunctionRef<absl::Status(pb::Record&)> change);
+  absl::Status ChangeDrains(const std::vector<std::string>& added,
+                            absl::FunctionRef<absl::Status(pb::Record&)> change);
   // Polls the record until `done` says true or fails. DEADLINE_EXCEEDED from `end` on.
   absl::Status Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Record&)> done,
                      const StatusCallback& on_status, Instant end = Instant::max());

@@ -13,6 +13,7 @@
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/vector_sketch.h"
+#include "rollout/record/store/own_store.h"
 
 namespace genpin {
 namespace {
@@ -119,6 +120,7 @@ absl::StatusOr<std::shared_ptr<const ItemService::Kept>> ItemService::ReadKept()
     const absl::MutexLock lock(mutex_);
     if (kept_ && now - kept_->read_at < kKeptLife && kept_->in_use == in_use) return kept_;
   }
+  RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));  // Or else its manifests would pass for lost.
   ASSIGN_OR_RETURN(std::vector<KeptGeneration> generations, ReadKeptGenerations(etcd_, catalog_, record));
   const absl::MutexLock lock(mutex_);
   return kept_ =
@@ -277,6 +279,7 @@ void ItemService::ListMissing(const Calls& calls) {
       if (!request.ParseFromString(call->request()))
         return absl::InvalidArgumentError("the request is malformed");
       ASSIGN_OR_RETURN(const pb::Record record, NewOperator().ReadRecord());
+      if (const absl::Status own = CheckCurrentStore(catalog_, record); !own.ok()) return AsOutage(own);
       ASSIGN_OR_RETURN(
           const std::vector<int64_t> ids,
           genpin::ListMissing(etcd_, catalog_, record, request.training_run(), request.from_run()));

@@ -84,8 +84,7 @@ absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record
 absl::Status MendDrains(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state) {
   const pb::Record& seen = *state.record;
   ASSIGN_OR_RETURN(const pb::Record stored, ReadStoredDrains(catalog));
-  if (stored.drains_version() == seen.drains_version() &&
-      std::ranges::equal(stored.drained(), seen.drained()))
+  if (stored.drains_version() == seen.drains_version() && HaveSameDrains(stored, seen))
     return absl::OkStatus();
   RETURN_IF_ERROR(CheckCurrentStore(catalog, state));
   pb::Record mended;

@@ -146,6 +146,13 @@ absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment
   return all_settled ? store.Delete(notice) : absl::OkStatus();
 }
 
+// A time that has passed both on the store's clock and on ours.
+absl::Time LastWritten(const std::vector<StoredObject>& all) {
+  absl::Time newest = absl::InfinitePast();
+  for (const StoredObject& object : all) newest = std::max(newest, object.modified);
+  return std::min(newest, absl::Now());
+}
+
 // How long this process has known the objects that expire.
 class Ages {
  public:
@@ -153,6 +160,7 @@ class Ages {
   Ages(const std::vector<StoredObject>& all, Instant began, Instant ended, SweepMemory& memory)
       : now_(began), first_seen_(memory) {
     SweepMemory present;
+    const absl::Time last_written = LastWritten(all);
     for (const StoredObject& object : all) {
       const std::string& key = object.key;
       const auto is_under = [&](const char* prefix) { return key.starts_with(prefix); };
@@ -161,6 +169,13 @@ class Ages {
                                          StoreLayout::kTakedownCheckpoints, StoreLayout::kTakedownChanges},
                               is_under)) {
         present[key] = memory.contains(key) ? memory[key] : ended;
+      }
+      // A hold stops all clean-up, so it must end however often the lead changes. A wrong date only fails its
+      // backup.
+      if (is_under(kBackupHolds)) {
+        const absl::Duration age = std::clamp(last_written - object.modified, absl::ZeroDuration(),
+                                              absl::FromChrono(2 * kLongestBackup));
+        present[key] = std::min(present[key], ended - absl::ToChronoSeconds(age));
       }
     }
     memory = std::move(present);
@@ -293,13 +308,10 @@ absl::Status SweepBookkeeping(const StoreLayout& catalog, const std::vector<Stor
 
 // Only dates tell an upload's age, and any of them may be wrong. But every large one is under a reservation.
 absl::Status SweepUploads(Store& store, const std::vector<StoredObject>& all, const Ages& ages) {
-  absl::Time newest = absl::InfinitePast();
   for (const StoredObject& object : all) {
     if (object.key.starts_with(kReservations) && !ages.HasExpired(object.key)) return absl::OkStatus();
-    newest = std::max(newest, object.modified);
   }
-  return store.DropAbandonedUploads(StoreLayout::kRoot,
-                                    std::min(newest, absl::Now()) - absl::FromChrono(kAbandonedAge));
+  return store.DropAbandonedUploads(StoreLayout::kRoot, LastWritten(all) - absl::FromChrono(kAbandonedAge));
 }
 
 absl::Status CompactTakedowns(const StoreLayout& catalog, const std::vector<StoredObject>& all,
@@ -359,7 +371,9 @@ absl::Status CheckNoBackupIsOverdue(const StoreLayout& catalog, const std::vecto
 
 }  // namespace
 
-absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory) {
+absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory,
+                        const std::set<std::string>& queued) {
+  for (const std::string& digest : queued) memory.erase(StoreLayout::kTakedownChanges + digest);
   Store& store = catalog.store();
   const Instant began = environment.Now();
   ASSIGN_OR_RETURN(std::vector<StoredObject> all, store.List(StoreLayout::kRoot));

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <map>
+#include <set>
 #include <string>
 
 #include "absl/status/status.h"
@@ -24,6 +25,8 @@ using SweepMemory = std::map<std::string, Instant>;
 // object to be as old as it has known it, so neither a restored etcd nor a wrong date can cost a file. Safe
 // beside publishers and other sweeps: see rollout/operator/reservation.h. A part that fails does not stop the
 // others. It leaves what a backup may need: see rollout/record/store/backup_holds.h.
-absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory);
+// `queued` are the digests of the takedowns that still wait, whose stored changes do not age.
+absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory,
+                        const std::set<std::string>& queued = {});
 
 }  // namespace genpin

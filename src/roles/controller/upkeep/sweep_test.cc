@@ -183,6 +183,14 @@ TEST_F(Sweep, TheStoredChangeOfAKilledTakedownGoesAfterHours) {
   }
 }
 
+TEST_F(Sweep, TheStoredChangeOfAPendingTakedownStays) {
+  const std::string key = absl::StrCat(StoreLayout::kTakedownChanges, "digest");
+  ASSERT_TRUE(store.Create(key, "change").ok());
+  for (int sweeps = 0; sweeps < 3; ++sweeps, Sleep(kAbandonedAge))
+    ASSERT_EQ(SweepStore(catalog, *this, memory, {"digest"}), absl::OkStatus());
+  EXPECT_TRUE(store.Get(key).ok());
+}
+
 TEST_F(Sweep, AStreamOfTakedownsLeavesOnlySoManyVersionsForCopies) {
   for (int64_t id = 1; std::cmp_less_equal(id, kMostVersionsForCopies + 500); ++id) {
     AppendTakedowns(catalog, {.added = {id}});
@@ -306,6 +314,19 @@ TEST_F(SweepBesideBackups, OneThatHasDiedIsNamedAndThenGivenUp) {
   time += absl::FromChrono(kLongestBackup);
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
   Begin(catalog);
+  EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(catalog, id)));
+}
+
+TEST_F(SweepBesideBackups, OneThatHasDiedIsGivenUpThoughNoLeaderLastsADay) {
+  const std::string id = Begin(catalog);
+  for (const uint64_t model : {0, 1, 2, 3, 4}) {
+    memory.clear();
+    SweepStore(catalog, *this, memory).IgnoreError();
+    ASSERT_TRUE(*IsBackupUnderWay(catalog));
+    time += absl::Hours(5);
+    Serve(model);
+  }
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
   EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(catalog, id)));
 }
 
@@ -561,6 +582,21 @@ TEST_F(Sweep, NoNumberOfBrieferRunsPushesOutOneThatServedLonger) {
     ASSERT_THAT(WholeAfterSweep(), testing::IsSupersetOf({0, 1, 2})) << later;
   }
   EXPECT_EQ(WholeAfterSweep().size(), 3 + kModelsKept);
+}
+
+TEST_F(Sweep, RefreshesDoNotInterruptARunsService) {
+  run = "good";
+  for (int refresh = 0; refresh < 12; ++refresh) {
+    Serve(refresh % 2);
+    time += absl::Minutes(5);
+    WholeAfterSweep();
+  }
+  for (uint64_t later = 0; later < 20; ++later) {
+    run = absl::StrCat("run-", later);
+    Serve(2 + (later % 7));
+    time += absl::Minutes(15);
+    ASSERT_THAT(WholeAfterSweep(), testing::Contains(1)) << later;
+  }
 }
 
 TEST_F(Sweep, RetreatsDoNotInterruptAModelsService) {

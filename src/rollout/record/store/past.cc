@@ -253,7 +253,7 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
   for (const PastGeneration& one : past | std::views::drop(1)) {
     if (!one.unlogged) continue;
     const std::string id = StoreLayout::NumberedKey(catalog.past(), one.id);
-    if (one.service == Service::kBrief && one.served >= kServicesKept.front())
+    if (one.service == Service::kBrief && one.served.count() > 0)
       RETURN_IF_ERROR(log(absl::StrCat(id, kMinutes, one.served.count()), ""));
     if (!one.variant.empty()) RETURN_IF_ERROR(log(absl::StrCat(id, kVariant, one.variant), ""));
     RETURN_IF_ERROR(log(LogKey(catalog, one), *one.unlogged));

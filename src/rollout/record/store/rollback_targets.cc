@@ -1,6 +1,7 @@
 #include "rollout/record/store/rollback_targets.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -24,8 +25,23 @@ absl::Status Mark(Store& store, std::string_view key) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
+// For how long each generation's training run had served when that generation retired.
+std::map<uint64_t, std::chrono::minutes> ServiceOfRuns(const std::vector<PastGeneration>& past) {
+  std::map<uint64_t, std::chrono::minutes> by_id;
+  std::map<std::string_view, std::chrono::minutes> by_run;
+  for (const PastGeneration& one : past | std::views::reverse) {
+    // After a canary's retreat, `served` has the time before it too.
+    const bool counts = !one.run.empty() && one.undone_by == 0 && one.rollback_of == 0;
+    std::chrono::minutes& total = by_run[one.run];
+    if (counts) total += one.served;
+    by_id[one.id] = std::max(total, one.served);
+  }
+  return by_id;
+}
+
 // The ids of those that are kept however many came after them.
-std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked) {
+std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked,
+                          const std::map<uint64_t, std::chrono::minutes>& run_served) {
   std::set<uint64_t> spares;
   const auto keep_last = [&](const auto& test) {
     for (size_t i = 1; i < marked.size(); ++i) {
@@ -41,8 +57,10 @@ std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked) {
   };
   keep_last([&](size_t i) { return was_chosen(i) || marked[i].served >= kProvenAge; });
   keep_last([&](size_t i) { return marked[i].run != marked.front().run; });
-  for (const std::chrono::minutes least : kServicesKept)
+  for (const std::chrono::minutes least : kServicesKept) {
     keep_last([&](size_t i) { return marked[i].served >= least; });
+    keep_last([&](size_t i) { return run_served.at(marked[i].id) >= least; });
+  }
   return spares;
 }
 
@@ -58,11 +76,12 @@ absl::StatusOr<std::vector<RollbackTarget>> RollbackTargets(const StoreLayout& c
     if (generation.id < floor) markers.push_back({generation});
   }
   ASSIGN_OR_RETURN(std::vector<PastGeneration> all, ReadPast(catalog, markers));
+  const auto run_served = ServiceOfRuns(all);
   std::erase_if(all, [&](const PastGeneration& one) {
     return !one.marked ||
            (one.id != floor && std::ranges::binary_search(forgotten, one.id) && !is_kept(one.id));
   });
-  const std::set<uint64_t> spares = Spares(all);
+  const std::set<uint64_t> spares = Spares(all, run_served);
   std::vector<RollbackTarget> targets;
   std::set<std::set<std::string>> models;
   std::set<std::set<std::string>> published;  // those that came by no rollback

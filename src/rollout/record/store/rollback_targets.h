@@ -27,7 +27,8 @@ struct RollbackTarget : GenerationKey {
 // - the last kModelsKept sets that were published, so that a rollback pushes out none;
 // - the last generation of each of the last kModelsKept training runs, however often a catalog is refreshed;
 // - so that bad models cannot push out every good one, a few that no rollback has undone: the last good one,
-//   the last that served for each of kServicesKept, and the last of another training run;
+//   the last that served for each of kServicesKept, the last whose training run had done so over all its
+//   refreshes, and the last of another training run;
 // - those that an operator keeps.
 //
 // One that is forgotten and not kept is passed over, unless it serves.
