@@ -1,6 +1,8 @@
 #include "rollout/items/item_packer.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
@@ -8,6 +10,7 @@
 #include "base/status.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/segment_chain.h"
+#include "search/filter/spelling.h"
 
 namespace genpin {
 namespace {
@@ -23,6 +26,17 @@ std::span<const SegmentName> WorthPacking(std::span<const SegmentName> row) {
     if (!row[member].is_pack() || row[member].bytes <= later) first = member;
   }
   return row.size() - first >= kLeastMembers ? row.subspan(first) : row.last(0);
+}
+
+// Columns with alike names stay together and in order, since FindColumn chooses among them.
+std::map<std::string, Attributes> SplitByPlainName(const Attributes& all) {
+  std::map<std::string, Attributes> parts;
+  for (size_t number = 0; const pb::Attribute& attribute : all.schema) {
+    Attributes& alike = parts[PlainName(attribute.name())];
+    *alike.schema.Add() = attribute;
+    alike.columns.push_back(all.columns[number++]);
+  }
+  return parts;
 }
 
 absl::Status DropReplacedValues(pb::ItemSegment& pack) {
@@ -67,18 +81,19 @@ absl::Status KeepValues(pb::ItemSegment& changes,
     const pb::ItemBatch batch = std::move(*changes.mutable_batches()->rbegin());
     changes.mutable_batches()->RemoveLast();
     ASSIGN_OR_RETURN(const Attributes all, ColumnsOf(batch));
-    for (size_t number = 0; const pb::Attribute& attribute : all.schema) {
-      Attributes one{.columns = {all.columns[number++]}};
-      *one.schema.Add() = attribute;
+    for (const auto parts = SplitByPlainName(all); const Attributes& alike : std::views::values(parts)) {
       std::vector<uint32_t> rows;
       for (int row = batch.ids_size(); row-- > 0;) {
-        if (stays(attribute.name(), batch.ids(row))) rows.push_back(row);
+        bool any_stays = false;
+        for (const pb::Attribute& attribute : alike.schema)
+          any_stays |= stays(attribute.name(), batch.ids(row));
+        if (any_stays) rows.push_back(row);
       }
       if (rows.empty()) continue;
       pb::ItemBatch& last = *kept.Add();
       last.set_position(PositionOf(changes, batch));
       for (const uint32_t row : rows) last.add_ids(batch.ids(static_cast<int>(row)));
-      SetColumns(one.Select(rows), 0, last);
+      SetColumns(alike.Select(rows), 0, last);
     }
   }
   std::reverse(kept.pointer_begin(), kept.pointer_end());
