@@ -1,7 +1,6 @@
 #include "rollout/items/item_gap.h"
 
 #include <algorithm>
-#include <set>
 
 #include "absl/strings/str_format.h"
 #include "base/status.h"
@@ -13,6 +12,19 @@ namespace genpin {
 namespace {
 
 using enum KeptGeneration::Role;
+
+using Entry = MarkedIds::Entry;
+
+// What is known of an id.
+constexpr uint8_t kUploaded = 1 << 0;     // it is no mere copy
+constexpr uint8_t kServed = 1 << 1;       // `from` has it as an addition
+constexpr uint8_t kInFrom = 1 << 2;       // `from` has it in its catalog
+constexpr uint8_t kInNext = 1 << 3;       // `next` has it in either way
+constexpr uint8_t kOld = 1 << 4;          // it was also added before the position of `next`
+constexpr uint8_t kOldInStream = 1 << 5;  // and to the run that is being read
+
+bool IsInNext(const Entry& entry) { return entry.HasAny(kInNext); }
+bool MayBeCopy(const Entry& entry) { return !entry.HasAny(kUploaded); }
 
 // Whether users go from `from` to `next`, or have by a rollback.
 bool Succeeds(const KeptGeneration& next, const KeptGeneration& from) {
@@ -52,18 +64,23 @@ const KeptGeneration* Counterpart(const std::vector<KeptGeneration>& kept, const
 absl::Status ItemGap::Update(const pb::ItemLogHead& head, uint64_t through) {
   through = std::min(through, head.position());
   if (through > counted_) {
-    ASSIGN_OR_RETURN(Ids found, FindMissing(head, through));
-    missing_.merge(found);
+    ASSIGN_OR_RETURN(MarkedIds found, FindMissing(head, through));
+    if (missing_.empty()) std::swap(missing_, found);
+    for (const Entry& entry : found.entries()) missing_.Add(entry.id);
+    missing_.Sort();
     counted_ = through;
   }
   if (empty()) return absl::OkStatus();
-  for (Ids* const ids : {&missing_, &unexplained_})
-    RETURN_IF_ERROR(Erase(StreamOf(head, next_.index.training_run()), filled_, head.position(), *ids));
+  for (MarkedIds* const ids : {&missing_, &unexplained_}) {
+    RETURN_IF_ERROR(
+        MarkAdded(StreamOf(head, next_.index.training_run()), filled_, head.position(), kInNext, *ids));
+    ids->EraseIf(IsInNext);
+  }
   filled_ = std::max(filled_, head.position());
   return absl::OkStatus();
 }
 
-absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, uint64_t through) {
+absl::StatusOr<MarkedIds> ItemGap::FindMissing(const pb::ItemLogHead& head, uint64_t through) {
   const bool succeeds = Succeeds(next_, from_);
   if (succeeds && past_.empty()) {
     const StoreLayout model(log_.catalog().store(), from_.model);
@@ -73,11 +90,8 @@ absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, u
   std::vector<PastGeneration> floors;
   std::ranges::copy_if(past_, std::back_inserter(floors),
                        [](const PastGeneration& one) { return one.marked.has_value(); });
-  Ids added;
-  Ids to_own_model;
-  Ids served;
-  RETURN_IF_ERROR(
-      VisitTrimmed(head, through, [&](int64_t id) { to_own_model.insert(*added.insert(id).first); }));
+  MarkedIds added;
+  RETURN_IF_ERROR(VisitTrimmed(head, through, [&](int64_t id) { added.Add(id, kUploaded); }));
   for (const pb::ItemStream& stream : head.entry().streams()) {
     const std::string& run = stream.training_run();
     if (run.empty() || run == next_.index.training_run()) continue;
@@ -89,80 +103,84 @@ absl::StatusOr<ItemGap::Ids> ItemGap::FindMissing(const pb::ItemLogHead& head, u
     const bool took_uploads = Counts(own) && (own || FirstOfRun(floors, run));
     const absl::Status read =
         VisitBatches(log_, stream, counted_, through, [&](const pb::ItemBatch& batch, uint64_t position) {
-          added.insert(batch.ids().begin(), batch.ids().end());
-          if (took_uploads) to_own_model.insert(batch.ids().begin(), batch.ids().end());
-          if (own && position > from_.index.position()) served.insert(batch.ids().begin(), batch.ids().end());
+          const bool served = own && position > from_.index.position();
+          for (const int64_t id : batch.ids())
+            added.Add(id, (took_uploads ? kUploaded : 0) | (served ? kServed : 0));
         });
     RETURN_IF_ERROR(IsLost(read) && !own ? DoWithout(own, read.message()) : read);
   }
-  RETURN_IF_ERROR(KeepLacking(head, served, added));
-
-  if (succeeds && from_.index.position() > next_.index.position()) return added;
-  Ids uploads;
-  for (const int64_t id : to_own_model) {
-    if (added.erase(id) > 0) uploads.insert(id);
-  }
-  RETURN_IF_ERROR(LeaveOutCopies(head, added));
-  uploads.merge(added);
-  return uploads;
+  added.Sort();
+  RETURN_IF_ERROR(KeepLacking(head, added));
+  if (!succeeds || from_.index.position() <= next_.index.position())
+    RETURN_IF_ERROR(LeaveOutCopies(head, added));
+  return added;
 }
 
-absl::Status ItemGap::KeepLacking(const pb::ItemLogHead& head, const Ids& served, Ids& added) const {
-  RETURN_IF_ERROR(
-      Erase(StreamOf(head, next_.index.training_run()), next_.index.position(), head.position(), added));
-  const auto added_in = [&](const KeptGeneration& one) -> absl::StatusOr<std::vector<int64_t>> {
-    if (added.empty()) return std::vector<int64_t>();
+absl::Status ItemGap::KeepLacking(const pb::ItemLogHead& head, MarkedIds& added) const {
+  const auto mark_catalog = [&](const KeptGeneration& one, uint8_t mark) -> absl::Status {
+    if (added.empty()) return absl::OkStatus();
     if (one.lost) return LostManifest(one);
-    return ReadCatalogIds(log_.catalog().store(), one.index, [&](int64_t id) { return added.contains(id); });
+    const auto visit = [&](int64_t id) {
+      added.Mark(id, mark);
+      return false;
+    };
+    return ReadCatalogIds(log_.catalog().store(), one.index, visit).status();
   };
-  ASSIGN_OR_RETURN(const std::vector<int64_t> in_next, added_in(next_));
-  for (const int64_t id : in_next) added.erase(id);
-  Ids doubted = added;
-  for (const int64_t id : served) doubted.erase(id);
+  RETURN_IF_ERROR(MarkAdded(StreamOf(head, next_.index.training_run()), next_.index.position(),
+                            head.position(), kInNext, added));
+  added.EraseIf(IsInNext);
+  RETURN_IF_ERROR(mark_catalog(next_, kInNext));
+  added.EraseIf(IsInNext);
+  const auto all_are_served = [&] {
+    return std::ranges::all_of(added.entries(), [](const Entry& entry) { return entry.HasAny(kServed); });
+  };
+  if (all_are_served()) return absl::OkStatus();
   const absl::Status earlier =
-      Erase(StreamOf(head, from_.index.training_run()), from_.index.position(), counted_, doubted);
+      MarkAdded(StreamOf(head, from_.index.training_run()), from_.index.position(), counted_, kServed, added);
   if (!IsLost(earlier)) RETURN_IF_ERROR(earlier);
-  if (doubted.empty()) return absl::OkStatus();
-  const absl::StatusOr<std::vector<int64_t>> in_from = added_in(from_);
-  if (!IsLost(in_from.status())) RETURN_IF_ERROR(in_from.status());
+  if (all_are_served()) return absl::OkStatus();
+  const absl::Status in_from = mark_catalog(from_, kInFrom);
+  if (!IsLost(in_from)) RETURN_IF_ERROR(in_from);
   if (!in_from.ok() && from_.role == kServing) return absl::OkStatus();  // it may have any of them
-  absl::erase_if(added, [&](int64_t id) {
-    return doubted.contains(id) && !(in_from.ok() && std::ranges::binary_search(*in_from, id));
-  });
+  added.EraseIf(
+      [&](const Entry& entry) { return !entry.HasAny(in_from.ok() ? kServed | kInFrom : kServed); });
   return absl::OkStatus();
 }
 
-absl::Status ItemGap::LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) const {
+absl::Status ItemGap::LeaveOutCopies(const pb::ItemLogHead& head, MarkedIds& ids) const {
+  if (std::ranges::none_of(ids.entries(), MayBeCopy)) return absl::OkStatus();
   const uint64_t exported = next_.index.position();
-  Ids first_time = ids;
-  Ids repeated;  // to a run that had them, and so needed no copy
   for (const pb::ItemStream& stream : head.entry().streams()) {
-    if (stream.training_run().empty() || ids.empty()) continue;
-    Ids earlier;
+    if (stream.training_run().empty()) continue;
     const absl::Status read =
         VisitBatches(log_, stream, 0, head.position(), [&](const pb::ItemBatch& batch, uint64_t position) {
           for (const int64_t id : batch.ids()) {
-            if (position <= exported && ids.contains(id)) earlier.insert(id);
-            if (position > exported && earlier.contains(id) && Counts(false)) repeated.insert(id);
+            if (position <= exported) {
+              ids.Mark(id, kOld | kOldInStream);
+            } else if (Counts(false) && ids.HasAny(id, kOldInStream)) {
+              ids.Mark(id, kUploaded);  // to a run that had it, and so needed no copy
+            }
           }
         });
     if (!IsLost(read)) RETURN_IF_ERROR(read);
-    for (const int64_t id : earlier) first_time.erase(id);
+    ids.Unmark(kOldInStream);
   }
-  RETURN_IF_ERROR(LeaveOutTrimmed(first_time));
-  ids = std::move(first_time);
-  ids.merge(repeated);
+  const auto is_copy = [](const Entry& entry) { return MayBeCopy(entry) && entry.HasAny(kOld); };
+  ids.EraseIf(is_copy);
+  RETURN_IF_ERROR(MarkTrimmed(ids));
+  ids.EraseIf(is_copy);
   return absl::OkStatus();
 }
 
-absl::Status ItemGap::LeaveOutTrimmed(Ids& ids) const {
+absl::Status ItemGap::MarkTrimmed(MarkedIds& ids) const {
   const uint64_t exported = next_.index.position();
   // Between models there are gaps all the time, and these records are many.
-  if (ids.empty() || exported == 0 || from_.model != next_.model) return absl::OkStatus();
+  if (std::ranges::none_of(ids.entries(), MayBeCopy) || exported == 0 || from_.model != next_.model)
+    return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::vector<TrimmedIds> records, ListTrimmedIds(log_));
   for (const TrimmedIds& record : records) {
     const absl::Status read = record.Visit(log_, [&](int64_t id, uint64_t position) {
-      if (position <= exported) ids.erase(id);
+      if (position <= exported) ids.Mark(id, kOld);
     });
     if (!IsLost(read)) RETURN_IF_ERROR(read);
   }
@@ -177,9 +195,9 @@ absl::Status ItemGap::VisitTrimmed(const pb::ItemLogHead& head, uint64_t through
            (Counts(stream.training_run() == run) || WasRolledBack());
   };
   if (std::ranges::none_of(head.entry().streams(), is_cut)) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const std::vector<int64_t> absent,
+  ASSIGN_OR_RETURN(std::vector<int64_t> lacking,
                    ReadCatalogIdsNotIn(log_.catalog().store(), from_.index, next_.index));
-  const Ids lacking(absent.begin(), absent.end());
+  std::ranges::sort(lacking);
   ASSIGN_OR_RETURN(const std::vector<TrimmedIds> records, ListTrimmedIds(log_));
   for (const pb::ItemStream& stream : head.entry().streams()) {
     if (!is_cut(stream) || RecordedThrough(records, stream.training_run()) >= stream.trimmed()) continue;
@@ -190,7 +208,9 @@ absl::Status ItemGap::VisitTrimmed(const pb::ItemLogHead& head, uint64_t through
     const bool own = record.IsOf(run);
     if (record.through <= counted_ || (!Counts(own) && !WasRolledBack())) continue;
     const absl::Status read = record.Visit(log_, [&](int64_t id, uint64_t position) {
-      if (counted_ < position && position <= through && (from_.lost || lacking.contains(id))) visit(id);
+      if (counted_ < position && position <= through &&
+          (from_.lost || std::ranges::binary_search(lacking, id)))
+        visit(id);
     });
     RETURN_IF_ERROR(IsLost(read) ? DoWithout(own, read.message()) : read);
   }
@@ -209,21 +229,24 @@ absl::Status ItemGap::DoWithout(bool own, std::string_view why) {
   if (from_.lost) return LostManifest(from_);
   ASSIGN_OR_RETURN(const std::vector<int64_t> lacking,
                    ReadCatalogIdsNotIn(log_.catalog().store(), from_.index, next_.index));
-  unexplained_.insert(lacking.begin(), lacking.end());
+  for (const int64_t id : lacking) unexplained_.Add(id);
+  unexplained_.Sort();
   filled_ = next_.index.position();
   unread_ = why;
   return absl::OkStatus();
 }
 
-absl::Status ItemGap::Erase(const pb::ItemStream& stream, uint64_t after, uint64_t through, Ids& ids) const {
+absl::Status ItemGap::MarkAdded(const pb::ItemStream& stream, uint64_t after, uint64_t through, uint8_t mark,
+                                MarkedIds& ids) const {
   if (ids.empty()) return absl::OkStatus();
   return VisitBatches(log_, stream, after, through, [&](const pb::ItemBatch& batch, uint64_t) {
-    for (const int64_t id : batch.ids()) ids.erase(id);
+    for (const int64_t id : batch.ids()) ids.Mark(id, mark);
   });
 }
 
 absl::StatusOr<std::vector<int64_t>> ItemGap::Missing(const IdSet& taken_down) const {
-  for (const int64_t id : unexplained_) {
+  for (const Entry& entry : unexplained_.entries()) {
+    const int64_t id = entry.id;
     if (taken_down.contains(id) || missing_.contains(id)) continue;
     return absl::FailedPreconditionError(absl::StrFormat(
         "generation %d has items that generation %d lacks, such as %d, and nothing tells which of them were "
@@ -231,9 +254,10 @@ absl::StatusOr<std::vector<int64_t>> ItemGap::Missing(const IdSet& taken_down) c
         from_.id, next_.id, id, unread_));
   }
   std::vector<int64_t> ids;
-  std::ranges::copy_if(missing_, std::back_inserter(ids),
-                       [&](int64_t id) { return !taken_down.contains(id); });
-  std::ranges::sort(ids);
+  ids.reserve(missing_.entries().size());
+  for (const Entry& entry : missing_.entries()) {
+    if (const int64_t id = entry.id; !taken_down.contains(id)) ids.push_back(id);
+  }
   return ids;
 }
 
@@ -275,7 +299,7 @@ absl::StatusOr<std::vector<int64_t>> ListMissing(const ItemLog& log, const pb::I
   RETURN_IF_ERROR(FindRun(kept, training_run).status());
   if (const absl::Status known = FindRun(kept, from_run).status(); !from_run.empty() && !IsLost(known))
     RETURN_IF_ERROR(known);
-  std::set<int64_t> all;
+  std::vector<int64_t> all;
   for (const KeptGeneration* const next : InNeed(kept, training_run)) {
     const KeptGeneration* const from = Counterpart(kept, *next, from_run);
     if (from == nullptr) continue;
@@ -283,10 +307,12 @@ absl::StatusOr<std::vector<int64_t>> ListMissing(const ItemLog& log, const pb::I
     RETURN_IF_ERROR(gap.Update(head));
     if (gap.empty()) continue;
     ASSIGN_OR_RETURN(const Takedowns takedowns, TakedownLog(log.catalog()).Read(TakedownsInForce(record)));
-    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, gap.Missing(*takedowns.ids));
-    all.insert(ids.begin(), ids.end());
+    ASSIGN_OR_RETURN(std::vector<int64_t> ids, gap.Missing(*takedowns.ids));
+    if (all.empty()) all.swap(ids);
+    std::ranges::inplace_merge(all, all.insert(all.end(), ids.begin(), ids.end()));
+    all.erase(std::ranges::unique(all).begin(), all.end());
   }
-  return std::vector(all.begin(), all.end());
+  return all;
 }
 
 }  // namespace genpin

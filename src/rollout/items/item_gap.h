@@ -4,11 +4,11 @@
 #include <cstdint>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/status/status.h"
 #include "base/id_set.h"
 #include "rollout/items/item_log.h"
 #include "rollout/items/kept_runs.h"
+#include "rollout/items/marked_ids.h"
 #include "rollout/items/trimmed_ids.h"
 #include "rollout/record/store/past.h"
 
@@ -34,13 +34,11 @@ class ItemGap {
   absl::StatusOr<std::vector<int64_t>> Missing(const IdSet& taken_down) const;
 
  private:
-  using Ids = absl::flat_hash_set<int64_t>;
-
-  absl::StatusOr<Ids> FindMissing(const pb::ItemLogHead& head, uint64_t through);
-  // Leaves those of `added` that `from_` has and `next_` lacks. It has just been given the `served` ones.
-  absl::Status KeepLacking(const pb::ItemLogHead& head, const Ids& served, Ids& added) const;
-  absl::Status LeaveOutCopies(const pb::ItemLogHead& head, Ids& ids) const;
-  absl::Status LeaveOutTrimmed(Ids& ids) const;
+  absl::StatusOr<MarkedIds> FindMissing(const pb::ItemLogHead& head, uint64_t through);
+  // Leaves those of `added` that `from_` has and `next_` lacks.
+  absl::Status KeepLacking(const pb::ItemLogHead& head, MarkedIds& added) const;
+  absl::Status LeaveOutCopies(const pb::ItemLogHead& head, MarkedIds& ids) const;
+  absl::Status MarkTrimmed(MarkedIds& ids) const;
   // Visits those of the trimmed additions that `from_` has in its catalog, and `next_` lacks in its own.
   absl::Status VisitTrimmed(const pb::ItemLogHead& head, uint64_t through,
                             absl::FunctionRef<void(int64_t id)> visit);
@@ -50,7 +48,8 @@ class ItemGap {
   bool WasRolledBack() const;  // `from_`
   // Compares the catalogs in place of a part of the log whose ids are not known.
   absl::Status DoWithout(bool own, std::string_view why);
-  absl::Status Erase(const pb::ItemStream& stream, uint64_t after, uint64_t through, Ids& ids) const;
+  absl::Status MarkAdded(const pb::ItemStream& stream, uint64_t after, uint64_t through, uint8_t mark,
+                         MarkedIds& ids) const;
 
   const ItemLog log_;
   const KeptGeneration from_;
@@ -58,9 +57,9 @@ class ItemGap {
   uint64_t counted_ = next_.index.position();  // of the other runs
   uint64_t filled_ = next_.index.position();   // of the next one
   std::vector<PastGeneration> past_;           // of their model, if `next_` succeeds `from_`
-  Ids missing_;
-  std::string unread_;  // why a part of the log was not counted
-  Ids unexplained_;     // if so, all that `next` lacks of the other catalog
+  MarkedIds missing_;
+  std::string unread_;     // why a part of the log was not counted
+  MarkedIds unexplained_;  // if so, all that `next` lacks of the other catalog
 };
 
 // FAILED_PRECONDITION if an index for `model` has a position that the log has not reached, or no longer

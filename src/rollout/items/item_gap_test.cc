@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <fstream>
 #include <map>
 #include <random>
 #include <set>
@@ -186,6 +188,29 @@ TEST_F(ItemGapTest, AnIndexWithoutAPositionNeedsTheWholeLog) {
   for (const char* run : {"a", "b"})
     EXPECT_THAT(CheckPosition(Head(), Export(run, kStaged, {}).index, kept).message(), HasSubstr("trimmed"));
 }
+
+// Sanitizers multiply what a process takes.
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+int64_t PeakBytes() {
+  rusage usage{};
+  CHECK_EQ(getrusage(RUSAGE_SELF, &usage), 0);
+  return usage.ru_maxrss * 1024;
+}
+
+TEST_F(ItemGapTest, ALargeGapTakesAFewWordsForEachId) {
+  constexpr int64_t kIds = 2'000'000;
+  std::vector<int64_t> some(100'000);
+  for (int64_t next = 0; next < kIds;) {
+    for (int64_t& id : some) id = next++;
+    Add("a", some);
+  }
+  kept = {Export("a", kServing, 0), Export("b", kStaged, 0)};
+  std::ofstream("/proc/self/clear_refs") << 5;  // forgets the peak so far
+  const int64_t before = PeakBytes();
+  EXPECT_EQ(Missing("b").value().size(), kIds);
+  EXPECT_LT(PeakBytes(), before + (40 * kIds));
+}
+#endif
 
 TEST_F(ItemGapTest, RunsThatAreGoneStillCount) {
   Add("a", {1});
