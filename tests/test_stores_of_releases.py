@@ -32,7 +32,7 @@ def taken_down(cluster):
     return set(map(int, cluster.run("takedown list").stdout.split()))
 
 
-@pytest.mark.parametrize("release", ["0.5.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_generations_and_takedowns(tmp_path, release):
     with opened(unpack(STORED / f"store-{release}.tar.xz", tmp_path)) as cluster:
         assert served(cluster, 0, min_generation=3) == set(made.CATALOG) - made.TAKEN_DOWN
