@@ -30,4 +30,6 @@ The last is one run, and we do not know why it differs, so it is only a lead. `t
 We also guessed at the filters that look at each message. `grpc.minimal_stack` leaves those out, and 4 callers of 10 still aborted.
 So did 3 of 10 that used a bare grpcio channel, with none of our code or options.
 
+On two crowded cores we tried the asyncio stream again, and a blocking stream that waits for the headers before it reads. None of 8 callers of each aborted in 40 s, but neither did 8 with unary calls, so that shows nothing.
+
 **Until it is fixed there,** give a proxy's errors no body. A gateway sends no such page to a gRPC call.

@@ -8,6 +8,6 @@
 
 **Fix.** For a string attribute, a CSV cell with such an exponent is refused. So is a whole number with `.0`, if it is long or the column is named as ids are.
 
-**Test.** New cases of `attribute_file_test.cc`.
+**Test.** New cases in `attribute_file_test.cc`.
 
 **Cost.** A string that truly has that form needs Parquet or the writer.

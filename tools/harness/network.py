@@ -20,7 +20,7 @@ from harness.program import ROOT, wait_until
 P = ParamSpec("P")
 
 _INSIDE = "GENPIN_TEST_NETWORK"
-# It skips the interpreter's exit, which has aborted after a test had passed (B2448).
+# It skips the interpreter's exit, in which gRPC can abort after a test has passed (B2448).
 _PYTEST = "import os, pytest; os._exit(pytest.main())"
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 
