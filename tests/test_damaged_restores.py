@@ -40,3 +40,16 @@ def test_a_wrong_digit_in_the_settings_loses_no_generation(start_cluster, tmp_pa
     wait_until(lambda: cluster.run("recover", check=False).returncode == 0, "the recovery")
     assert cluster.status()["serving"] == 1
     assert json.loads(config.read_text())["cluster_id"] == own
+
+
+def test_a_lost_marker_costs_no_rollback_target(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    for seed in range(2):
+        cluster.publish(model(tmp_path, seed))
+    cluster.kill(*(controllers := cluster.nodes("controller")))
+    for marker in (cluster.directory / "store/default/floors").glob("0*"):
+        if int(marker.name.partition("-")[0]) == 1:
+            marker.unlink()
+    cluster.restart(*controllers)
+    cluster.run("keep", 2)  # It calls for a clean-up.
+    assert cluster.rollback(1) == 3

@@ -460,6 +460,9 @@ class RunningController final : public Controller {
       }
       if (std::exchange(swept_after, occasion) == occasion && BootClock::now() < due) continue;
       absl::Status status = CheckCurrentStore(catalog_, *state);
+      for (const ModelName& model : state->Models()) {
+        if (status.ok()) status = RestoreLostRecords(StoreLayout(*store_, model), state->Of(model));
+      }
       absl::Status announced;
       if (status.ok()) {
         for (const ModelName& model : state->Models()) {

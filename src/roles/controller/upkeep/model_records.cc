@@ -1,5 +1,7 @@
 #include "roles/controller/upkeep/model_records.h"
 
+#include <set>
+
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
 #include "base/status.h"
@@ -76,6 +78,30 @@ absl::Status KeepMarker(const StoreLayout& catalog, const pb::Record& record) {
   LOG(WARNING) << "the store has lost the newest marker in " << catalog.floors()
                << "; storing it again. Let nothing else delete or change what is in the store";
   return catalog.WriteMarker(fence, cluster_id);
+}
+
+absl::Status RestoreLostRecords(const StoreLayout& catalog, const ModelState& state) {
+  const pb::Record& record = *state.record;
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  std::set<uint64_t> marked = {0};
+  for (const Fence& marker : markers) marked.insert(marker.floor.id);
+  const auto is_lost = [&](uint64_t id) { return id < *marked.rbegin() && marked.insert(id).second; };
+  const auto mark = [&](const pb::Claim& claim) {
+    return catalog.WriteMarker({KeyOf(claim.generation())}, record.config().cluster_id());
+  };
+  for (const pb::HistoryEntry& entry : record.history()) {
+    const uint64_t id = entry.claim().generation().id();
+    if (HasServed(entry) && is_lost(id)) RETURN_IF_ERROR(mark(entry.claim()));
+    // Its marker keeps the files, so a full store is still cleaned.
+    if (id != 0 && id == record.canary().generation().id())
+      catalog.RestoreServed(entry.claim()).IgnoreError();
+  }
+  for (const uint64_t id : state.rollback_targets.ids()) {
+    if (!is_lost(id)) continue;
+    const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
+    if (!IsLost(claim.status())) RETURN_IF_ERROR(claim.ok() ? mark(*claim) : claim.status());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace genpin

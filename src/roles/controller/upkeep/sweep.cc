@@ -63,7 +63,8 @@ absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog, const std::vecto
     if (floor.id != 0) digests.insert(floor.manifest);
     for (const GenerationKey& target : targets) digests.insert(target.manifest);
     // A backup may have one that is above its floor, and so no target yet.
-    ASSIGN_OR_RETURN(const std::vector<GenerationKey> kept, ListKept(own));
+    ASSIGN_OR_RETURN(std::vector<GenerationKey> kept, ListKept(own));
+    for (const Fence& marker : markers) kept.push_back(marker.canary);  // Its claim may be lost.
     for (const GenerationKey& one : kept) {
       if (one.id > floor.id && !IsLost(own.ReadManifest(one.manifest).status())) digests.insert(one.manifest);
     }

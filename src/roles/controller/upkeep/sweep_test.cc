@@ -599,6 +599,14 @@ TEST_F(Sweep, RefreshesDoNotInterruptARunsService) {
   }
 }
 
+TEST_F(Sweep, ACanaryKeepsItsFilesWithoutItsClaim) {
+  Serve(0);
+  const GenerationKey canary = Claim(1);
+  ASSERT_TRUE(catalog.WriteMarker({catalog.ReadFence()->floor, 0, canary}).ok());
+  ASSERT_TRUE(store.Delete(StoreLayout::NumberedKey(StoreLayout::kClaims, canary.id)).ok());
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1));
+}
+
 TEST_F(Sweep, RetreatsDoNotInterruptAModelsService) {
   Serve(0);
   for (int retreats = 0; retreats < 3; ++retreats) {
