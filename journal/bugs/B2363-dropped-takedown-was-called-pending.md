@@ -11,3 +11,5 @@
 **Test**. `TakedownTest.AChangeThatTheLeaderCannotReadIsNotCalledPending`, which fails without the fix.
 
 **Cost**. None.
+
+[B2460](B2460-pending-takedowns-were-dropped.md) has since kept short changes from being dropped.

@@ -118,13 +118,14 @@ absl::StatusOr<Successor> FindSuccessor(const LogPlace& place, const LogPosition
 }  // namespace
 
 absl::StatusOr<std::string> LogClient::Submit(std::string_view change, uint64_t after,
-                                              std::string_view summary) const {
+                                              std::string_view summary, bool with_copy) const {
   std::string digest = Sha256Of(change);
   const absl::Status stored = place_.catalog.store().Create(place_.changes + digest, change);
   if (!absl::IsAlreadyExists(stored)) RETURN_IF_ERROR(stored);
   pb::LogTicket ticket;
   ticket.set_after(after);
   ticket.set_summary(summary);
+  if (with_copy) ticket.set_copy(change);
   const std::string gate = GateKey(place_);
   const std::string key = TicketKey(place_, digest);
   bool sent = false;
@@ -259,15 +260,21 @@ absl::Status LogWriter::Write(uint64_t version, const LogPosition& committed, co
     return now - held_up_since_ >= kPatienceWithMissing;
   };
   bool found_any = false;
+  bool copied_any = false;
   absl::Status unreadable;
   for (const Waiting& one : queue.head) {
     if (composer.IsFull()) break;
     absl::StatusOr<std::string> bytes = ReadChange(place_, one.digest);
+    found_any = found_any || bytes.ok();
+    if (!bytes.ok() && Sha256Of(one.ticket.copy()) == one.digest) {
+      if (!absl::IsNotFound(bytes.status())) unreadable.Update(bytes.status());
+      bytes = one.ticket.copy();
+      copied_any = true;
+    }
     if (!bytes.ok() && !absl::IsNotFound(bytes.status())) {
       if (!absl::IsPermissionDenied(bytes.status()) && !has_waited()) return bytes.status();
       unreadable.Update(bytes.status());
     }
-    found_any = found_any || bytes.ok();
     pb::LogLink::Change& change = *link.add_changes();
     change.set_digest(one.digest);
     change.set_refusal(ValidUtf8((bytes.ok() ? composer.Add(*std::move(bytes)) : bytes.status()).message()));
@@ -277,7 +284,7 @@ absl::Status LogWriter::Write(uint64_t version, const LogPosition& committed, co
       dropped.emplace_back(change.digest(), ReceiptOf(fate, reason));
     return Settle(queue.gate, queue.progress, dropped);
   };
-  if (!found_any) {
+  if (!found_any && !(copied_any && composer.KnowsStoreIsShared())) {
     RETURN_IF_ERROR(unreadable);
     if (!has_waited())
       return absl::NotFoundError("this store lacks the changes that are queued; check --store");

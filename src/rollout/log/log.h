@@ -53,7 +53,10 @@ class LogClient {
   // put something random in them. `after` is a version that the caller knows to be committed, and should be
   // the newest. After UNKNOWN the change may be queued, and after any other error it is not and never will
   // be.
-  absl::StatusOr<std::string> Submit(std::string_view change, uint64_t after, std::string_view summary) const;
+  //
+  // `with_copy` puts the change in its ticket too. It must be short, and this store must be the writer's.
+  absl::StatusOr<std::string> Submit(std::string_view change, uint64_t after, std::string_view summary,
+                                     bool with_copy = false) const;
 
   // Returns nothing while the change waits, which takes one call to etcd.
   absl::StatusOr<std::optional<pb::LogReceipt>> FindReceipt(std::string_view digest) const;
@@ -117,6 +120,8 @@ class LogWriter {
   //
   // A change that the store denies, or has failed to give for that long, is refused if it would hold up one
   // that can be read.
+  //
+  // Neither befalls a change whose ticket has a copy, unless the writer's store stays in doubt.
   absl::StatusOr<std::optional<Entry>> Append(const LogPosition& committed, const Etcd::Entry& source,
                                               LogComposer& composer);
   static constexpr std::chrono::seconds kPatienceWithMissing{15};

@@ -68,8 +68,8 @@ class LogTest : public testing::Test, public Environment, public LogComposer {
   }
   int64_t Snapshot() { return etcd.Run({})->revision; }
 
-  std::string Submit(const std::string& change) {
-    std::string digest = client.Submit(change, Committed().version, change).value();
+  std::string Submit(const std::string& change, bool with_copy = false) {
+    std::string digest = client.Submit(change, Committed().version, change, with_copy).value();
     submitted[digest] = change;
     return digest;
   }
@@ -296,6 +296,21 @@ TEST_F(LogTest, AChangeThatStaysUnreadableIsRefusedOnlyForTheSakeOfAnother) {
     EXPECT_EQ(FateOf(unreadable), pb::LogReceipt::REFUSED);
     EXPECT_THAT(client.ReadReceipt(unreadable)->reason(), HasSubstr(error.message()));
   }
+}
+
+TEST_F(LogTest, AChangeWithACopyKeepsItsPlaceThoughTheStoreDeniesIt) {
+  store.read_errors[place.changes + Submit("a", /*with_copy=*/true)] = absl::PermissionDeniedError("denied");
+  Submit("b");
+  Drain();
+  EXPECT_THAT(Log(), ElementsAre("a", "b"));
+}
+
+TEST_F(LogTest, AChangeWithACopyWaitsForAWriterWhoseStoreIsShared) {
+  ASSERT_EQ(client.Discard(Submit("a", /*with_copy=*/true)), absl::OkStatus());
+  EXPECT_TRUE(absl::IsNotFound(Write(writer)));
+  shared = true;
+  Drain();
+  EXPECT_THAT(Log(), ElementsAre("a"));
 }
 
 TEST_F(LogTest, ABriefOutageRefusesNothing) {

@@ -157,7 +157,8 @@ class Operator {
   // Returns the version in force. If the change `needs_list`, waits for a controller to mend a lost one.
   absl::StatusOr<uint64_t> AwaitSoundTakedowns(bool needs_list);
   absl::StatusOr<TakedownOutcome> QueueTakedowns(pb::TakedownEntry change, const WaitCallback& on_wait);
-  absl::StatusOr<TakedownOutcome> AwaitReceipt(const std::string& digest, const WaitCallback& on_wait);
+  absl::StatusOr<TakedownOutcome> AwaitReceipt(const std::string& digest, bool copied,
+                                               const WaitCallback& on_wait);
 
   // Swaps the record for what `change` makes of its value, again if another writer came first.
   absl::StatusOr<pb::Record> Swap(

@@ -24,6 +24,9 @@ constexpr Duration kPatienceWithObstacle = 12s;
 // Many times what etcd and the controllers take to find new leaders.
 constexpr Duration kPatienceWithOutage = 2min;
 constexpr size_t kMostIdsNamed = 10;
+// etcd gets a copy of a change with no more ids. Each command reads the whole queue, which may then have 2
+// MB.
+constexpr int kMostIdsCopied = 250;
 
 absl::Status NothingChanged(const absl::Status& status) {
   return Annotate(WithAdviceOnLostList(status), "nothing was changed");
@@ -35,17 +38,17 @@ absl::Status CannotTell(absl::StatusCode code, std::string_view why) {
                              "what is in force and what is pending")};
 }
 
-absl::Status StillPending(std::string_view waiting_for) {
-  if (absl::StrContains(waiting_for, LogWriter::kUnreadable)) {
+absl::Status StillPending(std::string_view waiting_for, bool copied) {
+  if (!copied && absl::StrContains(waiting_for, LogWriter::kUnreadable)) {
     return absl::DeadlineExceededError(absl::StrCat("the change is NOT in force: it waits for ", waiting_for,
                                                     ". It is DROPPED as soon as another is queued, which it "
                                                     "would hold up. So run this again once that is mended"));
   }
   return absl::DeadlineExceededError(
       absl::StrCat("the change is NOT in force yet: it waits for ", waiting_for,
-                   ". It stays pending, and takes effect once that is mended, if the controllers can read "
-                   "it. To undo it, run the opposite "
-                   "command, which is queued behind it"));
+                   ". It stays pending, and takes effect once that is mended",
+                   copied ? "" : ", if the store can then give it",
+                   ". To undo it, run the opposite command, which is queued behind it"));
 }
 
 // Such as "remove 2 ids: 7, 8".
@@ -118,16 +121,18 @@ absl::StatusOr<TakedownOutcome> Operator::QueueTakedowns(pb::TakedownEntry chang
                                                     change.added_size() + change.removed_size())));
   const absl::StatusOr<uint64_t> after = AwaitSoundTakedowns(/*needs_list=*/!whole);
   RETURN_IF_ERROR(NothingChanged(after.status()));
+  const bool copied = change.added_size() + change.removed_size() <= kMostIdsCopied &&
+                      !absl::IsFailedPrecondition(CheckNoCopy());
   change.set_token(environment_->Random());
   const absl::StatusOr<std::string> digest =
       LogClient(TakedownPlace(*etcd_, catalog(), *environment_))
-          .Submit(change.SerializeAsString(), *after, SummaryOf(change));
+          .Submit(change.SerializeAsString(), *after, SummaryOf(change), copied);
   if (absl::IsUnknown(digest.status())) return CannotTell(digest.status().code(), digest.status().message());
   RETURN_IF_ERROR(NothingChanged(digest.status()));
-  return AwaitReceipt(*digest, on_wait);
+  return AwaitReceipt(*digest, copied, on_wait);
 }
 
-absl::StatusOr<TakedownOutcome> Operator::AwaitReceipt(const std::string& digest,
+absl::StatusOr<TakedownOutcome> Operator::AwaitReceipt(const std::string& digest, bool copied,
                                                        const WaitCallback& on_wait) {
   const LogClient client(TakedownPlace(*etcd_, catalog(), *environment_));
   const Instant began = environment_->Now();
@@ -141,7 +146,8 @@ absl::StatusOr<TakedownOutcome> Operator::AwaitReceipt(const std::string& digest
     const std::string cause = state.ok() ? TakedownsWaitFor(*state) : std::string(state.status().message());
     if (!state.ok() || state->leader.empty() || state->takedown_obstacle.empty()) unhindered = looked;
     if (looked - unhindered >= kPatienceWithObstacle || looked - began >= kPatienceWithOutage)
-      return state.ok() ? StillPending(cause) : CannotTell(absl::StatusCode::kDeadlineExceeded, cause);
+      return state.ok() ? StillPending(cause, copied)
+                        : CannotTell(absl::StatusCode::kDeadlineExceeded, cause);
     if (on_wait) on_wait(cause);
   }
   // The clean-up deletes what this leaves.

@@ -403,8 +403,19 @@ class StoreThatDeniesChanges final : public MemoryStore {
 TEST_F(TakedownTest, AChangeThatTheLeaderCannotReadIsNotCalledPending) {
   StoreThatDeniesChanges denying(*store);
   StartLeader(denying);
-  EXPECT_THAT(Change({.added = {7}}).message(),
+  EXPECT_THAT(Change({.added = Ids(7, 1000)}).message(),
               HasSubstr("denied. It is DROPPED as soon as another is queued"));
+}
+
+TEST_F(TakedownTest, AShortChangeThatWasCalledPendingTakesEffectThoughTheStoreLosesIt) {
+  for (auto& [name, node] : sample.nodes) node.set_store_stamp(*catalog.ReadStamp());
+  writer.reset();
+  ASSERT_THAT(Change({.added = {7, 8}}).message(), HasSubstr("It stays pending"));
+  Lose(StoreLayout::kTakedownChanges);
+  StartLeader(*store);
+  Pass(2 * LogWriter::kPatienceWithMissing);
+  ASSERT_EQ(Change({.removed = {8}}), absl::OkStatus());
+  EXPECT_THAT(List(), ElementsAre(1, 7));
 }
 
 TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNotYet) {

@@ -1,0 +1,18 @@
+# B2460: a takedown that was called pending could be dropped, fixed in part (open)
+
+**Found by** a model reading the code.
+
+**How it showed**. A command gave up while no controller ran, and said that its change stays pending. If the store then lost or denied that object, the leader refused the change, and nobody was told. The clean-up itself deleted it after six hours.
+
+**Cause**. The ticket in etcd only named the change. The clean-up did not look at the queue.
+
+**Fix**. The ticket has a copy of a change of up to 250 ids, unless the command's store is not the leader's. A leader uses it once it knows that its own store is the nodes'. A queued change does not age.
+
+**Test**. `AShortChangeThatWasCalledPendingTakesEffectThoughTheStoreLosesIt`, `LogTest.AChangeWithACopy*` and `TheStoredChangeOfAPendingTakedownStays`.
+
+**Cost**. Up to 2 kB in etcd for each pending change. A command makes one more call each to etcd and the store.
+
+**What is left**. A longer change that the store loses or withholds is still dropped, as its command warns: `tests/known_bugs/test_open_takedowns.py`.
+etcd cannot hold millions of ids. Leaving the change in the queue would stop all later takedowns (B2074), and applying it late could undo one of them.
+
+**What failed**. At first a leader that could not show its store to be the nodes' kept such a ticket for ever. Seed 494 of the takedown simulation found that. After 15 s it now gives the change up, as before.
