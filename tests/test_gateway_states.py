@@ -116,10 +116,15 @@ def test_a_gateway_that_serves_only_a_named_model_keeps_its_stop_delay(start_clu
     cluster.kill(gateway)
 
 
-def test_a_gateway_that_serves_only_a_named_model_takes_part_in_its_trial(start_cluster, tmp_path):
+def test_a_gateway_that_serves_only_a_named_model_is_in_service_for_its_trial(start_cluster, tmp_path):
     cluster = start_cluster(1, 1, "--gateways", 1)
     cluster.run("model create", "wide")
     cluster.publish(model(tmp_path, 0), "--model", "wide")
+    cluster.publish(model(tmp_path, 2), "--model", "wide")
+    # An idle cluster gets a trial only if its gateways are out of service.
+    assert not any(
+        "tried generation" in log.read_text() for log in cluster.directory.glob("logs/controller*")
+    )
     with asking(cluster.nodes("gateway")[0], lambda number: keyed(number, model="wide", **RARE)):
         cluster.wait_for_status("traffic", lambda status: status["peak_requests_per_second"] > 2)
         cluster.start_publish(picky(tmp_path, 1), "--model", "wide", "--leave-held").result()

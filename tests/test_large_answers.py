@@ -1,6 +1,8 @@
 """What a request makes a gateway hold, send or log is bounded."""
 
 import json
+import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
@@ -74,15 +76,21 @@ def test_large_answers_keep_a_gateway_within_its_limit(cluster):
     assert len(answer_to(cluster, request)["itemVectors"]) == 117 * WIDE
 
 
+def bytes_from(replica):
+    sockets = subprocess.check_output(["ss", "-Htni", "dst", replica.grpc], text=True)
+    return sum(map(int, re.findall(r"bytes_received:(\d+)", sockets)))
+
+
 def test_one_item_vector_of_many_queries_keeps_a_gateway_within_its_limit(cluster):
-    gateway = cluster.relaunch(cluster.nodes("gateway")[0], {})
-    gateway.wait_until_ready()
-    answer_to(cluster, {"item_ids": [1]})
-    before = Footprint.of(gateway).peak_memory
+    def bytes_for_an_answer():
+        before = bytes_from(replica)
+        vectors = cluster.query(request)[1].get("itemVectors", [])
+        return len(vectors) == WIDE and max(0, bytes_from(replica) - before)
+
+    [gateway], [replica] = cluster.nodes("gateway"), cluster.nodes("replica")
     request = {"like_item_ids": list(range(14)), "count": 1, "return_item_vectors": True}
-    assert len(answer_to(cluster, request)["itemVectors"]) == WIDE
-    # A vector with each hit would be 92 MB.
-    assert Footprint.of(gateway).peak_memory - before < 40 << 20
+    # It needs 15 vectors, and none for the other hits.
+    assert wait_until(bytes_for_an_answer, "an answer") < 100 * 4 * WIDE
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(cluster.query, [request] * 24))
     assert Footprint.of(gateway).peak_memory >> 20 < LIMIT_MIB

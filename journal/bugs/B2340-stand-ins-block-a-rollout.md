@@ -12,4 +12,4 @@
 
 **What failed.** We let such stand-ins give way by themselves, and the case passed. But that takes a shard's second copy without an operator's word, so we undid it.
 
-**What remains.** The estimate must include the scratch memory. `TightMemory.StandInsThatOnlySeemedToLeaveRoomStillHoldARollout` is expected to fail.
+**What remains.** The estimate must include the scratch memory, which replicas do not report yet. Since B2480 the wait also names the `accept` if a shard has no copy at all. `TightMemory.StandInsThatOnlySeemedToLeaveRoomStillHoldARollout` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Both count at least 200.
 
-**Test.** `Ticket.AFewItemVectorsCostWhatTheLeastSearchBrings` failed without the fix. The choice has no test: 24 such requests, eight at a time, did not take an unfixed gateway past 384 MiB.
+**Test.** `Ticket.AFewItemVectorsCostWhatTheLeastSearchBrings` failed without the fix. So does `test_one_item_vector_of_many_queries_keeps_a_gateway_within_its_limit`, by the bytes that the replica sends. The peak of memory alone did not show it.
 
 **Cost.** With wide vectors they wait behind ordinary requests, as those for 200 do.

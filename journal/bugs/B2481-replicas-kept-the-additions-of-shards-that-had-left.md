@@ -1,4 +1,4 @@
-# B2481: replicas went on taking the additions of shards that had left
+# B2481: replicas went on taking the additions of shards that had left, fixed in part (open)
 
 **Found by** a model testing a cluster under faults.
 
@@ -12,3 +12,6 @@ Until then a part is scanned under a mask, by the shards that it was built for. 
 **Tests.** `test_after_a_scale_out_replicas_have_only_their_own_shards_additions` fails without the fix. `AddedShardsTest.AShardThatLeavesTakesItsItemsAlong` has the cases.
 
 **Cost.** After a move, the items that stay are built once more, in the background. Until the next generation, a replica still fetches the departed shards' part of the log and keeps it on its disk.
+
+**What remains.** In the first case each replica now keeps its own 62,000 items in 89 MiB, and further writes pass. But while it read them, its peak was 297 MiB in one run and 226 in another.
+By reading, it fetches several segments at once, and each still has the items of all eight shards. No test shows that yet.

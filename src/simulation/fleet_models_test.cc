@@ -1,4 +1,5 @@
 // GENPIN_SEEDS=N runs N seeds, and GENPIN_SEED=S prints the run of seed S.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <iostream>
@@ -32,6 +33,14 @@ TEST(FleetOfModels, TightMemoryCostsNoLastCopyAndEndsEveryWait) {
   EXPECT_GT(total.canaries, outcomes.size() / 2);
   EXPECT_GT(total.spares_spent, 0);
   EXPECT_LT(total.spares_spent, total.drops / 5);
+}
+
+// An open fault: B2483.
+TEST(FleetOfModels, ATightFleetThatLosesHalfOfItsMachinesStillShortensACanary) {
+  for (const uint64_t seed : {1565, 1951}) {
+    const std::string violation = SimulateTightFleet(seed, FleetBug::kNone, nullptr).violation;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "violation");
+  }
 }
 
 // The outcome in a named model, with a violation unless all went just as it does in `default`.
