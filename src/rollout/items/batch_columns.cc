@@ -12,6 +12,7 @@ void SetColumns(const Attributes& attributes, size_t first, pb::ItemBatch& batch
     column.mutable_attribute()->set_name(attribute.name());
     column.mutable_attribute()->set_type(attribute.type());
     column.mutable_attribute()->set_list(attribute.list());
+    *column.mutable_attribute()->mutable_not_for() = attribute.not_for();
     column.add_starts(0);
     for (size_t item = first; item < first + batch.ids_size(); ++item) {
       const std::span<const Value> values = attributes.columns[number][item];

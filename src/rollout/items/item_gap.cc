@@ -45,6 +45,15 @@ std::vector<const KeptGeneration*> InNeed(const std::vector<KeptGeneration>& kep
   return found;
 }
 
+// The serving generation of its own run and model that `next` would replace. Null if there is none.
+const KeptGeneration* RefreshedBy(const std::vector<KeptGeneration>& kept, const KeptGeneration& next) {
+  const auto found = std::ranges::find_if(kept, [&](const KeptGeneration& one) {
+    return next.role == kStaged && one.role == kServing && one.model == next.model && !one.lost &&
+           one.index.training_run() == next.index.training_run();
+  });
+  return found == kept.end() ? nullptr : &*found;
+}
+
 // The generation of `run` that `next` is compared with. Null if there is no other.
 const KeptGeneration* Counterpart(const std::vector<KeptGeneration>& kept, const KeptGeneration& next,
                                   std::string_view run) {
@@ -299,18 +308,33 @@ absl::StatusOr<std::vector<int64_t>> ListMissing(const ItemLog& log, const pb::I
   RETURN_IF_ERROR(FindRun(kept, training_run).status());
   if (const absl::Status known = FindRun(kept, from_run).status(); !from_run.empty() && !IsLost(known))
     RETURN_IF_ERROR(known);
-  std::vector<int64_t> all;
-  for (const KeptGeneration* const next : InNeed(kept, training_run)) {
-    const KeptGeneration* const from = Counterpart(kept, *next, from_run);
-    if (from == nullptr) continue;
-    ItemGap gap(log, *from, *next);
+  const auto gap_of = [&](const KeptGeneration& next) -> absl::StatusOr<std::vector<int64_t>> {
+    const KeptGeneration* const from = Counterpart(kept, next, from_run);
+    if (from == nullptr) return std::vector<int64_t>();
+    ItemGap gap(log, *from, next);
     RETURN_IF_ERROR(gap.Update(head));
-    if (gap.empty()) continue;
+    if (gap.empty()) return std::vector<int64_t>();
     ASSIGN_OR_RETURN(const Takedowns takedowns, TakedownLog(log.catalog()).Read(TakedownsInForce(record)));
-    ASSIGN_OR_RETURN(std::vector<int64_t> ids, gap.Missing(*takedowns.ids));
+    return gap.Missing(*takedowns.ids);
+  };
+  std::vector<int64_t> all;
+  const auto list = [&](std::vector<int64_t> ids) {
     if (all.empty()) all.swap(ids);
     std::ranges::inplace_merge(all, all.insert(all.end(), ids.begin(), ids.end()));
     all.erase(std::ranges::unique(all).begin(), all.end());
+  };
+  for (const KeptGeneration* const next : InNeed(kept, training_run)) {
+    ASSIGN_OR_RETURN(std::vector<int64_t> ids, gap_of(*next));
+    list(std::move(ids));
+    const KeptGeneration* const serving = RefreshedBy(kept, *next);
+    if (serving == nullptr || from_run == training_run) continue;
+    ASSIGN_OR_RETURN(const std::vector<int64_t> unserved, gap_of(*serving));
+    if (unserved.empty()) continue;
+    // An addition reaches the refresh too, and must not bring back what that has dropped.
+    const auto is_unserved = [&](int64_t id) { return std::ranges::binary_search(unserved, id); };
+    ASSIGN_OR_RETURN(std::vector<int64_t> wanted,
+                     ReadCatalogIds(log.catalog().store(), next->index, is_unserved));
+    list(std::move(wanted));
   }
   return all;
 }

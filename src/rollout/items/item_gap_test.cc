@@ -297,6 +297,16 @@ TEST_F(ItemGapTest, TheGapOfARollbackHasTheRunsBetweenThatAreGone) {
   EXPECT_THAT(Missing("a", "c").value(), ElementsAre(1));
 }
 
+TEST_F(ItemGapTest, AStagedRefreshDoesNotHideTheGapOfARollback) {
+  kept = {Export("a", kServing, 0), Export("b", kRollbackTarget, 0)};
+  const uint64_t position = Add("b", {1, 2});
+  EXPECT_THAT(Missing("a", "b").value(), ElementsAre(1, 2));
+  kept.insert(kept.begin(), Export("a", kStaged, position, {1}));
+  Add("b", {3});
+  EXPECT_THAT(Missing("a", "b").value(), ElementsAre(1, 3));  // the refresh has dropped 2
+  EXPECT_THAT(Missing("a").value(), IsEmpty());
+}
+
 TEST_F(ItemGapTest, ARunThatIsForgottenIsStillTrimmed) {
   const uint64_t position = Add("a", {1});
   Add("b", {2});

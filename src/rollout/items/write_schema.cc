@@ -195,6 +195,18 @@ bool WriteSchema::Misleads(std::string_view spelling, std::string_view name) con
   });
 }
 
+std::set<std::string> WriteSchema::Rivals(std::string_view name) const {
+  std::set<std::string> rivals;
+  const std::string plain = PlainName(name);
+  for (const KeptGeneration* generation : kept_) {
+    if (!Decides(*generation)) continue;
+    for (const pb::Attribute& other : generation->index.attributes()) {
+      if (PlainName(other.name()) == plain && Misleads(other.name(), name)) rivals.insert(other.name());
+    }
+  }
+  return rivals;
+}
+
 absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::span<const int64_t> ids,
                                                 std::vector<std::string>& warnings) const {
   RETURN_IF_ERROR(CheckSchema(given.schema));
@@ -207,7 +219,9 @@ absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::sp
           absl::StrFormat("generations that spell the attribute \"%s\" do not get these values", spelling));
       return;
     }
-    (*resolved.schema.Add() = given.schema[number]).set_name(spelling);
+    pb::Attribute& written = *resolved.schema.Add() = given.schema[number];
+    for (const std::string& rival : Rivals(written.name())) written.add_not_for(rival);
+    written.set_name(spelling);
     resolved.columns.push_back(given.columns[number]);
   };
   // First, so that no column's other spelling takes the name of one that was given.

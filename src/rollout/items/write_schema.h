@@ -4,6 +4,7 @@
 // converts it. What a serving generation gets depends on no generation that does not serve.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -47,6 +48,7 @@ class WriteSchema {
                            std::vector<std::string>& warnings) const;
   // Whether a serving generation would take that spelling of `name` for another attribute.
   bool Misleads(std::string_view spelling, std::string_view name) const;
+  std::set<std::string> Rivals(std::string_view name) const;  // the alike names that mislead
 
   const std::string run_;
   std::vector<const KeptGeneration*> kept_;  // those that decide first, and then the others that it reaches

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "rollout/items/batch_columns.h"
 #include "search/filter/unreadable.h"
 
 namespace genpin {
@@ -97,6 +98,25 @@ TEST(WriteSchema, AWriteReachesASpellingThatIsPublishedLater) {
   };
   EXPECT_EQ(served({Named("AgeRating", Type::INT64)}), 1);
   EXPECT_EQ(served({Named("AgeRating", Type::INT64), Named("age_rating", Type::INT64)}), 0);
+}
+
+TEST(WriteSchema, AWriteNeverReachesAnAttributeThatWasServedBesideItsOwn) {
+  const std::vector kept = {
+      With(Role::kServing, {Named("ageRating", Type::INT64), Named("age_rating", Type::INT64)})};
+  for (const char* run : {"", "run"}) {
+    std::vector<std::string> warnings;
+    pb::ItemBatch logged;
+    logged.add_ids(kIds[0]);
+    SetColumns(
+        WriteSchema(kept, run).Resolve(One(Named("ageRating", Type::INT64), 4), kIds, warnings).value(), 0,
+        logged);
+    const auto served_later = [&](std::string_view name) {
+      const KeptGeneration later = With(Role::kServing, {Named(name, Type::INT64)});
+      return ColumnsOf(logged).value().Under(later.index.attributes(), 1).columns[0][0].size();
+    };
+    EXPECT_EQ(served_later("age_rating"), 0);
+    EXPECT_EQ(served_later("ageRating"), 1);
+  }
 }
 
 TEST(WriteSchema, AnotherRunsTypeRefusesNoAddition) {

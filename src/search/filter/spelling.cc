@@ -1,5 +1,6 @@
 #include "search/filter/spelling.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "absl/strings/ascii.h"
@@ -25,7 +26,9 @@ std::optional<uint32_t> FindColumn(const Schema& columns, const Schema& schema, 
   if (const std::optional<uint32_t> exact = FindAttribute(columns, own.name())) return exact;
   const std::string plain = PlainName(own.name());
   for (uint32_t number = 0; const pb::Attribute& column : columns) {
-    if (PlainName(column.name()) == plain && KnownAttribute(schema, column.name()) == &own) return number;
+    if (PlainName(column.name()) == plain && KnownAttribute(schema, column.name()) == &own &&
+        std::ranges::count(column.not_for(), own.name()) == 0)
+      return number;
     ++number;
   }
   return std::nullopt;
