@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "commands/cli/operate.h"
+#include "rollout/items/trimmed_generation.h"
 #include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/own_store.h"
 
@@ -15,6 +16,7 @@ const Command kKeep(34, [](CLI::App& app) {
       ->check(CLI::PositiveNumber);
   const CLI::Option* undo = command.add_flag("--undo", "Leave it to the usual clean-up again");
   OnCluster(AboutOneModel(command), [id, undo](Operator& cluster) -> absl::Status {
+    if (undo->empty()) RETURN_IF_ERROR(CheckUntrimmed(cluster, *id));
     RETURN_IF_ERROR(undo->empty() ? cluster.Keep(*id) : cluster.StopKeeping(*id));
     std::cout << "Generation " << *id
               << (undo->empty() ? " is kept.\n" : " is left to the usual clean-up.\n");
