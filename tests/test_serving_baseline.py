@@ -33,7 +33,7 @@ def test_an_export_is_compared_again_if_another_goes_live_during_its_publish(job
         finally:
             slow.send_signal(signal.SIGCONT)
         report = json.loads(slow.communicate()[0])
-    assert (report["outcome"], report.get("holds")) == ("held", ["quality"])
+    assert (report["outcome"], report.get("holds")) == ("held", ["quality"]), report
 
 
 def test_an_export_that_lacks_most_uploads_is_held(jobs):
@@ -46,14 +46,19 @@ def test_an_export_that_lacks_most_uploads_is_held(jobs):
     assert jobs.held_for(*outdated) == ["small", "quality"]
 
 
-def test_the_uploads_still_count_if_the_store_has_lost_one(jobs):
+@pytest.mark.parametrize("cut", [701, 1999])
+def test_the_uploads_still_count_if_the_store_has_lost_one(jobs, cut):
     jobs.go_live(*jobs.export("a", VIDEOS[:700]))
-    jobs.add("a", VIDEOS[700:701])
+    jobs.add("a", VIDEOS[700:cut])
     [segment] = (jobs.cluster.directory / "store/default/items/segments").glob("*/0*")
-    jobs.add("a", VIDEOS[701:])
+    jobs.add("a", VIDEOS[cut:])
     segment.unlink()
     outdated = jobs.export("b", VIDEOS[:700], jobs.position())
-    assert "small" in jobs.publish(*outdated, "--dry-run").get("holds", [])
+
+    def held():
+        return "small" in jobs.publish(*outdated, "--dry-run").get("holds", [])
+
+    assert held() if cut == 701 else wait_until(held, "the replicas to report what they serve")
 
 
 def test_an_export_may_leave_out_what_is_taken_down(jobs):
@@ -82,6 +87,27 @@ def test_a_canarys_flags_stay_out_once_it_is_logged(jobs):
     past = jobs.cluster.directory / "store/default/past"
     wait_until(lambda: any(past.glob("*02-brief-*")), "the clean-up to log it")
     assert jobs.publish(*export, "--exact", "--dry-run").get("holds") == ["rolled-back"]
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        "flags",
+        "ages",
+        pytest.param("one age", marks=pytest.mark.xfail(strict=True, reason="B2454: 16 items are compared")),
+    ],
+)
+def test_an_upload_lets_no_job_bring_back_what_was_rolled_back(jobs, wrong):
+    def bad_job(ids):
+        ages = {"flags": AGES, "ages": 0 * AGES, "one age": np.where(VIDEOS == 5, 99, AGES)}[wrong]
+        return *jobs.export("a", ids, jobs.position(), ages[ids]), *["--exact"] * (wrong == "flags")
+
+    jobs.go_live(*jobs.export("a", VIDEOS[1:], ages=AGES[1:]))
+    jobs.go_live(*bad_job(VIDEOS[1:]))
+    jobs.cluster.run("rollback", "--to", 1)
+    jobs.add("a", VIDEOS[:1])
+    assert not jobs.publish(*jobs.export("a", VIDEOS, jobs.position(), AGES), "--dry-run").get("holds")
+    assert jobs.publish(*bad_job(VIDEOS), "--dry-run").get("holds") == ["rolled-back"]
 
 
 def test_attributes_that_were_rolled_back_stay_out(jobs):

@@ -1,5 +1,8 @@
 #include "commands/publish/baseline.h"
 
+#include <algorithm>
+#include <map>
+
 #include "absl/container/flat_hash_set.h"
 #include "base/status.h"
 #include "rollout/items/added_batches.h"
@@ -16,6 +19,19 @@ absl::StatusOr<Fence> ReadHighestMarker(const StoreLayout& catalog) {
   return fence;
 }
 
+uint64_t CountAddedInReplicas(const LiveNodes& nodes, const GenerationKey& generation) {
+  std::map<uint32_t, uint64_t> by_shard;
+  for (const auto& [name, node] : nodes) {
+    for (const pb::GenerationStatus& copy : node.generations()) {
+      if (KeyOf(copy.generation()) == generation)
+        by_shard[copy.shard()] = std::max(by_shard[copy.shard()], copy.added_items());
+    }
+  }
+  uint64_t items = 0;
+  for (const auto& [shard, added] : by_shard) items += added;
+  return items;
+}
+
 }  // namespace
 
 absl::StatusOr<GenerationKey> ReadServingGeneration(Operator& cluster) {
@@ -29,6 +45,8 @@ absl::StatusOr<Baseline> ReadBaseline(Operator& cluster) {
   const StoreLayout shared(cluster.catalog().store());
   Baseline baseline;
   ASSIGN_OR_RETURN(baseline.generation, ReadServingGeneration(cluster));
+  ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
+  baseline.added_in_replicas = CountAddedInReplicas(state.nodes, baseline.generation);
   ASSIGN_OR_RETURN(baseline.head, ItemLog(shared).ReadHead(cluster.etcd()));
   // What the store has lost must not keep out a new generation.
   if (baseline.generation.id != 0) {
@@ -43,13 +61,15 @@ absl::StatusOr<Baseline> ReadBaseline(Operator& cluster) {
   return baseline;
 }
 
-absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& baseline, uint64_t position,
-                                  absl::FunctionRef<void(const pb::ItemBatch&)> visit) {
-  if (!baseline.manifest.has_index()) return absl::OkStatus();
+absl::StatusOr<bool> VisitServedAdditions(const StoreLayout& catalog, const Baseline& baseline,
+                                          uint64_t position,
+                                          absl::FunctionRef<void(const pb::ItemBatch&)> visit) {
+  if (!baseline.manifest.has_index()) return true;
   const pb::IndexDescription& index = baseline.manifest.index();
   const ItemLog log(catalog);
   absl::Status whole = VisitBatches(log, StreamOf(baseline.head, index.training_run()), index.position(),
                                     position, [&](const pb::ItemBatch& batch, uint64_t) { visit(batch); });
+  if (whole.ok()) return true;
   if (!IsLost(whole)) return whole;
   ASSIGN_OR_RETURN(const std::vector<SegmentName> names, log.ListStored(index.training_run()));
   for (const SegmentName& name : names) {
@@ -61,15 +81,26 @@ absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& ba
         visit(batch);
     }
   }
-  return absl::OkStatus();
+  return false;
+}
+
+absl::StatusOr<uint64_t> CountLostAdditions(const StoreLayout& catalog, const Baseline& baseline) {
+  if (baseline.added_in_replicas == 0) return 0;
+  absl::flat_hash_set<int64_t> stored;
+  ASSIGN_OR_RETURN(
+      const bool whole,
+      VisitServedAdditions(catalog, baseline, baseline.head.position(), [&](const pb::ItemBatch& batch) {
+        stored.insert(batch.ids().begin(), batch.ids().end());
+      }));
+  return whole ? 0 : baseline.added_in_replicas - std::min(baseline.added_in_replicas, stored.size());
 }
 
 absl::StatusOr<uint64_t> CountWithoutFiles(const StoreLayout& catalog, const Baseline& baseline,
                                            uint64_t position) {
   absl::flat_hash_set<int64_t> added;
   RETURN_IF_ERROR(VisitServedAdditions(catalog, baseline, position, [&](const pb::ItemBatch& batch) {
-    added.insert(batch.ids().begin(), batch.ids().end());
-  }));
+                    added.insert(batch.ids().begin(), batch.ids().end());
+                  }).status());
   return baseline.manifest.index().items() + added.size();
 }
 

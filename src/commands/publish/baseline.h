@@ -16,6 +16,7 @@ struct Baseline {
   pb::Manifest manifest;     // empty if nothing serves, or if it is lost
   pb::ItemLogHead head;
   std::shared_ptr<const IdSet> taken_down;
+  uint64_t added_in_replicas = 0;  // about so many items
 };
 
 // Of the model that `cluster` acts for.
@@ -23,9 +24,12 @@ absl::StatusOr<GenerationKey> ReadServingGeneration(Operator& cluster);
 absl::StatusOr<Baseline> ReadBaseline(Operator& cluster);
 
 // The additions that it serves, and that an export of this position should have seen.
-// If the store has lost some, it visits all that are left, and may repeat one.
-absl::Status VisitServedAdditions(const StoreLayout& catalog, const Baseline& baseline, uint64_t position,
-                                  absl::FunctionRef<void(const pb::ItemBatch&)> visit);
+// If the store has lost some, it visits all that are left, and may repeat one. It then returns false.
+absl::StatusOr<bool> VisitServedAdditions(const StoreLayout& catalog, const Baseline& baseline,
+                                          uint64_t position,
+                                          absl::FunctionRef<void(const pb::ItemBatch&)> visit);
+// About how many added items serve that the store has lost.
+absl::StatusOr<uint64_t> CountLostAdditions(const StoreLayout& catalog, const Baseline& baseline);
 // The serving items with those additions, for when the generation's files are lost. Takedowns still count.
 absl::StatusOr<uint64_t> CountWithoutFiles(const StoreLayout& catalog, const Baseline& baseline,
                                            uint64_t position);

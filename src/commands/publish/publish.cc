@@ -85,6 +85,12 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
     ASSIGN_OR_RETURN(const uint64_t items, CountWithoutFiles(catalog, baseline, manifest.index().position()));
     compared.set_items(items);
   }
+  ASSIGN_OR_RETURN(const uint64_t lost, CountLostAdditions(catalog, baseline));
+  compared.set_items(compared.items() + lost);
+  if (lost > 0) {
+    pair.notes.push_back(absl::StrFormat(
+        "About %d added items serve that the store has lost, and this export may lack them.", lost));
+  }
   // A weak pair that is meant to be so is no yardstick for later ones.
   if (!pair.affinity.is_weak()) {
     *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());

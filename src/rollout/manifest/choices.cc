@@ -13,16 +13,20 @@ bool HaveSameChoices(const pb::Manifest& one, const pb::Manifest& other) {
   return ChoicesDigest(one) == ChoicesDigest(other);
 }
 
-std::string ChoicesDigest(const pb::Manifest& manifest) {
+std::string FlagsDigest(const pb::Manifest& manifest) {
   const pb::SearchSettings& settings = manifest.calibration().settings();
+  const std::tuple flags(manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall(),
+                         absl::StrJoin(manifest.required_filters(), ","));
+  return Sha256Of(absl::StrJoin(flags, "\n"));
+}
+
+std::string ChoicesDigest(const pb::Manifest& manifest) {
   const pb::IndexDescription& index = manifest.index();
   std::set<std::string> types;  // The index's digest has only the values.
   for (const pb::Attribute& one : index.attributes())
     types.insert(absl::StrCat(one.name(), ":", one.type(), one.list() ? "[]" : ""));
   const std::tuple choices(manifest.pair_digest(), index.shards_size(), index.attributes_digest(),
-                           index.position(), manifest.tower_ports().SerializeAsString(), settings.exact(),
-                           settings.mean_recall(), absl::StrJoin(manifest.required_filters(), ","),
-                           absl::StrJoin(types, ","));
+                           index.position(), FlagsDigest(manifest), absl::StrJoin(types, ","));
   return Sha256Of(absl::StrJoin(choices, "\n"));
 }
 

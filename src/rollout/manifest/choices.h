@@ -11,5 +11,7 @@ namespace genpin {
 bool HaveSameChoices(const pb::Manifest& one, const pb::Manifest& other);
 // Equal for those that have.
 std::string ChoicesDigest(const pb::Manifest& manifest);
+// The part of that which the next run of a job repeats, whatever has become of the catalog.
+std::string FlagsDigest(const pb::Manifest& manifest);
 
 }  // namespace genpin

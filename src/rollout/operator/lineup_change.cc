@@ -37,6 +37,7 @@ absl::Status Operator::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)>
   RETURN_IF_ERROR(CheckNoCopy());
   RETURN_IF_ERROR(AwaitUpgrade("a model or a route"));
   ASSIGN_OR_RETURN(const pb::Record before, ReadRecord());
+  ASSIGN_OR_RETURN(const ClusterState state, ReadState());
   const auto checked = [&](pb::Lineup& next) -> absl::Status {
     if (next.version() < before.lineup().version())
       return absl::FailedPreconditionError(
@@ -48,7 +49,8 @@ absl::Status Operator::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)>
       RETURN_IF_ERROR(StoreLayout(*store_, model).RegisterModel());
     return absl::OkStatus();
   };
-  ASSIGN_OR_RETURN(const pb::Lineup lineup, catalog().ChangeLineup(checked));
+  ASSIGN_OR_RETURN(const pb::Lineup lineup,
+                   catalog().ChangeLineup(checked, HighestLineupHeard(state, before.config())));
 
   // Each permit from then on comes with the lineup, whether etcd or the store gives it.
   std::optional<Instant> in_both;

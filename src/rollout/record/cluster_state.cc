@@ -170,6 +170,14 @@ bool AllAreUpgraded(const ClusterState& state, uint32_t format) {
                              [&](const pb::NodeStatus& node) { return reads_it(node.member().release()); });
 }
 
+uint64_t HighestLineupHeard(const ClusterState& state, const pb::ClusterConfig& config) {
+  uint64_t highest = 0;
+  for (const auto& [name, node] : state.nodes) {
+    if (BelongsTo(node, config)) highest = std::max(highest, node.lineup());
+  }
+  return highest;
+}
+
 std::string TakedownsWaitFor(const ClusterState& state) {
   if (state.leader.empty()) return "a controller: none is running";
   return state.takedown_obstacle.empty() ? "the controller and the gateways to read it"

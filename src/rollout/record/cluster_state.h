@@ -84,6 +84,9 @@ bool HasOlderLeader(const ClusterState& state);
 // Whether every node and controller that is listed can read a record of this format.
 bool AllAreUpgraded(const ClusterState& state, uint32_t format = kRecordFormat);
 
+// The highest version that a node goes by. Both etcd and the store may have lost it.
+uint64_t HighestLineupHeard(const ClusterState& state, const pb::ClusterConfig& config);
+
 // What a queued takedown waits for, in words that complete "waiting for ...".
 std::string TakedownsWaitFor(const ClusterState& state);
 

@@ -56,21 +56,22 @@ absl::StatusOr<std::vector<int64_t>> VisitAddedRows(const StoreLayout& catalog, 
                                                     uint64_t position, const Ids& in_index, SomeRows visit) {
   absl::flat_hash_set<int64_t> due;
   RETURN_IF_ERROR(VisitServedAdditions(catalog, baseline, position, [&](const pb::ItemBatch& batch) {
-    due.insert(batch.ids().begin(), batch.ids().end());
-  }));
+                    due.insert(batch.ids().begin(), batch.ids().end());
+                  }).status());
   in_index.RemoveFrom(due);
   std::vector added(due.begin(), due.end());
   RETURN_IF_ERROR(VisitServedAdditions(catalog, baseline, position, [&](const pb::ItemBatch& batch) {
-    const Items all{.dim = baseline.manifest.index().dim(), .rows = batch.vectors(), .ids = batch.ids()};
-    std::vector<int64_t> ids;
-    std::vector<float> rows;
-    for (size_t item = 0; item < all.size(); ++item) {
-      if (due.erase(all.ids[item]) == 0) continue;
-      ids.push_back(all.ids[item]);
-      std::ranges::copy(all.Row(item), std::back_inserter(rows));
-    }
-    visit(ids, {.dim = all.dim, .rows = rows, .ids = ids});
-  }));
+                    const Items all{
+                        .dim = baseline.manifest.index().dim(), .rows = batch.vectors(), .ids = batch.ids()};
+                    std::vector<int64_t> ids;
+                    std::vector<float> rows;
+                    for (size_t item = 0; item < all.size(); ++item) {
+                      if (due.erase(all.ids[item]) == 0) continue;
+                      ids.push_back(all.ids[item]);
+                      std::ranges::copy(all.Row(item), std::back_inserter(rows));
+                    }
+                    visit(ids, {.dim = all.dim, .rows = rows, .ids = ids});
+                  }).status());
   return added;
 }
 

@@ -199,6 +199,29 @@ TEST_F(Recovering, AnotherClustersLateMarkerIsPassedOverAndDeleted) {
   EXPECT_EQ(*catalog.ReadFence(Record().config().cluster_id()), FenceOf(Record()));
 }
 
+TEST_F(Recovering, TheNumberOfALineupThatOnlyANodeHasIsNotUsedAgain) {
+  const auto report = [&](uint64_t lineup) {
+    pb::NodeStatus node = Nodes().begin()->second;
+    node.set_lineup(lineup);
+    etcd->values[absl::StrCat(keys::kStatuses, node.member().name())] = node.SerializeAsString();
+    ClusterState state;
+    for (const auto& [key, value] : etcd->values) state.Apply({key, value});
+    return state;
+  };
+  report(2);
+  ASSERT_EQ(cluster.ChangeLineup([](pb::Lineup& lineup) {
+    lineup.add_routes()->set_name("feed");
+    return absl::OkStatus();
+  }),
+            absl::OkStatus());
+  EXPECT_EQ(Record().lineup().version(), 3);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(PassLostLineup(catalog, report(5)), absl::OkStatus());
+    EXPECT_EQ(catalog.ReadLineup()->version(), 6);
+    EXPECT_EQ(catalog.ReadLineup()->routes_size(), 1);
+  }
+}
+
 TEST_F(Recovering, ADamagedLineupGivesWayToTheOneBefore) {
   for (const char* model : {"first", "second"})
     ASSERT_TRUE(catalog.ChangeLineup([&](pb::Lineup& lineup) { return AddModel(lineup, model); }).ok());

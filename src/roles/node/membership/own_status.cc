@@ -83,6 +83,7 @@ pb::NodeStatus OwnStatus::Read() const {
   if (heard.upgraded) member.mutable_release()->set_frames(member.release().newest_frames());
   if (member.role() == pb::REPLICA) *member.mutable_assignment() = *heard.assignment;
   status.set_takedowns(heard.takedowns_applied);
+  status.set_lineup(heard.lineup);
   Describe({}, heard, status);
   const std::string& stall = problems_[static_cast<size_t>(Concern::kStall)];
   auto stalled =

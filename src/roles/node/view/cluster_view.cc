@@ -269,6 +269,7 @@ ClusterView::Snapshot ClusterView::SnapshotOf(const Line& line) const {
 ClusterView::Shared ClusterView::SharedPart() const {
   Shared snapshot;
   snapshot.upgraded = upgraded_;
+  snapshot.lineup = lineup_->version();
   if (!own_stamps_.empty()) snapshot.store_stamp = own_stamps_.back();
   snapshot.on_copy = OnCopy();
   snapshot.assignment = assignment_;

@@ -31,6 +31,7 @@ class ClusterView {
     std::string store_stamp;  // of this node's store; empty until it is read
     bool on_copy = false;     // the leader's store has another
     uint64_t takedowns_applied = 0;
+    uint64_t lineup = 0;
     TakedownKey takedowns_wanted;
     TakedownKey takedowns_bound;  // by the record, which may be behind the store
     // Version 0 if none is on offer. Nothing while commands of 0.5.0 may write, which name no version.

@@ -129,7 +129,10 @@ Growth AddedShards::growth() const {
 Growth AddedShards::GrowthOfOneShard() const {
   const absl::MutexLock lock(mutex_);
   Growth growth{.changed_bytes = changed_bytes_ / shards_.size(), .position = view_->position};
-  for (const auto& part : view_->parts) growth.added_bytes += part->bytes() / part->shards().size();
+  for (const auto& part : view_->parts) {
+    growth.added_bytes += part->bytes() / part->shards().size();
+    growth.added_items += part->items().size() / part->shards().size();
+  }
   return growth;
 }
 

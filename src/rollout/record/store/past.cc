@@ -33,10 +33,12 @@ std::string Tag(std::string_view text) { return text.empty() ? "" : Sha256Of(tex
 
 std::string VariantOf(const pb::Manifest& manifest) {
   if (!manifest.has_index()) return "";
-  return absl::StrCat(manifest.index().attributes_digest(), ".", Tag(ChoicesDigest(manifest)));
+  return absl::StrCat(manifest.index().attributes_digest(), ".", Tag(ChoicesDigest(manifest)), ".",
+                      manifest.index().attributes_sample(), ".", Tag(FlagsDigest(manifest)));
 }
 
 std::string_view AttributesIn(std::string_view variant) { return variant.substr(0, variant.find('.')); }
+std::string_view FlagsIn(std::string_view variant) { return variant.substr(variant.rfind('.') + 1); }
 
 std::string LogKey(const StoreLayout& catalog, const PastGeneration& one) {
   return absl::StrFormat("%s-%s-%d-%s-%s-%s", StoreLayout::NumberedKey(catalog.past(), one.id),
@@ -186,6 +188,58 @@ void FindUndone(std::vector<PastGeneration>& past) {
   }
 }
 
+// Empty if it is not known.
+absl::StatusOr<std::string> ReadVariant(const StoreLayout& catalog, const PastGeneration& one) {
+  if (!one.variant.empty() || !one.marked) return one.variant;
+  ASSIGN_OR_RETURN(const pb::Manifest manifest, UnlessLost(catalog.ReadManifest(one.marked->manifest)));
+  return VariantOf(manifest);
+}
+
+// Whether `changed` differs from `base` in some sampled items, and `next` has the same in all of those.
+bool RepeatsChanges(std::string_view base, std::string_view changed, std::string_view next) {
+  using Sample = std::map<std::string_view, std::string_view>;
+  const auto sample_in = [](std::string_view variant) -> Sample {
+    const std::vector<std::string_view> parts = absl::StrSplit(variant, '.');
+    return absl::StrSplit(parts.size() > 3 ? parts[2] : "", '_', absl::SkipEmpty());
+  };
+  const Sample before = sample_in(base);
+  const Sample after = sample_in(next);
+  bool any = false;
+  for (const auto& [item, values] : sample_in(changed)) {
+    if (!before.contains(item) || !after.contains(item) || before.at(item) == values) continue;
+    if (after.at(item) != values) return false;
+    any = true;
+  }
+  return any;
+}
+
+// A generation of its run that was rolled back, and whose flags or changes of attributes `manifest` repeats,
+// as the same job does with a later catalog. Null if there is none.
+absl::StatusOr<const PastGeneration*> FindUndoneRefresh(const StoreLayout& catalog,
+                                                        const std::vector<PastGeneration>& past,
+                                                        const pb::Manifest& manifest) {
+  const std::string run = Tag(manifest.training_run());
+  const std::string wanted = VariantOf(manifest);
+  std::vector<std::string> good;  // the variants of later ones
+  for (const PastGeneration& one : past) {
+    if (one.service == Service::kNone || one.run != run) continue;
+    ASSIGN_OR_RETURN(const std::string variant, ReadVariant(catalog, one));
+    const auto other_flags = [&](const std::string& later) {
+      return !later.empty() && FlagsIn(later) != FlagsIn(wanted) && FlagsIn(variant) == FlagsIn(wanted);
+    };
+    const auto other_values = [&](const std::string& later) {
+      return RepeatsChanges(later, variant, wanted);
+    };
+    if (one.undone_by == 0) {
+      good.push_back(variant);
+    } else if (!good.empty() &&
+               (std::ranges::all_of(good, other_flags) || std::ranges::all_of(good, other_values))) {
+      return &one;
+    }
+  }
+  return nullptr;
+}
+
 // Generations of the same weights may differ in their attributes, their positions or their flags. This
 // finds the one that `manifest` would bring back: one whose attributes or choices were rolled back, or one
 // that it repeats in full, as a retried job does, after other attributes have replaced it. Null if there is
@@ -197,11 +251,7 @@ absl::StatusOr<const PastGeneration*> FindFormerVariant(const StoreLayout& catal
   const PastGeneration* last = nullptr;  // with these attributes
   for (const PastGeneration& one : past) {
     if (one.model.empty() || one.model != Tag(manifest.model_digest())) continue;
-    std::string variant = one.variant;
-    if (variant.empty() && one.marked) {
-      ASSIGN_OR_RETURN(const pb::Manifest earlier, UnlessLost(catalog.ReadManifest(one.marked->manifest)));
-      variant = VariantOf(earlier);
-    }
+    ASSIGN_OR_RETURN(const std::string variant, ReadVariant(catalog, one));
     if (variant.empty() || AttributesIn(variant) != AttributesIn(wanted)) continue;
     if (last == nullptr) last = &one;
     if (last->undone_by != 0) return last;
@@ -293,7 +343,10 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   const PastGeneration& serving = past.front();
   const PastGeneration* speaker = last(same_catalog);
   ASSIGN_OR_RETURN(const PastGeneration* const variant, FindFormerVariant(catalog, past, manifest));
-  if (variant != nullptr && (variant->undone_by != 0 || speaker == &serving)) {
+  ASSIGN_OR_RETURN(const PastGeneration* const undone, FindUndoneRefresh(catalog, past, manifest));
+  if (undone != nullptr && same_run(serving)) {
+    speaker = undone;
+  } else if (variant != nullptr && (variant->undone_by != 0 || speaker == &serving)) {
     speaker = variant;
   } else if (serving.pair.empty() && same_run(serving)) {
     return Precedent();  // Its manifest may be lost, which publishing it again is to mend.

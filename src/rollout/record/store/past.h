@@ -3,7 +3,7 @@
 // The clean-up logs each generation once a later one is marked, and never deletes the log. An entry's name
 // says all but the training run's name, which is its content. So one listing reads the whole log, and no copy
 // of the store changes what it says. Further entries say for how long it served (ID-minutes-N), and what sets
-// it apart from others of its weights (ID-variant-ATTRIBUTES.CHOICES).
+// it apart from others of its weights (ID-variant-ATTRIBUTES.CHOICES.SAMPLE.FLAGS).
 #pragma once
 
 #include <array>
@@ -37,7 +37,7 @@ struct PastGeneration {
   std::string run;
   std::string pair;
   std::string model;
-  std::string variant;  // such digests of its attributes and of its publisher's choices, with a dot between
+  std::string variant;  // such digests of its attributes and of its publisher's choices
 
   // These follow from the rest of the store.
   uint64_t undone_by = 0;               // a later rollback to an earlier generation

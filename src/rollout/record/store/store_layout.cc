@@ -134,8 +134,8 @@ absl::StatusOr<pb::Lineup> StoreLayout::ReadLineup() const {
   return lineup;
 }
 
-absl::StatusOr<pb::Lineup> StoreLayout::ChangeLineup(
-    absl::FunctionRef<absl::Status(pb::Lineup&)> change) const {
+absl::StatusOr<pb::Lineup> StoreLayout::ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change,
+                                                     uint64_t above) const {
   pb::Lineup lineup;
   const auto content = [&](uint64_t version) -> absl::StatusOr<std::string> {
     ASSIGN_OR_RETURN(lineup, ReadLineup());
@@ -144,7 +144,7 @@ absl::StatusOr<pb::Lineup> StoreLayout::ChangeLineup(
     lineup.set_version(version);
     return Seal(lineup);
   };
-  RETURN_IF_ERROR(Append(kLineups, content).status());
+  RETURN_IF_ERROR(Append(kLineups, content, above).status());
   return lineup;
 }
 

@@ -97,7 +97,8 @@ class StoreLayout {
   // The newest, or an empty one.
   absl::StatusOr<pb::Lineup> ReadLineup() const;
   // Stores and returns what `change` makes of the newest. It may be called several times.
-  absl::StatusOr<pb::Lineup> ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change) const;
+  absl::StatusOr<pb::Lineup> ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change,
+                                          uint64_t above = 0) const;
 
   // Stores etcd's copy again, if the store lacks that version and any later, or has it damaged.
   absl::Status RestoreLineup(const pb::Lineup& lineup) const;

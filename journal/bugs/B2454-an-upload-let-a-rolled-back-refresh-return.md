@@ -1,0 +1,15 @@
+# B2454: after one upload, a job brought back what was rolled back, fixed in part (open)
+
+**Found by** a model testing the clients.
+
+**How it showed.** A refresh with `--mean-recall 0.5`, or with all age ratings 0, was rolled back. The job's next run went live unheld if a video had been added meanwhile.
+
+**Cause.** The log knew a generation by digests of its whole catalog, with its position.
+
+**Fix.** It also keeps a digest of the flags alone, and the attributes' digests of 16 items that overlapping catalogs choose alike. An export of the serving run is held if it repeats the flags or the sampled changes of a generation that was rolled back, and no later good one had them.
+
+**What is left.** Wrong values in a few items escape the sample, as do wrong values beside an attribute that changes in every export. An exact comparison needs the rolled-back files, which the clean-up deletes.
+
+**Test.** `test_an_upload_lets_no_job_bring_back_what_was_rolled_back`, which failed before. Its last case is expected to fail.
+
+**Cost.** An optional field in the index, and longer names in the log of generations. Flags that were new in a rolled-back refresh need `accept` once, even if they were not at fault.
