@@ -2,8 +2,10 @@
 
 import base64
 import json
+import signal
 import socket
 import subprocess
+import time
 import urllib.request
 
 import pytest
@@ -18,6 +20,18 @@ def call(cluster, method, request):
     url = f"http://{cluster.nodes('etcd')[0].grpc}/v3/{method}"
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     return json.load(opener.open(url, json.dumps(request).encode(), timeout=60))
+
+
+def test_a_command_that_stood_still_does_not_blame_etcd(start_cluster):
+    cluster = start_cluster(1, 1)
+    cluster.pause(*cluster.nodes("etcd"))
+    command = cluster.start("status", "--json")
+    time.sleep(1)  # It is then in a call, unless the machine is slow.
+    command.send_signal(signal.SIGSTOP)
+    cluster.resume(*cluster.nodes("etcd"))
+    time.sleep(11)  # longer than its patience
+    command.send_signal(signal.SIGCONT)
+    assert json.loads(program.finish(command).stdout)["serving"] is None
 
 
 def test_a_full_etcd_is_named_and_not_taken_for_a_dead_one(start_cluster, exports):

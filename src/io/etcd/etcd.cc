@@ -227,6 +227,7 @@ class RemoteEtcd final : public Etcd {
 
  private:
   using Message = google::protobuf::MessageLite;
+  static constexpr std::string_view kRead = "KV/Range";
 
   // With no transaction, since a full etcd refuses even those that only read.
   absl::StatusOr<Result> Read(const std::vector<std::string>& keys, Duration timeout) {
@@ -250,7 +251,7 @@ class RemoteEtcd final : public Etcd {
     for (;;) {
       next.set_revision(result.revision);
       etcd_api::RangeResponse page;
-      const absl::Status status = Call("KV/Range", next, page, timeout);
+      const absl::Status status = Call(kRead, next, page, timeout);
       if (absl::IsResourceExhausted(status) && next.limit() > 1) {
         next.set_limit(next.limit() / 2);
         continue;
@@ -266,12 +267,14 @@ class RemoteEtcd final : public Etcd {
   absl::Status Call(std::string_view method, const Message& message, Message& response, Duration timeout) {
     Channels::Request request{.method = absl::StrCat("/etcdserverpb.", method)};
     rpc::AppendMessage(message, request.messages);
-    const Instant deadline = BootClock::now() + timeout;
+    Instant deadline = BootClock::now() + timeout;
     const Duration attempt_time = std::max(kLeastAttempt, timeout / 3);
     for (int64_t attempt = 1;; ++attempt) {
       const size_t member = current_;
-      absl::Status status =
-          Attempt(channels_, member, request, response, std::min(attempt_time, deadline - BootClock::now()));
+      const Instant due = std::min(BootClock::now() + attempt_time, deadline);
+      absl::Status status = Attempt(channels_, member, request, response, due - BootClock::now());
+      // Time in which this process stood still is not held against etcd. A write may be out of date by then.
+      if (method == kRead) deadline += std::max(Duration::zero(), BootClock::now() - due);
       if (IsTooMuch(status)) return Annotate(status, absl::StrCat("etcd at ", name_, " refuses"));
       if (status.ok() || IsFinal(status)) return status;
       Move(member, (member + 1) % size_);
