@@ -42,6 +42,20 @@ def test_a_wrong_digit_in_the_settings_loses_no_generation(start_cluster, tmp_pa
     assert json.loads(config.read_text())["cluster_id"] == own
 
 
+def test_a_wrong_digit_in_a_live_store_does_not_reach_the_spare(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(model(tmp_path, 0))
+    config = cluster.directory / "store/default/cluster.json"
+    wait_until(config.with_name("cluster-spare").exists, "the spare")
+    sound = json.loads(config.read_text())
+    (tmp_path / "wrong").write_text(json.dumps(sound | {"permit_ms": 1000}))
+    (tmp_path / "wrong").replace(config)
+    cluster.run("keep", 1)  # It calls for a clean-up.
+    cluster.wait_for_status("the damage", lambda status: "cluster.json is damaged" in str(status["problems"]))
+    cluster.run("recover")
+    assert json.loads(config.read_text()) == sound
+
+
 def test_a_lost_marker_costs_no_rollback_target(start_cluster, tmp_path):
     cluster = start_cluster(1, 1)
     for seed in range(2):

@@ -224,6 +224,9 @@ absl::Status StoreLayout::MendConfig(bool is_checked) const {
   const absl::Status has_spare = Unseal(kSpareConfig, spare);
   if (!IsLost(has_spare)) RETURN_IF_ERROR(has_spare);
   if (config.ok() && has_spare.ok() && ToJson(spare) == ToJson(*config)) return absl::OkStatus();
+  // Storing it again would change the store's stamp, so that is left to a recovery.
+  if (config.ok() && is_checked && has_spare.ok() && spare.cluster_id() == config->cluster_id())
+    return absl::DataLossError(absl::StrCat(kConfig, " is damaged; run `genpin recover`"));
   if (config.ok() && is_checked) return store_->Replace(kSpareConfig, Seal(*config));
   return has_spare.ok() ? store_->Replace(kConfig, ToJson(spare)) : absl::OkStatus();
 }
