@@ -30,7 +30,7 @@ absl::Status CheckCondition(const boost::json::object& condition) {
   for (const auto& [key, value] : condition) {
     const Field* field = FieldNamed(*v1::Condition::descriptor(), key);
     if (field == nullptr) continue;
-    if (field->is_repeated()) ++lists;
+    if (value.is_array()) ++lists;
     if (field->is_repeated() || IsBound(*field)) ++tests;
     if (IsBound(*field) && value.is_null()) has_null_bound = true;
     if (IsAnyOf(*field)) {

@@ -42,7 +42,9 @@ TEST(ReadJson, RefusesAConditionThatWouldArriveAsAnother) {
          {R"("any_of_ints": [], "none_of_ints": [5])", R"("anyOf": [], "noneOf": ["x"])",
           R"("min": 9007199254740993)", R"("max": "-9007199254740993")", R"("min": 1880000000000000100.0)",
           R"("max": "-9007199254740993.00")", R"("anyOfInts": null, "noneOfInts": [5])",
-          R"("any_of": null, "none_of": null, "min": 5)"})
+          R"("any_of": null, "none_of": null, "min": 5)",
+          R"("any_of": null, "none_of": null, "min": null, "any_of_ints": [], "none_of_ints": [7])",
+          R"("anyOf": [], "noneOf": ["fr"], "anyOfInts": null, "noneOfInts": null)"})
       EXPECT_FALSE(ReadJson(start + tests + "}]}", UnknownFields::kRefuse, request).ok()) << tests;
     for (const char* tests :
          {R"("any_of": [], "any_of_ints": [5])", R"("none_of_ints": [], "min": 9007199254740994)",
