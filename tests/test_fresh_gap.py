@@ -1,7 +1,13 @@
 """No publish drops what was added after its position, whichever run it was added to."""
 
+import subprocess
+from hashlib import sha256
+
 import pytest
 from small_jobs import VIDEOS, Jobs
+from test_control_faults import etcdctl
+
+from harness.program import ROOT
 
 OLD, NEW = VIDEOS[:-5], VIDEOS[-5:]
 
@@ -51,3 +57,35 @@ def test_a_lost_manifest_of_another_model_stops_no_addition(jobs):
     for path in set(manifests.iterdir()) - before:
         path.unlink()
     assert jobs.serves(NEW[0], jobs.add("a", NEW))
+
+
+def trim(cluster, run, through):
+    """Queues what the leader would, hours after the run's last use."""
+    encode = ["protoc", "--encode=genpin.pb.ItemChange", "genpin/internal/item_log.proto"]
+    text = f'format: 1 training_run: "{run}" trim: {through}'
+    change = subprocess.check_output(encode, input=text.encode(), cwd=ROOT / "proto")
+    digest = sha256(change).hexdigest()
+    folder = cluster.directory / "store/default/items/changes"
+    folder.mkdir(exist_ok=True)
+    (folder / digest).write_bytes(change)
+    etcdctl(cluster, "put", f"/genpin/.items/queue/tickets/{digest}", "")
+
+
+def test_a_generation_whose_additions_are_trimmed_is_neither_kept_nor_rolled_back_to(jobs):
+    cluster, position = jobs.cluster, jobs.add("a", NEW)
+    manifests = cluster.directory / "store/default/manifests"
+    before = set(manifests.iterdir())
+    cluster.run("model create", "wide")
+    jobs.go_live(*jobs.export("w", position=position), "--model", "wide")
+    [lost] = set(manifests.iterdir()) - before
+    lost.unlink()  # The clean-up then deletes no files.
+    for run in "bcde":
+        last = jobs.go_live(*jobs.export(run, position=position), "--accept-cost")
+    cluster.wait_for_status("run a to go", lambda status: status["rollback_targets"] == [5, 4, 3])
+    trim(cluster, "a", position)
+    assert jobs.add("e", NEW) == position + 2  # It queues behind the trim.
+    for command in ("keep", 1), ("rollback", "--to", 1, "--no-wait"):
+        done = cluster.run(*command, check=False)
+        assert done.returncode == 1 and 'added to training run "a" have been cleaned up' in done.stderr, done
+    status = cluster.status()
+    assert (status["serving"], status["staged"]) == (last, None)

@@ -16,8 +16,9 @@ from harness.program import ROOT
 def test_the_manuals_examples_are_what_the_helpers_give():
     model = {"a": np.float32([1, 2]), "b": np.int64(3)}
     (rows,) = seal.embed_rows(model, [[7, -2]], lambda *_: np.array([[1, -0.5], [0.1, -0.0]]))
+    values = [rows.checkpoint]
     rows = rows.carry_over(rows.checkpoint.former)
-    values = [rows.checkpoint, *rows.tags, *rows.transform("centre", lambda same: same).tags]
+    values += [rows.checkpoint, *rows.tags, *rows.transform("centre", lambda same: same).tags]
     values.append(json.loads(seal.catalog_seal(rows.checkpoint, rows.ids))["ids_digest"])
     page = (ROOT / "docs/reference/seals.md").read_text()
     assert [value for value in values if f"`{value}`" not in page] == []

@@ -8,7 +8,7 @@
 
 **Fix.** A logged column lists in `not_for` the alike names that a serving generation had as other attributes.
 
-**Test.** `AWriteNeverReachesAnAttributeThatWasServedBesideItsOwn`.
+**Test.** `AWriteNeverReachesAnAttributeThatWasServedBesideItsOwn`. `AnOldWriteStillReachesAnAttributeThatWasServedBesideItsOwn` is expected to fail.
 
 **Cost.** An optional field in the item log. 0.6.0 matches exact names, and ignores it.
 

@@ -8,6 +8,6 @@
 
 **Fix.** For a generation that is neither serving nor listed, they refuse if its own run is trimmed beyond its position. What they cannot read refuses nothing.
 
-**Test.** `OnlyAGenerationWhoseOwnAdditionsAreTrimmedCannotServeAgain`.
+**Test.** `OnlyAGenerationWhoseOwnAdditionsAreTrimmedCannotServeAgain`, and `test_a_generation_whose_additions_are_trimmed_is_neither_kept_nor_rolled_back_to`, which queues the trim itself.
 
 **Cost.** A few more reads of etcd. Such a refusal leaves a canary running, and a trim that lands between the check and the staging is not seen.

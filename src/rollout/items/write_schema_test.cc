@@ -1,6 +1,7 @@
 #include "rollout/items/write_schema.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -117,6 +118,16 @@ TEST(WriteSchema, AWriteNeverReachesAnAttributeThatWasServedBesideItsOwn) {
     EXPECT_EQ(served_later("age_rating"), 0);
     EXPECT_EQ(served_later("ageRating"), 1);
   }
+}
+
+// An open fault: B2552. 0.6.0 logged the column just so, even while `age_rating` was served beside it.
+TEST(WriteSchema, AnOldWriteStillReachesAnAttributeThatWasServedBesideItsOwn) {
+  pb::ItemBatch logged;
+  logged.add_ids(kIds[0]);
+  SetColumns(One(Named("ageRating", Type::INT64), 4), 0, logged);
+  const KeptGeneration later = With(Role::kServing, {Named("age_rating", Type::INT64)});
+  const size_t values = ColumnsOf(logged).value().Under(later.index.attributes(), 1).columns[0][0].size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(values, 0), "values");
 }
 
 TEST(WriteSchema, AnotherRunsTypeRefusesNoAddition) {
