@@ -64,7 +64,7 @@ std::vector<uint64_t> Handover::MustKeep(const LayoutTurn& turn, const Machine& 
       ids.push_back(canary.id());
     // The commit may be counting on it.
     const pb::GenerationRef& staged = record->staged();
-    const bool stands_in = turn.records.IsNewcomer(staged.id()) && serves(staged) &&
+    const bool stands_in = !machine.drained && turn.records.IsNewcomer(staged.id()) && serves(staged) &&
                            SuccessorsFor(turn, staged, shard, owners).needed == 0;
     if ((holds(staged) || stands_in) && lacks(staged, turn.replicas()) &&
         !IsInTheWay(*machine.node, *record, shard))

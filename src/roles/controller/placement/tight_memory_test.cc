@@ -230,6 +230,16 @@ TEST(TightMemory, AFirstGenerationGetsNoStandInIfNobodyLoadsItOrRolloutsNeedTheR
   }
 }
 
+TEST(TightMemory, ADrainDoesNotWaitForAFirstGenerationThatNobodyLoads) {
+  Tight cluster(2, 1, /*machines=*/2, /*fitting=*/100);
+  cluster.cannot_load = [](auto, uint64_t id) { return id == 2; };
+  cluster.StageModel(2);
+  cluster.Run(1min);
+  cluster.record.add_drained("1");
+  EXPECT_EQ(cluster.Run(15s), 1);
+  EXPECT_THAT(HeldShards(cluster.plans["1"].assignment(), 2), testing::IsEmpty());
+}
+
 TEST(TightMemory, AHeldGenerationRanksBehindOtherRolloutsUntilItIsAccepted) {
   Tight cluster(1, 1, /*machines=*/2, /*fitting=*/3);
   cluster.ServeModel(1);
