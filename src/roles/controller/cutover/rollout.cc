@@ -156,9 +156,22 @@ std::optional<Step> AwaitUpgrades(const Candidate& it) {
   return WaitOrGoWithout(it, objection::kOldNodes, unable);
 }
 
+// The one hold that ends without an operator.
+std::optional<Step> LiftHoldForGap(const Candidate& it) {
+  if (std::ranges::count(it.record.objections(), objection::kFreshGap) == 0) return std::nullopt;
+  pb::Record record = it.record;
+  record.clear_objections();
+  record.clear_held_at();
+  return step::Rewrite{record, absl::StrCat("generation ", it.memory.id, " has all added items now")};
+}
+
 std::optional<Step> AwaitCoverage(const Candidate& it) {
   std::string lacking = Lacking(it.groups, it.record.staged(), OneOfEach(it.groups));
   if (lacking.empty()) return std::nullopt;
+  // What is held goes last for memory, and may get none until the hold ends.
+  if (it.memory.gap == "" && it.record.objections_size() == 1) {
+    if (std::optional<Step> lift = LiftHoldForGap(it)) return lift;
+  }
   if (it.memory.loading.spares_are_in_the_way())
     return WaitOrGoWithout(it, objection::kCopies, lacking, "let spare copies make room");
   return step::Wait{pb::WAIT_NODES, std::move(lacking)};
@@ -169,15 +182,6 @@ std::optional<Step> AwaitItemLog(const Candidate& it) {
       IsAccepted(it.record, objection::kFreshGap))
     return std::nullopt;
   return step::Wait{pb::WAIT_NODES, "the controller to compare it with the item log"};
-}
-
-// The one hold that ends without an operator.
-std::optional<Step> LiftHoldForGap(const Candidate& it) {
-  if (std::ranges::count(it.record.objections(), objection::kFreshGap) == 0) return std::nullopt;
-  pb::Record record = it.record;
-  record.clear_objections();
-  record.clear_held_at();
-  return step::Rewrite{record, absl::StrCat("generation ", it.memory.id, " has all added items now")};
 }
 
 Step Hold(const Candidate& it, const std::vector<Objection>& objections) {

@@ -1094,5 +1094,25 @@ TEST_F(Rollout, AGatewayThatWasOnlyCutOffCountsForNothing) {
   }
 }
 
+TEST_F(Rollout, AFilledGapEndsTheHoldOfAGenerationThatHasLostItsMemory) {
+  StageReady(2);
+  memory.Observe(record, nodes, now);
+  memory.staged.gap = "lacks an item";
+  ASSERT_THAT(Advance(), EndsWith(Held("fresh-gap", "lacks an item")));
+  SetAll(2, State::FETCHED);
+  Advance();
+  memory.staged.gap.reset();  // as under a new leader
+  Advance();
+  EXPECT_TRUE(record.has_held_at());
+
+  memory.staged.gap = "";
+  record.add_objections("quality");
+  Advance();
+  ASSERT_TRUE(AcceptStaged(record, {2, {"quality"}}).ok());
+  EXPECT_TRUE(record.has_held_at());
+  EXPECT_THAT(Advance(), StartsWith("generation 2 has all added items now; wait"));
+  EXPECT_FALSE(record.has_held_at());
+}
+
 }  // namespace
 }  // namespace genpin
