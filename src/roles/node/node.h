@@ -35,6 +35,7 @@ struct Growth {
   uint64_t changed_bytes = 0;  // for attributes, which every replica keeps
   uint64_t position = 0;       // of the log, up to which both count
   uint64_t added_items = 0;
+  uint32_t shards_together = 0;  // that share one set of the changes
 };
 
 // A loaded shard, or a gateway's part of a generation. A shared_ptr to it keeps it resident, so hold one only

@@ -1,6 +1,7 @@
 #include "roles/controller/items/item_room.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -60,7 +61,9 @@ void ItemRoom::Look(const ClusterState& state, uint64_t position) {
       Held& held = replica.held[generation.id()];
       if (held.share == 0) held.run = ClaimInHistory(records.Of(generation.id()), generation).training_run();
       held.share += 1. / ShardCount(generation, config);
-      held.bytes += copy.load_bytes() + copy.changed_bytes();
+      held.bytes += copy.load_bytes();
+      held.changed_bytes += copy.changed_bytes();
+      if (copy.shards_together() > 0) held.loads += 1. / copy.shards_together();
       held.position = std::min(held.position, copy.has_item_position() ? copy.item_position()
                                                                        : Less(position, kEntriesUnreported));
       replica.reserved = Less(replica.reserved, copy.changed_bytes());
@@ -128,6 +131,7 @@ ItemRoom::Need ItemRoom::NeedOf(const ClusterState& state, const Replica& replic
   uint64_t loaded = 0;
   uint64_t floors = 0;
   uint64_t floors_growth = 0;
+  uint64_t floors_repeats = 0;
   double most_share = 0;
   std::map<uint64_t, uint64_t> to_roll_out;  // the floors, and those that grow
   const auto note_grown = [&](uint64_t id, uint64_t size) {
@@ -140,16 +144,20 @@ ItemRoom::Need ItemRoom::NeedOf(const ClusterState& state, const Replica& replic
     const bool gets_items = !run.empty() && held.run == run;
     const uint64_t added =
         (held.run.empty() ? 0 : TakenAfter(held.run, held.position)) + (gets_items ? bytes : 0);
-    const uint64_t unreported =
-        ShareOf(held.share, added) + TakenAfter("", held.position) + (run.empty() ? bytes : 0);
-    const uint64_t size = held.bytes + unreported;
-    need.unreported += unreported;
-    loaded += size;
+    const uint64_t changed = TakenAfter("", held.position) + (run.empty() ? bytes : 0);
+    const uint64_t unreported = ShareOf(held.share, added) + changed;
+    // A rollout loads all shards together, so it takes the changes once.
+    const uint64_t loads = std::max(1L, std::lround(held.loads));
+    const uint64_t size = held.bytes + (held.changed_bytes / loads) + unreported;
+    const uint64_t repeats = (loads - 1) * ((held.changed_bytes / loads) + changed);
+    need.unreported += unreported + ((loads - 1) * changed);
+    loaded += size + repeats;
     most_share = std::max(most_share, held.share);
     if (records.IsFloor(id)) {
       to_roll_out[id] = size;
-      floors += size;
-      floors_growth += growth(held.run, held.share);
+      floors += size + repeats;
+      floors_repeats += repeats;
+      floors_growth += growth(held.run, held.share) * (run.empty() ? loads : 1);
     } else if (gets_items) {
       note_grown(id, size);
     }
@@ -172,7 +180,7 @@ ItemRoom::Need ItemRoom::NeedOf(const ClusterState& state, const Replica& replic
     if (floors + size > need.for_rollback) need.target = one->id;
     need.for_rollback = std::max(need.for_rollback, floors + size);
   }
-  need.most = std::max(loaded, records.MemoryForRollouts(to_roll_out));
+  need.most = std::max(loaded, records.MemoryForRollouts(to_roll_out) + floors_repeats);
   return need;
 }
 

@@ -50,7 +50,9 @@ class ItemRoom {
     std::string run;   // empty if it is not known
     double share = 0;  // of its shards
     uint64_t bytes = 0;
-    uint64_t position = UINT64_MAX;  // up to which those count the log
+    uint64_t changed_bytes = 0;      // beside those
+    uint64_t position = UINT64_MAX;  // up to which both count the log
+    double loads = 0;  // Shards that were loaded apart each keep all changes. 0 if it is not known.
   };
   struct Replica {
     uint64_t limit = 0;

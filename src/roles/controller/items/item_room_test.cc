@@ -123,6 +123,18 @@ TEST_F(ItemRoomTest, ARollbackThatIsOutOfReachStopsNoWrite) {
   EXPECT_TRUE(Takes("serving", 4000));
 }
 
+TEST_F(ItemRoomTest, ChangesCountForEachShardThatCameAloneAndOnceForTheRollout) {
+  constexpr int kFitting = 50'000;
+  pb::GenerationStatus& copy = *replica.mutable_generations(0);
+  copy.set_load_bytes(0);
+  copy.set_shards_together(1);
+  copy.set_changed_bytes((2 * kHalfOfRoom / 5) - (kFitting * ChangedBytes(1)));
+  for (int shard = 1; shard < 4; ++shard) (*replica.add_generations() = copy).set_shard(shard);
+  EXPECT_TRUE(Takes("serving", 1));
+  EXPECT_FALSE(Takes("", kFitting + 100, 1));
+  EXPECT_TRUE(Takes("", kFitting - 100, 1));
+}
+
 TEST_F(ItemRoomTest, RemembersReplicasWhileAllAreAway) {
   EXPECT_TRUE(Takes("serving", 2000));
   state.nodes.clear();

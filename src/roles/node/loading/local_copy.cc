@@ -266,6 +266,7 @@ void LocalCopy::Report(State::State state) {
   status.set_load_bytes(sized_ ? load_bytes_ + growth_.added_bytes : 0);
   status.set_changed_bytes(growth_.changed_bytes);
   status.set_added_items(growth_.added_items);
+  status.set_shards_together(growth_.shards_together);
   if (resident_ && shard_) status.set_item_position(growth_.position);
   status.set_problem(problem_);
   status.set_short_of_memory(reports_shortage());

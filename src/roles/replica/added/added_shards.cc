@@ -129,6 +129,7 @@ Growth AddedShards::growth() const {
 Growth AddedShards::GrowthOfOneShard() const {
   const absl::MutexLock lock(mutex_);
   Growth growth{.changed_bytes = changed_bytes_ / shards_.size(), .position = view_->position};
+  growth.shards_together = shards_.size();
   for (const auto& part : view_->parts) {
     growth.added_bytes += part->bytes() / part->shards().size();
     growth.added_items += part->items().size() / part->shards().size();
@@ -282,8 +283,10 @@ absl::Status AddedShards::Fetch(const pb::ItemStream& stream, std::span<const Se
     freed += segment.ByteSizeLong();
     return visit(name, segment);
   };
+  // The shelf's other shards are fetched too, though no memory was kept for them.
+  const size_t excess = std::max<size_t>(1, shelf.shards().size() / shards().size());
   while (!names.empty()) {
-    const uint64_t count = std::clamp<uint64_t>(spare() / kBytesToFetchOne, 1, names.size());
+    const uint64_t count = std::clamp<uint64_t>(spare() / excess / kBytesToFetchOne, 1, names.size());
     RETURN_IF_ERROR(log_.FetchSegments(stream, names.first(count), fetch, visit_and_count,
                                        [&] { return shelf.Names(); }));
     names = names.subspan(count);

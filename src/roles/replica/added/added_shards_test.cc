@@ -1,6 +1,7 @@
 #include "roles/replica/added/added_shards.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -200,6 +201,7 @@ TEST_F(AddedShardsTest, AShardThatLeavesTakesItsItemsAlong) {
   added.LetGo([](uint32_t, uint32_t shard) { return shard % 3 == 0; });
   EXPECT_EQ(added.shards(), own);
   EXPECT_EQ(added.GrowthOfOneShard().added_bytes, each);
+  EXPECT_EQ(added.GrowthOfOneShard().shards_together, own.size());
   EXPECT_FALSE(added.Attach(open(0)));
 
   Write("", Ids(200, 3000), 2);
@@ -209,6 +211,29 @@ TEST_F(AddedShardsTest, AShardThatLeavesTakesItsItemsAlong) {
   Write("run", Ids(3000, 400), 2);
   CHECK_OK(Advance(added));
   EXPECT_EQ(Held(added), Due(Ids(200, 3200), 2, own));
+}
+
+// An open fault: B2481.
+TEST_F(AddedShardsTest, TheItemsOfShardsThatLeftAreStillFetched) {
+  std::filesystem::create_directories(directory / "data");
+  AddedShards added(reader, manifest, {0, 1, 2, 3}, directory / "data");
+  added.LetGo([](uint32_t, uint32_t shard) { return shard == 0; });
+  Write("run", Ids(kCatalog, 400), 1);
+  CHECK_OK(Advance(added));
+  const pb::ItemSegment fetched = added.shelf().Read(added.shelf().Names().at(0).ToString()).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetched.batches(0).ids_size(), static_cast<int>(added.items())), "400");
+}
+
+// An open fault: B2486.
+TEST_F(AddedShardsTest, ShardsThatComeApartStillEachKeepAllChanges) {
+  Write("", Ids(0, 100), 2);
+  const auto bytes = [&](std::vector<uint32_t> shards) {
+    AddedShards added(reader, manifest, std::move(shards));
+    CHECK_OK(Advance(added));
+    return added.growth().changed_bytes;
+  };
+  const uint64_t together = bytes({0, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(bytes({0}) + bytes({1}), together), "together");
 }
 
 TEST_F(AddedShardsTest, NoMergeTakesMoreThanItIsAllowed) {
