@@ -186,6 +186,18 @@ def test_an_import_of_the_same_shares_moves_no_keys_past_a_filter(
     assert "without --require-filter" in refusal(cluster, "route import", "feed", tmp_path / "route.json")
 
 
+def test_requests_without_a_key_are_not_moved_past_a_filter(start_cluster, exports, attributed):
+    cluster = start_cluster(1, 1)
+    cluster.publish(attributed[0], "--require-filter", "creator")
+    for name in "exp", "new":
+        cluster.run("model create", name)
+    cluster.publish(exports[1], *EXP)
+    cluster.publish(attributed[0], "--require-filter", "creator", "--model", "new")
+    cluster.run("route set", "feed", "default=45", "exp=35", "new=20", "--accept-filters")
+    shares = "default=33", "exp=35", "new=32"
+    assert "without --require-filter" in refusal(cluster, "route set", "feed", *shares)
+
+
 def test_no_route_moves_keys_to_an_arm_that_would_not_filter_them(start_cluster, exports, attributed):
     cluster = start_cluster(1, 1)
     cluster.run("model create", "exp")

@@ -52,6 +52,7 @@ def test_the_uploads_still_count_if_the_store_has_lost_one(jobs, cut):
     jobs.add("a", VIDEOS[700:cut])
     [segment] = (jobs.cluster.directory / "store/default/items/segments").glob("*/0*")
     jobs.add("a", VIDEOS[cut:])
+    jobs.add("a", VIDEOS[:700])  # Repeats make up for none.
     segment.unlink()
     outdated = jobs.export("b", VIDEOS[:700], jobs.position())
 

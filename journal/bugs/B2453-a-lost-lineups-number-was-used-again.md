@@ -4,12 +4,12 @@
 
 **How it showed.** After `recover`, the command succeeded. A running gateway still gave the emptied arm 43 keys of 100, and a restarted one none.
 
-**Cause.** The change took the lost version's number, and a node takes only a higher one. Nodes reported their floors and takedown lists, but not their lineups.
+**Cause.** The change took the lost version's number, and a node took only a higher one. Nodes reported their floors and takedown lists, but not their lineups.
 
-**Fix.** They report that version too. A change is numbered above it. The leader stores the lineup that is left above it as well, so that gateways agree without a further change, and logs that the lost one must be made again.
+**Fix.** They report that version too. A change is numbered above it, and until one is made `status` says that the last is lost. A node also takes other routes from etcd under the number that it has.
 
-**What was not done.** `recover` could skip many numbers. But a recovered copy of the store would then always be ahead of its original.
+**What failed.** At first the leader stored the older lineup above the lost one, so that gateways would agree. A model testing that showed it to put users back on a bad arm, with only a line in a log, so we took it out. It also showed that a node which reports late was missed.
 
-**Test.** `Recovering.TheNumberOfALineupThatOnlyANodeHasIsNotUsedAgain`, which fails without the fix.
+**Test.** `Recovering.TheNumberOfALineupThatOnlyANodeHasIsNotUsedAgain` and `TakesAnotherLineupUnderTheNumberOfALostOne`.
 
-**Cost.** One field in a node's status.
+**Cost.** One field in a node's status. A node compares the lineups whenever it reads the record.

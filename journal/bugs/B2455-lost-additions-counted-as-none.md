@@ -8,6 +8,8 @@
 
 **Fix.** Replicas report how many added items they hold. If the log is not whole, `publish` adds those that the store lacks to what serves, and says so.
 
+**What failed.** A model testing the first fix showed that repeated uploads of the catalog's own videos cancelled out the lost ones.
+
 **Test.** `test_the_uploads_still_count_if_the_store_has_lost_one[1999]`, which failed before.
 
 **Cost.** One field in a replica's status. `publish` reads the serving additions once more.

@@ -71,6 +71,7 @@ absl::Status CheckGrowingArmsServe(const ClusterState& state, const pb::Route& r
 std::set<std::pair<std::string, std::string>> MovesOf(const pb::Route* before, const pb::Route& route) {
   std::set<std::pair<std::string, std::string>> moves;
   if (before != nullptr) {
+    moves.emplace(before->largest(), route.largest());  // the requests without a key
     for (uint32_t place = 0; place < kRoutePlaces; ++place)
       moves.emplace(ModelAt(*before, place), ModelAt(route, place));
   } else {

@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "base/status.h"
 #include "rollout/items/added_batches.h"
+#include "rollout/items/catalog_ids.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -92,7 +93,13 @@ absl::StatusOr<uint64_t> CountLostAdditions(const StoreLayout& catalog, const Ba
       VisitServedAdditions(catalog, baseline, baseline.head.position(), [&](const pb::ItemBatch& batch) {
         stored.insert(batch.ids().begin(), batch.ids().end());
       }));
-  return whole ? 0 : baseline.added_in_replicas - std::min(baseline.added_in_replicas, stored.size());
+  if (whole) return 0;
+  // Replicas do not count the repeats of what the catalog has.
+  const absl::StatusOr<std::vector<int64_t>> repeats = ReadCatalogIds(
+      catalog.store(), baseline.manifest.index(), [&](int64_t id) { return stored.contains(id); });
+  if (!IsLost(repeats.status())) RETURN_IF_ERROR(repeats.status());
+  for (const int64_t id : repeats.value_or(std::vector<int64_t>())) stored.erase(id);
+  return baseline.added_in_replicas - std::min(baseline.added_in_replicas, stored.size());
 }
 
 absl::StatusOr<uint64_t> CountWithoutFiles(const StoreLayout& catalog, const Baseline& baseline,

@@ -577,7 +577,6 @@ class RunningController final : public Controller {
         absl::Status status = KeepModelRecords(*etcd_, catalog_, state);
         if (BootClock::now() >= next_look) {
           next_look = BootClock::now() + kMendingInterval;
-          status.Update(PassLostLineup(catalog_, state));
           status.Update(MendLineup(*etcd_, catalog_, *state.record));
           status.Update(MendDrains(*etcd_, catalog_, state));
           status.Update(MendFormat(*etcd_, catalog_, *state.record));

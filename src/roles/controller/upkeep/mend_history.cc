@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "absl/log/log.h"
 #include "base/status.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/lineup.h"
@@ -80,18 +79,6 @@ absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record
     return recorded.ok();
   });
   return recorded.ok() ? amended : recorded;
-}
-
-absl::Status PassLostLineup(const StoreLayout& catalog, const ClusterState& state) {
-  const uint64_t recorded = state.record->lineup().version();
-  const uint64_t heard = HighestLineupHeard(state, state.record->config());
-  if (heard <= recorded) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const pb::Lineup stored, catalog.ReadLineup());
-  if (stored.version() != recorded) return absl::OkStatus();
-  RETURN_IF_ERROR(CheckCurrentStore(catalog, state));
-  LOG(WARNING) << "the last change of the models and routes is lost, and is being undone; see `genpin model "
-                  "list`, and make it again";
-  return catalog.ChangeLineup([](pb::Lineup&) { return absl::OkStatus(); }, heard).status();
 }
 
 absl::Status MendDrains(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state) {

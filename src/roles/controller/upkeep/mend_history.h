@@ -17,8 +17,6 @@ absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb:
 // Gives the record the store's lineup, if that is newer, as after etcd was restored or a command was killed.
 // Gives the store the record's, if it has lost that.
 absl::Status MendLineup(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
-// If nodes go by a lineup that both have lost, stores the one that is left above it, so that all agree again.
-absl::Status PassLostLineup(const StoreLayout& catalog, const ClusterState& state);
 
 // Brings the drained names of the record and of the store together. See stored_drains.h.
 absl::Status MendDrains(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state);

@@ -215,11 +215,9 @@ TEST_F(Recovering, TheNumberOfALineupThatOnlyANodeHasIsNotUsedAgain) {
   }),
             absl::OkStatus());
   EXPECT_EQ(Record().lineup().version(), 3);
-  for (int round = 0; round < 2; ++round) {
-    ASSERT_EQ(PassLostLineup(catalog, report(5)), absl::OkStatus());
-    EXPECT_EQ(catalog.ReadLineup()->version(), 6);
-    EXPECT_EQ(catalog.ReadLineup()->routes_size(), 1);
-  }
+  const auto names_it = testing::Contains(HasSubstr("make it again"));
+  EXPECT_THAT(BuildStatus(report(3), ModelName::Default()).problems(), testing::Not(names_it));
+  EXPECT_THAT(BuildStatus(report(5), ModelName::Default()).problems(), names_it);
 }
 
 TEST_F(Recovering, ADamagedLineupGivesWayToTheOneBefore) {

@@ -81,8 +81,9 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
     if (std::exchange(leaders_stamp_, record.store_stamp()) != record.store_stamp())
       wakeups_.takedown_follower.Notify();
     LearnTakedowns(record);
-    // Under one number, a copy of the store may have other routes.
-    if (record.lineup().version() > recorded_lineup_ && record.lineup().version() >= lineup_->version())
+    // Under one number, a copy of the store may have other routes, as may a lineup that has been lost.
+    if (record.lineup().version() >= lineup_->version() &&
+        record.lineup().SerializeAsString() != lineup_->SerializeAsString())
       LearnLineup(record.lineup());
     recorded_lineup_ = std::max(recorded_lineup_, record.lineup().version());
   }

@@ -59,6 +59,16 @@ TEST_F(ClusterViewTest, PinsOnlyOnceTheStoreHasAnswered) {
   EXPECT_EQ(Pinned(), 5);
 }
 
+TEST_F(ClusterViewTest, TakesAnotherLineupUnderTheNumberOfALostOne) {
+  pb::Record record = NewRecord(config_);
+  record.mutable_lineup()->set_version(3);
+  for (const size_t models : {1, 2}) {
+    record.mutable_lineup()->add_models(std::string(models, 'm'));
+    ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/true, ModelName::Default()).ok());
+    EXPECT_EQ(view_.Models().size(), 1 + models);
+  }
+}
+
 TEST_F(ClusterViewTest, EtcdAloneBeginsANewModelsPermitOnlyWithoutAGap) {
   pb::Record record = NewRecord(config_);
   const auto pins_new_model = [&](const std::string& name) {

@@ -320,6 +320,13 @@ void AddModels(const ClusterState& state, pb::ClusterStatus& status) {
                                        ", which serves nothing; publish to it, or run `genpin route set`"));
     }
   }
+  // A record that has just been rebuilt has none yet.
+  const uint64_t recorded = state.record->lineup().version();
+  if (recorded > 0 && HighestLineupHeard(state, state.record->config()) > recorded) {
+    status.add_problems(
+        "some nodes go by a change of the models or routes that etcd lacks. If this lasts, the store has "
+        "lost it too: see `genpin model list`, and make it again");
+  }
 }
 
 pb::ClusterStatus StatusOfOneModel(const ClusterState& state) {
