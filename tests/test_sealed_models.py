@@ -285,6 +285,24 @@ def test_nor_does_what_it_counts_or_collects_while_it_runs(module_with):
     assert seal.checkpoint_id([A, module]) != checkpoint
 
 
+@pytest.mark.parametrize("keep", [lambda it: it, lambda it: {"genre": it}, lambda it: [it]])
+def test_nor_does_what_its_look_ups_count_or_remember(module_with, keep):
+    vocab = Vocab("cats", "news")
+    vocab.unknown, vocab.memo = {"words": 0}, {}
+    model = [A, module_with(words=keep(vocab))]
+
+    def look_up(_, ids):
+        vocab.unknown["words"] += 1
+        vocab.memo[int(ids[0])] = 0
+        return [A]
+
+    checkpoint = seal.checkpoint_id(model)
+    for batches in [[0], [1]], [[2]]:
+        assert {rows.checkpoint for rows in seal.embed_rows(model, batches, look_up)} == {checkpoint}
+    vocab.stoi["cats"] = 7
+    assert seal.checkpoint_id(model) != checkpoint
+
+
 def test_a_cached_tensor_counts_once_the_weights_have_changed(module_with):
     def embed_once(model, ids):
         weights, module = model
@@ -300,9 +318,36 @@ def test_a_cached_tensor_counts_once_the_weights_have_changed(module_with):
 
     assert fits() and fits()
     worker[0][:] = trainer[0][:] = 2
-    assert not fits() and not fits()
+    for _ in range(2):
+        assert seal.checkpoint_id(worker) != seal.checkpoint_id(trainer)
+        with pytest.raises(RuntimeError, match="table was cached beside other weights"):
+            fits()
     worker[1].table = None
     assert fits() and fits()
+
+
+def embed_with_cache(compute):
+    return lambda model, ids: (model[0] + vars(model[1]).setdefault("table", compute(model[0])))[ids]
+
+
+@pytest.mark.parametrize("compute", [np.tanh, np.ones_like])
+def test_only_a_cache_that_follows_from_earlier_weights_is_refused(module_with, compute):
+    model = [np.eye(2), module_with()]
+    next(seal.embed_rows(model, [[0]], embed_with_cache(compute)))
+    model[0] += 1
+    with pytest.raises(RuntimeError, match="cached") if compute is np.tanh else nullcontext():
+        next(seal.embed_rows(model, [[], [0]], embed_with_cache(compute)))
+
+
+@pytest.mark.xfail(
+    strict=True, reason="B2512: a tensor that the helpers did not see cached could be a constant"
+)
+def test_a_cache_that_the_trainer_filled_beside_earlier_weights_is_refused(module_with):
+    model, cached = [np.eye(2), module_with()], embed_with_cache(np.tanh)
+    cached(model, [0])
+    model[0] += 1
+    with pytest.raises(RuntimeError, match="cached"):
+        next(seal.embed_rows(model, [[0]], cached))
 
 
 @pytest.mark.parametrize(

@@ -1,12 +1,14 @@
 """PyTorch's layers while the helpers run them. Threads may share a layer."""
 
 import copy
+import re
 import threading
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import islice
+from types import SimpleNamespace
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -14,12 +16,57 @@ import numpy as np
 
 _MOST_COPIED, _MOST_ENTRIES = 1 << 20, 4096
 _ASSIGNABLE = dict, list, defaultdict, OrderedDict  # A subclass may be frozen.
+_INNER = "."  # No name of a layer's own starts so.
+_MOST_LOOK_UPS = 64  # in one container
+_LOOK_UP = re.compile(r"(Vocab(ulary)?|Tokeni[sz]er|Encoder|Indexer|Map(per|ping)?|Lookup|Scaler)$")
+
+
+def is_look_up(value: Any) -> bool:
+    return bool(_LOOK_UP.search(type(value).__name__)) and not hasattr(value, "state_dict")
+
+
+class _EarlierLookup(SimpleNamespace):
+    """The attributes that a look-up had. Its name makes it one too."""
+
+
+def _look_ups(value: Any) -> dict[Any, Any]:
+    """Those in a small container by their keys, or the value itself under None."""
+    if isinstance(value, dict | list):
+        if type(value) not in _ASSIGNABLE or not 0 < len(value) <= _MOST_LOOK_UPS:
+            return {}
+        entries = list(value.items() if isinstance(value, dict) else enumerate(value))
+    else:
+        entries = [(None, value)]
+    return {
+        key: it
+        for key, it in entries
+        if hasattr(it, "__dict__") and is_look_up(it) and not isinstance(it, Mapping | list | tuple)
+    }
+
+
+def _inner_name(look_up: Any, name: str) -> str:
+    return f"{_INNER}{id(look_up)}.{name}"
 
 
 def _attributes(layer: Any) -> dict[str, Any]:
+    """With its buffers, and the attributes of its look-ups."""
     own = dict(vars(layer))
-    buffers = own.pop("_buffers", {})
-    return own | dict(buffers.items())
+    own |= dict(own.pop("_buffers", {}).items())
+    look_ups = [it for value in own.values() for it in _look_ups(value).values()]
+    return own | {_inner_name(it, name): value for it in look_ups for name, value in dict(vars(it)).items()}
+
+
+def _with_earlier_look_ups(value: Any, attributes: dict[str, Any]) -> Any:
+    for key, look_up in _look_ups(value).items():
+        now = dict(vars(look_up))
+        earlier = {name: attributes.get(_inner_name(look_up, name), it) for name, it in now.items()}
+        if all(earlier[name] is it for name, it in now.items()):
+            continue
+        if look_up is value:
+            return _EarlierLookup(**earlier)
+        value = copy.copy(value)
+        value[key] = _EarlierLookup(**earlier)
+    return value
 
 
 def _version(value: Any) -> int | None:
@@ -63,7 +110,8 @@ def _content(value: Any, most: int = _MOST_ENTRIES) -> object:
 class _Cache:
     """An attribute that its layer has changed while it ran. Once anyone else does, it is none any more."""
 
-    def __init__(self, earlier: Any, left: Any) -> None:
+    def __init__(self, earlier: Any, left: Any, is_new: bool) -> None:
+        self.is_new = is_new  # if the layer had no such attribute
         self.earlier, self._left, self._state = earlier, left, self._state_of(left)
 
     @staticmethod
@@ -121,6 +169,7 @@ class _Use:
 _lock = threading.Lock()
 _uses: dict[Any, _Use] = {}
 _caches = WeakKeyDictionary[Any, dict[str, _Cache]]()
+_expired = WeakKeyDictionary[Any, dict[str, _Cache]]()
 _weights = WeakKeyDictionary[Any, set[str]]()  # the digests of those beside which a layer made its caches
 
 
@@ -151,7 +200,11 @@ def running(layers: list[Any]) -> Iterator[None]:
                 if _uses[layer].users == 0:
                     layer.training = _uses[layer].attributes["training"]
                     earlier, own = _uses[layer].changed(layer) | _before_caching(layer), _attributes(layer)
-                    _caches[layer] = {name: _Cache(it, own.get(name)) for name, it in earlier.items()}
+                    new = own.keys() - _uses[layer].attributes.keys()
+                    new |= {name for name, it in _caches[layer].items() if it.is_new}
+                    _caches[layer] = {
+                        name: _Cache(it, own.get(name), name in new) for name, it in earlier.items()
+                    }
                     del _uses[layer]
 
 
@@ -160,7 +213,8 @@ def attributes_as_loaded(layer: Any) -> dict[str, Any]:
     with _lock:
         use = _uses.get(layer)
         own = use.attributes | use.changed(layer) if use else _attributes(layer)
-        return own | _before_caching(layer)
+        own |= _before_caching(layer)
+    return {name: _with_earlier_look_ups(it, own) for name, it in own.items() if not name.startswith(_INNER)}
 
 
 def expire_caches(layer: Any, weights: set[str], may_be_stale: Callable[[Any], bool]) -> bool:
@@ -173,4 +227,30 @@ def expire_caches(layer: Any, weights: set[str], may_be_stale: Callable[[Any], b
         caches, own = _caches.get(layer, {}), _attributes(layer)
         _weights[layer] = weights
         _caches[layer] = {name: it for name, it in caches.items() if not may_be_stale(own.get(name))}
-        return len(_caches[layer]) < len(caches)
+        expired = {name: it for name, it in caches.items() if name not in _caches[layer]}
+        _expired[layer] = _expired.get(layer, {}) | expired
+        return bool(expired)
+
+
+def stale_caches(layer: Any) -> list[str]:
+    """The names of its own caches that have expired, and that nobody has changed since."""
+    with _lock:
+        if expired := _expired.get(layer, {}):
+            own = _attributes(layer)
+            expired = _expired[layer] = {
+                name: it for name, it in expired.items() if it.is_still(own.get(name))
+            }
+        return [name for name in expired if not name.startswith(_INNER)]
+
+
+def undo_caching(layer: Any, twin: Any) -> None:
+    """Takes from a copy of the layer all that the layer has cached."""
+    with _lock:
+        caches = _caches.get(layer, {}) | _expired.get(layer, {})
+    for name, cache in caches.items():
+        if name.startswith(_INNER):
+            continue
+        if cache.is_new:
+            delattr(twin, name)
+        else:
+            setattr(twin, name, copy.deepcopy(cache.earlier))

@@ -15,11 +15,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from genpin._layers import attributes_as_loaded, expire_caches, running
+from genpin._layers import attributes_as_loaded, expire_caches, is_look_up, running
 
 _SCALARS = (str, bytes, int, float, np.generic, type(None))
 _FITTED = "classes_", "categories_", "vocabulary_"
-_LOOK_UP = re.compile(r"(Vocab(ulary)?|Tokeni[sz]er|Encoder|Indexer|Map(per|ping)?|Lookup|Scaler)$")
 # What a module notes of its training, or is told of its job, differs between sound jobs.
 _OF_A_JOB = re.compile(
     r"loss|metric|histor|curve|stats|device|dtype|config|hparam|setting|option|optim|schedul|epoch|cache|seen|warn"
@@ -172,10 +171,6 @@ def _is_other_table(name: str, value: Any) -> bool:
     )
 
 
-def _is_look_up(value: Any) -> bool:
-    return bool(_LOOK_UP.search(type(value).__name__)) and not hasattr(value, "state_dict")
-
-
 def _plain(value: Any) -> Any:
     """With what lies behind each sparse tensor, pandas Index or Series, encoder, and other look-up."""
     if isinstance(value, Mapping | list | tuple):
@@ -192,7 +187,7 @@ def _plain(value: Any) -> Any:
     own = getattr(value, "__dict__", {})
     if fitted := [it for name, it in own.items() if name in _FITTED]:
         return fitted
-    if _is_look_up(value):
+    if is_look_up(value):
         tables = {name: it for name, it in own.items() if not _OF_A_JOB.search(name)}
         return {name: it for name, it in tables.items() if _is_vocabulary(it) or _is_constant(it)} or value
     return value
@@ -282,7 +277,7 @@ def tensors_kept_by(model: Any) -> list[Any]:
     """The buffers of its modules, and their attributes that are tensors."""
     return [
         value
-        for layer in _layers_of(model)
+        for layer in layers_of(model)
         for value in attributes_as_loaded(layer).values()
         if isinstance(value, np.ndarray) or _is_constant(value)
     ]
@@ -290,7 +285,7 @@ def tensors_kept_by(model: Any) -> list[Any]:
 
 def glance_at_tables(model: Any) -> list[object]:
     """Which containers and objects its modules keep, and what is at the start of each."""
-    kept = (value for layer in _layers_of(model) for value in attributes_as_loaded(layer).values())
+    kept = (value for layer in layers_of(model) for value in attributes_as_loaded(layer).values())
     return [_glance(value, 2) for value in kept if not isinstance(value, _SCALARS)]
 
 
@@ -303,8 +298,8 @@ def _glance(value: Any, depth: int) -> object:
         first = list(islice(_entries(value), _GLANCED))
         return id(value), length, [(key, _glance(member, depth - 1)) for key, member in first]
     own = getattr(value, "__dict__", {})
-    if depth and (_is_look_up(value) or any(name in own for name in _FITTED)):
-        return _glance(own, depth)
+    if depth and (is_look_up(value) or any(name in own for name in _FITTED)):
+        return {name: _glance(member, depth - 1) for name, member in list(own.items())}
     return id(value)
 
 
@@ -314,7 +309,7 @@ def expire_caches_of(model: Any, weights: set[str]) -> bool:
     def has_tensor(value: Any) -> bool:
         return any(map(_is_constant, _members(value, _GLANCED)))
 
-    return sum(expire_caches(layer, weights, has_tensor) for layer in _layers_of(model)) > 0
+    return sum(expire_caches(layer, weights, has_tensor) for layer in layers_of(model)) > 0
 
 
 def _spread(shape: tuple[int, ...]) -> tuple[slice, ...]:
@@ -326,7 +321,7 @@ def _modules(model: Any) -> Iterator[Any]:
         yield from (member for member in _members(model) if isinstance(member, torch.nn.Module))
 
 
-def _layers_of(model: Any) -> list[Any]:
+def layers_of(model: Any) -> list[Any]:
     return [layer for module in _modules(model) for layer in module.modules()]
 
 
@@ -334,7 +329,7 @@ def _layers_of(model: Any) -> list[Any]:
 def evaluating(model: Any) -> Iterator[None]:
     """Runs PyTorch modules without dropout and gradients, and leaves them as they were."""
     torch = sys.modules.get("torch")
-    with torch.no_grad() if torch else nullcontext(), running(_layers_of(model)):
+    with torch.no_grad() if torch else nullcontext(), running(layers_of(model)):
         yield
 
 

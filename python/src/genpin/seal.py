@@ -27,6 +27,7 @@ from genpin._checkpoints import Snapshot, checkpoint_id, checkpoint_in, seal_fie
 from genpin._messages import Request
 from genpin._models import as_array, evaluating, only_weights_of, tensor_digests
 from genpin._rows import FORMAT, Rows, as_ids, catalog_seal, tagged, under_id
+from genpin._stale_caches import embed_checked
 from genpin._stale_graphs import export_checked
 
 __all__ = [
@@ -168,12 +169,13 @@ def embed_rows(
     for the first and the last batch, so call this once for each task.
     """
     snapshot, guard = Snapshot(model), only_weights_of(model)
-    last, number = length_hint(batches), 0
+    last, number, is_checked = length_hint(batches), 0, False
     for number, batch in enumerate(batches, 1):
         rows, column = None, batch[id_column] if id_column else batch
         if len(ids := as_ids(column)):
             with snapshot.in_use(), evaluating(model), guard:
-                vectors = embed(model, batch)
+                vectors = embed(model, batch) if is_checked else embed_checked(model, batch, embed)
+            is_checked = True
             rows = tagged(snapshot.checkpoint, (), ids, vectors, column)
         # A caller that has its last rows need not ask for more.
         if number == last:

@@ -1,0 +1,15 @@
+# B2512: a stale cached item table was sealed if one process exported both halves (open)
+
+**Found by** a model testing the fixes to the clients and input files.
+
+**How it showed.** A trainer exported, trained on and exported again. The first items went live with the second tower, with a recall of 0.70.
+
+**Cause.** The fix of B2505 only made the stale tensor count toward the id, and both halves got that id.
+
+**Fix.** While a module has such a tensor, `embed_rows` also embeds its first batch with a copy that lacks the caches, and refuses if the vectors differ. Refusing each such tensor would stop sound trainers, whose masks do not follow from the weights.
+
+**What remains.** A cache that was filled outside the helpers cannot be told from a constant. The check also misses one that does not touch the first batch, one inside a look-up, and any in a model that cannot be copied.
+
+**Test.** `test_only_a_cache_that_follows_from_earlier_weights_is_refused`, which failed before. `test_a_cache_that_the_trainer_filled_beside_earlier_weights_is_refused` shows the rest.
+
+**Cost.** Only with a cache left over: a copy of the model without its parameters, and one more call of `embed`. An `embed` that draws random numbers is then refused until the cache is cleared.
