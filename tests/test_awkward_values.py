@@ -15,8 +15,9 @@ from arms import model
 from pyarrow import feather
 from towers import DIM
 
-from genpin import AsyncClient, Client, Condition, Refused, Request, Writer, hash_id, seal
+from genpin import AsyncClient, Client, Condition, Refused, Request, Writer, _attribute_values, hash_id, seal
 from genpin._attribute_values import encode_attributes
+from genpin.v1.items_pb2 import AttributeValue
 from harness.cluster import local_cluster
 from harness.program import wait_until
 
@@ -141,6 +142,26 @@ def test_a_member_of_a_true_list_may_have_brackets(cluster, tmp_path):
     assert all(add(cluster, tmp_path, way, "words", cell) for way in (pq.write_table, "writer"))
 
 
+@pytest.fixture
+def writer_of_0_6_0(monkeypatch):
+    """It sends a string, and a list of only that string, as the same bytes."""
+    encode = _attribute_values._encode_cell
+    monkeypatch.setattr(
+        _attribute_values, "_encode_cell", lambda *cell: AttributeValue(strings=encode(*cell).strings)
+    )
+
+
+@pytest.mark.usefixtures("writer_of_0_6_0")
+def test_an_old_writer_may_send_such_a_member_too(cluster, tmp_path):
+    assert add(cluster, tmp_path, "writer", "words", [["[Music]"]])
+
+
+@pytest.mark.xfail(strict=True, reason="B2515: a list of that one member has the same bytes")
+@pytest.mark.usefixtures("writer_of_0_6_0")
+def test_an_old_writers_text_of_a_list_of_one_is_refused(cluster, tmp_path):
+    assert not add(cluster, tmp_path, "writer", "words", ["[DE]"])
+
+
 def test_an_unsigned_integer_never_wraps_into_a_float(cluster, tmp_path):
     cell = pa.array([2**64 - 1], pa.uint64())
     assert [add(cluster, tmp_path, way, "real", cell) for way in (pq.write_table, "writer")] == [None, None]
@@ -215,6 +236,25 @@ def test_the_rows_of_one_frame_must_keep_their_order(rows):
         next(seal.embed_rows([np.ones(1)], [{"id": ids}], lambda *_: vectors, id_column="id"))
     with pytest.raises(ValueError, match=order):
         encode_attributes({"creator": Series([1, 2], Series(rows)), "age": ages}, [7, 8])
+
+
+class RangeIndex(Series):
+    start, step = 0, 1
+
+
+@pytest.mark.xfail(strict=True, reason="B2516: a new frame in the batch's order has the same labels")
+def test_embed_may_not_return_the_unsorted_frame_for_a_sorted_batch():
+    ids, stored = Series([8, 7], Series([1, 0])), Series([[7.0], [8.0]], RangeIndex([0, 1]))
+    with pytest.raises(ValueError, match="another order"):
+        next(seal.embed_rows([np.ones(1)], [{"id": ids}], lambda *_: stored, id_column="id"))
+
+
+def test_embed_may_return_a_new_frame_for_a_sorted_batch():
+    ids, vectors = Series([7, 8], Series([1, 0])), Series([[1.0], [2.0]], RangeIndex([0, 1]))
+    rows = next(seal.embed_rows([np.ones(1)], [{"id": ids}], lambda *_: vectors, id_column="id"))
+    assert (rows.ids.tolist(), rows.vectors.tolist()) == (ids, vectors)
+    with pytest.raises(ValueError, match="another order"):
+        encode_attributes({"age": Series([18, 6], RangeIndex([0, 1]))}, ids)
 
 
 def test_vectors_whose_index_has_the_ids_must_have_their_order():

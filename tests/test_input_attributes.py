@@ -160,7 +160,15 @@ def test_ordinary_text_is_not_doubted(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "texts", [["[Live, 2020]", "a", "b", "c"], ['{"a": 1}'] * 4, ["(1.5, 2)"] * 4, ["{A-1}"] * 4]
+    "texts",
+    [
+        ["[Live, 2020]", "a", "b", "c"],
+        ['{"a": 1}'] * 4,
+        ["(1.5, 2)"] * 4,
+        ["{A-1}"] * 4,
+        ["{}", '{"a": 1}'] * 2,
+        ["[Live] Don't stop [HD]", "[MV] Song [4K]"] * 2,
+    ],
 )
 def test_other_text_may_have_brackets(tmp_path, texts):
     assert stored(tmp_path, build(tmp_path, pa.table({"item_id": IDS, "a": texts})))["a"][0] == "STRING"
@@ -181,6 +189,9 @@ def test_one_table_may_hold_the_vectors_too(tmp_path):
         ({"item_id": IDS, "a": ["[]", "['DE', 'FR']", "[]", None]}, "the text of a list"),
         ({"item_id": IDS, "a": ["{}", "{DE,FR}", "{US}", "{}"]}, "the text of a list"),
         ({"item_id": IDS, "a": ["", '["DE"]', "nan", ""]}, "the text of a list"),
+        ({"item_id": IDS, "a": ["set()", "{'DE', 'FR'}", "set()", "set()"]}, "the text of a list"),
+        ({"item_id": IDS, "a": ["{}", "{DE}", "{}", "{}"]}, "the text of a list"),
+        ({"item_id": IDS, "a": ["[]", "[DE]", "[]", "[]"]}, "the text of a list"),
         ({"item_id": [0, None], "a": [1, 2]}, "row 1 has no id"),
         ({"item_id": [5, 6], "a": [1, 2]}, "has none of the items"),
         ({"item_id": IDS}, "no attribute"),

@@ -11,4 +11,4 @@ A column of strings is refused if most of its values are in brackets and one is 
 
 **Test.** New cases of `test_the_text_of_a_list_is_never_one_of_its_members` and `test_a_bad_table_is_refused`, which failed before.
 
-**Cost.** A caller with its own stubs must set `fixed_type` on such a member.
+**Cost.** Other callers' members were refused, so [B2515](B2515-sound-text-in-brackets-was-refused.md) moved the mark to the lone string.

@@ -14,8 +14,13 @@ bool HasCommaOrQuote(std::string_view text) { return text.find_first_of(",'\"") 
 bool CouldBeList(std::string_view text) {
   text = absl::StripAsciiWhitespace(text);
   if (text.empty()) return false;
+  if (text == "set()") return true;
   const std::string ends = {text.front(), text.back()};
-  return ends == "[]" || ends == "{}" || (ends == "()" && (text == ends || HasCommaOrQuote(text)));
+  if (ends != "[]" && ends != "{}" && ends != "()") return false;
+  // In a title such as "[MV] Song [4K]", the first bracket closes early.
+  const size_t next = text.find_first_of(ends + "'\"", 1);
+  if (text[next] == text.back() && next + 1 < text.size()) return false;
+  return ends != "()" || text == ends || HasCommaOrQuote(text);
 }
 
 bool LooksLikeList(std::string_view text) { return CouldBeList(text) && HasCommaOrQuote(text); }

@@ -54,7 +54,7 @@ def _encode_cell(cell: Any, exact_below: int) -> pb.AttributeValue:
         return pb.AttributeValue(ints=int64s(values), fixed_type=max(values, default=0) >= 2**63)
     if isinstance(values[0], str):
         return pb.AttributeValue(
-            strings=values, fixed_type=is_list and values[0].lstrip().startswith(tuple("[{("))
+            strings=values, fixed_type=not is_list and values[0].rstrip().endswith(tuple("]})"))
         )
     # One that is whole and has stayed a float may be a rounded integer.
     return pb.AttributeValue(

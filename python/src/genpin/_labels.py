@@ -28,6 +28,12 @@ def index_of(table: Any) -> Any:
     return index if hasattr(index, "nlevels") else None
 
 
+def has_default_index(table: Any) -> bool:
+    """As a frame has that was made from an array."""
+    index = index_of(table)
+    return getattr(index, "start", None) == 0 and index.step == 1 and index.name is None
+
+
 def _is_shuffled(index: Any, other: Any) -> bool:
     if other is None or len(index) != len(other) or index.equals(other):
         return False
@@ -55,5 +61,6 @@ def check_labels(
         has_ids |= labels == ids and not only_counts
     if not has_ids and _is_shuffled(index, index_of(neighbour if index_of(id_column) is None else id_column)):
         raise ValueError(
-            f"{what} has another column's rows in another order: reindex it, or pass its to_numpy()"
+            f"{what} has another column's row labels in another order, so its rows could be paired by label "
+            "or by place: pass an array whose rows are in the order of the ids"
         )

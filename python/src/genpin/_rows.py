@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from genpin._checkpoints import checkpoint_id, same_model, seal_fields
-from genpin._labels import check_labels
+from genpin._labels import check_labels, has_default_index
 from genpin._models import as_array
 
 FORMAT = 1
@@ -131,7 +131,8 @@ def under_id(rows: Rows, checkpoint: str) -> Rows:
 def tagged(
     checkpoint: str, steps: tuple[str, ...], ids: np.ndarray, output: ArrayLike, id_column: Any = None
 ) -> Rows:
-    check_labels("the frame of vectors", output, ids, id_column)
+    # A new frame says no more of its rows than an array does.
+    check_labels("the frame of vectors", output, ids, None if has_default_index(output) else id_column)
     vectors = as_array(output).copy()  # A model may fill the same array again.
     if vectors.dtype.kind != "f" or vectors.ndim != 2 or len(vectors) != len(ids):
         raise ValueError(

@@ -157,8 +157,11 @@ bool HoldsListsAsText(const arrow::LargeStringArray& texts, bool is_list) {
     return std::any_of(texts.begin(), texts.end(), [&](const auto& text) { return text && test(*text); });
   };
   if (is_list) return any(CouldBeList);
-  if (!any([](std::string_view text) {
-        return LooksLikeList(text) && !RE2::PartialMatch(text, *kObjectOrPoint);
+  // Beside an empty list, {DE} is one too.
+  const auto is_empty = [](std::string_view text) { return text == "[]" || text == "{}" || text == "set()"; };
+  const auto is_one = any(is_empty) ? CouldBeList : LooksLikeList;
+  if (!any([&](std::string_view text) {
+        return is_one(text) && !is_empty(text) && !RE2::PartialMatch(text, *kObjectOrPoint);
       }))
     return false;
   int64_t majority = 0;

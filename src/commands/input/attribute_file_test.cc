@@ -91,5 +91,17 @@ TEST(AttributeFile, CsvTakesTheClustersType) {
     EXPECT_THAT(ValuesOf("a", read(cell, pb::Attribute::STRING)), ElementsAre(StringValue(cell)));
 }
 
+TEST(AttributeFile, OnlyAColumnOfNumbersWasSavedAsFloats) {
+  const Path path = absl::StrCat(testing::TempDir(), "versions", getpid(), ".csv");
+  AttributeFile::Options options;
+  options.known.Add()->set_name("version_id");
+  options.known[0].set_type(pb::Attribute::STRING);
+  std::ofstream(path) << "item_id,version_id\n1,2.0\n2,2.1.3\n";
+  EXPECT_EQ(AttributeFile::Read(path, options).status(), absl::OkStatus());
+  std::ofstream(path) << "item_id,version_id\n1,2.0\n2,7.0\n";
+  EXPECT_THAT(AttributeFile::Read(path, options).status().message(), HasSubstr("saved as a float"));
+  std::filesystem::remove(path);
+}
+
 }  // namespace
 }  // namespace genpin

@@ -126,7 +126,8 @@ class TextColumn {
     static const LazyRE2 kRewritten = {R"(-?\d([.,]\d+)?[eE]\+\d\d+)"};
     static const LazyRE2 kWholeFloat = {R"(-?\d+\.0)"};
     static const LazyRE2 kLongFloat = {R"(-?\d{5,}\.0)"};  // A version may be 2.0.
-    for (const RE2* form : {&*kRewritten, NamesAnId(name_) ? &*kWholeFloat : &*kLongFloat}) {
+    const bool has_ids = NamesAnId(name_) && AsNumbers(cells_) != nullptr;
+    for (const RE2* form : {&*kRewritten, has_ids ? &*kWholeFloat : &*kLongFloat}) {
       if (const auto row = Find(*form))
         return Bad(*row, "was saved as a float, but the attribute is a string; write it as it was");
     }

@@ -73,6 +73,8 @@ bool IsName(const std::string& cell) {
 // as others' unless they are named as items'.
 bool NamesOthers(const std::string& cell) {
   static const LazyRE2 kPurpose = {"(?i)[_ ](to|for)[_ ].*"};
+  static const LazyRE2 kCamelCase = {"([a-z])([A-Z])"};
+  static const LazyRE2 kAfterIds = {"(?i)([_ ]([gu]?u)?ids?)[_ ].*"};
   static const LazyRE2 kItems = {
       "^(v|blocked|removed|deleted)?ids?$|"
       "(item|video|clip|movie|film|episode|reel|content|media|asset|post|pin)s?ids?$|"
@@ -81,8 +83,12 @@ bool NamesOthers(const std::string& cell) {
       "(id|key|number|creator|uploader|author|owner|channel|publisher|artist|user|account|playlist|category|"
       "sound|hashtag|comment|ticket|case|claim|report)s?(no)?$"};
   std::string subject = cell;
+  RE2::GlobalReplace(&subject, *kCamelCase, R"(\1 \2)");
   RE2::Replace(&subject, *kPurpose, "");
-  return std::ranges::any_of(Cells{PlainName(cell), PlainName(subject)}, [](const std::string& name) {
+  std::string ids = subject;
+  RE2::Replace(&ids, *kAfterIds, R"(\1)");
+  const Cells names = {PlainName(cell), PlainName(subject), PlainName(ids)};
+  return std::ranges::any_of(names, [](const std::string& name) {
     return RE2::PartialMatch(name, *kOthers) && !RE2::PartialMatch(name, *kItems);
   });
 }

@@ -56,7 +56,7 @@ absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVi
     strings.clear();
     RETURN_IF_ERROR(Split(cell, v1::AttributeValue::kStringsFieldNumber, read_string, numbers));
     if (has_list_text != nullptr)
-      *has_list_text |= strings.size() == 1 && could_be_list && !numbers.fixed_type();
+      *has_list_text |= strings.size() == 1 && could_be_list && numbers.fixed_type();
     return visit(numbers, strings);
   };
   return Split(wire, v1::AttributeColumn::kValuesFieldNumber, read_cell, rest);
