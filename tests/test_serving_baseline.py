@@ -95,15 +95,22 @@ def test_a_canarys_flags_stay_out_once_it_is_logged(jobs):
     [
         "flags",
         "ages",
+        "ages since 0.6.0",
         pytest.param("one age", marks=pytest.mark.xfail(strict=True, reason="B2454: 16 items are compared")),
     ],
 )
 def test_an_upload_lets_no_job_bring_back_what_was_rolled_back(jobs, wrong):
     def bad_job(ids):
-        ages = {"flags": AGES, "ages": 0 * AGES, "one age": np.where(VIDEOS == 5, 99, AGES)}[wrong]
+        ages = {"flags": AGES, "one age": np.where(VIDEOS == 5, 99, AGES)}.get(wrong, 0 * AGES)
         return *jobs.export("a", ids, jobs.position(), ages[ids]), *["--exact"] * (wrong == "flags")
 
-    jobs.go_live(*jobs.export("a", VIDEOS[1:], ages=AGES[1:]))
+    good = jobs.export("a", VIDEOS[1:], ages=AGES[1:])
+    if "0.6.0" in wrong:
+        description = good[good.index("--index") + 1] / "index.json"
+        fields = json.loads(description.read_text())
+        del fields["attributes_sample"]
+        description.write_text(json.dumps(fields))
+    jobs.go_live(*good)
     jobs.go_live(*bad_job(VIDEOS[1:]))
     jobs.cluster.run("rollback", "--to", 1)
     jobs.add("a", VIDEOS[:1])

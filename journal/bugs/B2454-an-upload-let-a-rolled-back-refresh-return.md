@@ -8,8 +8,10 @@
 
 **Fix.** It also keeps a digest of the flags alone, and the attributes' digests of 16 items that overlapping catalogs choose alike. An export of the serving run is held if it repeats the flags or the sampled changes of a generation that was rolled back, and no later good one had them.
 
+**What failed.** A model testing the first fix showed that it held nothing if 0.6.0 had built the good index, which then has no sample.
+
 **What is left.** Wrong values in a few items escape the sample, as do wrong values beside an attribute that changes in every export. An exact comparison needs the rolled-back files, which the clean-up deletes.
 
 **Test.** `test_an_upload_lets_no_job_bring_back_what_was_rolled_back`, which failed before. Its last case is expected to fail.
 
-**Cost.** An optional field in the index, and longer names in the log of generations. Flags that were new in a rolled-back refresh need `accept` once, even if they were not at fault.
+**Cost.** An optional field in the index, and longer names in the log of generations. Flags or attributes that were new in a rolled-back refresh need `accept` once, even if they were not at fault.

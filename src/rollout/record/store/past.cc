@@ -206,7 +206,10 @@ bool RepeatsChanges(std::string_view base, std::string_view changed, std::string
   const Sample after = sample_in(next);
   bool any = false;
   for (const auto& [item, values] : sample_in(changed)) {
-    if (!before.contains(item) || !after.contains(item) || before.at(item) == values) continue;
+    // An index from before 0.7 has no sample, so any item may be one that differs.
+    const bool differs = before.empty() ? AttributesIn(base) != AttributesIn(changed)
+                                        : before.contains(item) && before.at(item) != values;
+    if (!differs || !after.contains(item)) continue;
     if (after.at(item) != values) return false;
     any = true;
   }
