@@ -217,9 +217,9 @@ class Listing:
             # A replica may have had any version of the takedown list, and been behind the answer's position.
             passes = self._passes(rows, history.values(fenced(self._row), self._row.received, 0))
             _, never_down = history.taken_down(-np.inf, self._row.received, -np.inf)
-            certain |= (
-                self._owed(rivals) & passes.all(axis=0) & never_down[groups] & ~generation.added[rivals]
-            )
+            counted = self._owed(rivals) & passes.all(axis=0) & never_down[groups] & ~generation.added[rivals]
+            # The count need not have the answer's items, so each is a bound of its own.
+            certain = max(certain, counted, key=lambda some: (some & (lead[rivals] > slack)).sum())
             possible &= passes.any(axis=0)
         else:
             certain |= self._owed(rivals) & (told.rank_is == Explanation.COUNTED)
