@@ -39,6 +39,14 @@ std::map<std::string, Attributes> SplitByPlainName(const Attributes& all) {
   return parts;
 }
 
+// A value replaces only those with an equal key, since under another `not_for` it may reach fewer attributes.
+std::string KeyOf(const pb::Attribute& column) {
+  pb::Attribute key;
+  key.set_name(column.name());
+  *key.mutable_not_for() = column.not_for();
+  return key.SerializeAsString();
+}
+
 absl::Status DropReplacedValues(pb::ItemSegment& pack) {
   absl::flat_hash_map<std::string, absl::flat_hash_set<int64_t>> set_later;  // by attribute
   return KeepValues(
@@ -82,11 +90,12 @@ absl::Status KeepValues(pb::ItemSegment& changes,
     changes.mutable_batches()->RemoveLast();
     ASSIGN_OR_RETURN(const Attributes all, ColumnsOf(batch));
     for (const auto parts = SplitByPlainName(all); const Attributes& alike : std::views::values(parts)) {
+      std::vector<std::string> keys;
+      for (const pb::Attribute& attribute : alike.schema) keys.push_back(KeyOf(attribute));
       std::vector<uint32_t> rows;
       for (int row = batch.ids_size(); row-- > 0;) {
         bool any_stays = false;
-        for (const pb::Attribute& attribute : alike.schema)
-          any_stays |= stays(attribute.name(), batch.ids(row));
+        for (const std::string& key : keys) any_stays |= stays(key, batch.ids(row));
         if (any_stays) rows.push_back(row);
       }
       if (rows.empty()) continue;

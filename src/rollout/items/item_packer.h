@@ -15,7 +15,7 @@ inline constexpr uint64_t kMostBytesOfChanges = 32 << 20;
 // The objects of the stream's chain that a pack may replace.
 absl::StatusOr<std::vector<SegmentName>> ListPackable(const ItemLog& log, const pb::ItemStream& stream);
 // Asks of each changed value, the latest first, whether it stays. Those that do keep their positions,
-// and the values that were written with them under alike names.
+// and the values that were written with them under alike names. `attribute` is a key, not a name.
 absl::Status KeepValues(pb::ItemSegment& changes,
                         absl::FunctionRef<bool(std::string_view attribute, int64_t id)> stays);
 // `pack` has the batches. Does nothing for fewer than two members.

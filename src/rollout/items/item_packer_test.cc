@@ -50,6 +50,10 @@ TEST(ItemPacker, APackMeansWhatItsSegmentsMeantUnderEverySpelling) {
       for (const pb::Attribute& attribute : AnySchema(random)) {
         pb::ItemColumn& column = *batch.add_columns();
         *column.mutable_attribute() = attribute;
+        for (const pb::Attribute& rival : AnySchema(random)) {
+          if (rival.name() != attribute.name() && random() % 4 == 0)
+            column.mutable_attribute()->add_not_for(rival.name());
+        }
         while (column.values_size() < 3) column.add_values(++value);
       }
     }
