@@ -19,9 +19,9 @@ def having(export, directory, **columns):
     return copy
 
 
-def passing(cluster, attribute, value, position=0):
+def passing(cluster, attribute, value, position=0, **request):
     wanted = {"filter": [{"attribute": attribute, "any_of_ints": [value]}], "min_position": position}
-    code, answer = cluster.query(wanted)
+    code, answer = cluster.query(wanted | request)
     assert code == 200 and not answer["partial"], answer
     return set(map(int, answer["itemIds"]))
 
@@ -81,3 +81,24 @@ def test_a_change_holds_under_a_spelling_that_is_published_later(start_cluster, 
         writer.set_attributes([video], {"AgeRating": [18]})
     cluster.publish(having(exports[0], tmp_path / "new-schema", age_rating=0))
     assert passing(cluster, "age_rating", 18) == {video}
+
+
+def test_another_models_spelling_does_not_redirect_a_files_column(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(having(exports[0], tmp_path / "one-spelling", age_rating=18))
+    cluster.run("model create", "wide")
+    both = having(exports[0], tmp_path / "both-spellings", age_rating=18, ageRating=1)
+    cluster.publish(both, "--model", "wide", "--accept-cost")
+    video, run = int(np.load(exports[0].ids)[0]), exports[0].training_run
+    (tmp_path / "ratings.csv").write_text(f"item_id,ageRating\n{video},4\n")
+    (tmp_path / "new.csv").write_text("item_id,ageRating\n-1,4\n")
+    np.save(tmp_path / "ids.npy", [-1])
+    np.save(tmp_path / "vectors.npy", np.load(exports[0].vectors)[:1])
+    files = [word for name in ("ids", "vectors") for word in (f"--{name}", tmp_path / f"{name}.npy")]
+    for command in (
+        ["items set", "--attributes", tmp_path / "ratings.csv"],
+        ["items add", *files, "--attributes", tmp_path / "new.csv", "--training-run", run, "--unsealed"],
+    ):
+        result = cluster.run(*command, check=False)
+        assert result.returncode == 1 and 'would not get "age_rating"' in result.stderr, result.stderr
+    assert not passing(cluster, "age_rating", 4, model="wide")

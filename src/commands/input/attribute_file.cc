@@ -272,11 +272,14 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
     RETURN_IF_ERROR(Annotate(by_id.status(), path.string()));
     file.by_id_ = *std::move(by_id);
     ASSIGN_OR_RETURN(file.attributes_.columns, ReadColumns(table, *partitions, schema));
+    Schema meant;
     for (pb::Attribute& attribute : schema) {
-      if (const pb::Attribute* known = KnownAttribute(options.known, attribute.name()))
-        attribute.set_name(known->name());
+      const pb::Attribute* const known = KnownAttribute(options.known, attribute.name());
+      if (known == nullptr) continue;
+      *meant.Add() = *known;
+      if (options.may_rename(attribute.name(), known->name())) attribute.set_name(known->name());
     }
-    return Annotate(CheckSchema(schema), path.string());
+    return Annotate(CheckSchema(meant), path.string());
   }));
   return file;
 }

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -21,6 +23,10 @@ class AttributeFile {
     // A column that is a KnownAttribute gets its name and type, or is refused. So pandas may turn integers
     // with gaps into floats, and a column of only nulls needs no type.
     Schema known;
+    // Where this is false, the column gets only the type.
+    std::function<bool(std::string_view column, std::string_view name)> may_rename = [](auto...) {
+      return true;
+    };
   };
 
   // Attributes in the order of some ids.

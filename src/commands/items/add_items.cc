@@ -111,9 +111,10 @@ absl::StatusOr<Attributes> ReadAttributes(const AddItemsOptions& options, const 
     ASSIGN_OR_RETURN(const Path path, holds_vectors
                                           ? fetched.vectors
                                           : copies.Fetch(options.attributes, NoCompanions, [](auto...) {}));
+    const auto may_rename = [&](auto column, auto name) { return write.AreSynonyms(column, name); };
     const auto read = [&](const Schema& types) -> absl::StatusOr<Attributes> {
       ASSIGN_OR_RETURN(AttributeFile file,
-                       AttributeFile::Read(path, {fetched.id_column, holds_vectors, types}));
+                       AttributeFile::Read(path, {fetched.id_column, holds_vectors, types, may_rename}));
       ASSIGN_OR_RETURN(aligned, std::move(file).For(ids));
       return aligned.attributes;
     };

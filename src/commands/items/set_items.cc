@@ -34,8 +34,10 @@ absl::StatusOr<Attributes> Read(const SetItemsOptions& options, const WriteSchem
   RETURN_IF_ERROR(WithScratchDirectory([&](const Path& scratch) {
     const S3Copies copies(scratch);
     const absl::StatusOr<Path> path = copies.Fetch(options.attributes, NoCompanions, progress);
+    const auto may_rename = [&](auto column, auto name) { return schema.AreSynonyms(column, name); };
     const auto read = [&](const Schema& types) {
-      return ReadAs(*path, {.id_column = options.id_column, .known = types}, schema, ids);
+      return ReadAs(*path, {.id_column = options.id_column, .known = types, .may_rename = may_rename}, schema,
+                    ids);
     };
     given = path.ok() ? schema.Read(read) : path.status();
     return absl::Status(given.status().code(), copies.WithUrls(given.status().message()));

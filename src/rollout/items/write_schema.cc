@@ -118,6 +118,13 @@ absl::StatusOr<Attributes> WriteSchema::Read(
   return agreed;
 }
 
+bool WriteSchema::AreSynonyms(std::string_view one, std::string_view other) const {
+  return std::ranges::all_of(kept_, [&](const KeptGeneration* generation) {
+    const Schema& schema = generation->index.attributes();
+    return !Reaches(*generation) || KnownAttribute(schema, one) == KnownAttribute(schema, other);
+  });
+}
+
 absl::Status WriteSchema::CheckKnown(std::string_view name) const {
   const auto has = [&](const KeptGeneration* one) {
     return KnownAttribute(one->index.attributes(), name) != nullptr;

@@ -28,6 +28,9 @@ class WriteSchema {
   // one order. Returns values that give each model what its own reading would, if it has one.
   absl::StatusOr<Attributes> Read(absl::FunctionRef<absl::StatusOr<Attributes>(const Schema&)> read) const;
 
+  // Whether each generation that the write reaches takes both names for the same attribute.
+  bool AreSynonyms(std::string_view one, std::string_view other) const;
+
   // INVALID_ARGUMENT names the attributes that there are.
   absl::Status CheckKnown(std::string_view name) const;
   // For values that would mean something else in another type.

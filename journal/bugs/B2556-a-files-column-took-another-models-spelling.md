@@ -1,0 +1,13 @@
+# B2556: a file's column took another model's spelling, and changed the wrong attribute
+
+**Found by** a model testing the fix of B2552.
+
+**How it showed.** `default` had `age_rating`, and `wide` had both that and `ageRating`. `items set` of the column `ageRating` was confirmed, and in `wide` changed `age_rating` instead. `items add` reads files with the same code.
+
+**Cause.** The reader gave each column the spelling of the first serving model, so `WriteSchema::Resolve` never saw the name in the file.
+
+**Fix.** A column is renamed only if every generation that the write reaches takes both names for the same attribute. Never to rename would log each column of a file in capitals twice, and so halve the number that fit.
+
+**Test.** `test_another_models_spelling_does_not_redirect_a_files_column`.
+
+**Cost.** That write is refused while the two models differ in this way, since `default` would need it under a name that is another attribute in `wide`.
