@@ -15,4 +15,4 @@
 **What is left**. A longer change that the store loses or withholds is still dropped, as its command warns: `tests/known_bugs/test_open_takedowns.py`.
 etcd cannot hold millions of ids. Leaving the change in the queue would stop all later takedowns (B2074), and applying it late could undo one of them.
 
-**What failed**. At first a leader that could not show its store to be the nodes' kept such a ticket for ever. Seed 494 of the takedown simulation found that. After 15 s it now gives the change up, as before.
+**What failed**. At first a leader that could not show its store to be the nodes' kept such a ticket for ever. Seed 494 of the takedown simulation found that. After 15 s it now gives the change up, as before. A model testing the fix showed that this drops a short change if no node runs for that long, which the same file shows.

@@ -1,4 +1,4 @@
-# B2465: after the loss of one claim or marker, the clean-up deleted a generation's files
+# B2465: after the loss of one claim or marker, the clean-up deleted a generation's files, fixed in part (open)
 
 **Found by** a model testing the operator's tools.
 
@@ -10,4 +10,6 @@
 
 **Test**. `Sweep.ACanaryKeepsItsFilesWithoutItsClaim` and `test_a_lost_marker_costs_no_rollback_target`.
 
-**Cost**. One more listing for each model in a clean-up. A marker that is lost together with etcd, or in the midst of a clean-up, still costs its generation.
+**Cost**. One more listing for each model in a clean-up.
+
+**What is left**. A marker that is lost together with etcd, or in the midst of a clean-up, still costs its generation: `tests/known_bugs/test_open_markers.py`. No fix has been tried.

@@ -19,6 +19,8 @@ machine with 32 AMD EPYC cores. All six sustained the rate through a `publish` w
 So those fixes show no cost. The later ones were timed in the same way, on another such machine, and all six runs passed again.
 They took 1,004 to 1,112 µs a request (aa618a2), against 927 to 1,104 (eaf737c). They cost more in each pair, and 4% more in the one from which the host stole no time.
 
+With seed 6630417, 8dcdb7f took 1,060 to 1,077 µs against 1,017 to 1,060 for 0.6.0, or 4% more by the medians. Its p99 was 9.1 to 11.5 ms, against 8.1, 8.7 and, in a run from which the host stole 9%, 23.9. All six passed.
+
 The fixes were timed together, and not at the peak. Filters, JSON, writes and the Python client were not timed.
 
 ## What the fixes of 0.5.0 cost
