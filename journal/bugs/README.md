@@ -89,16 +89,22 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2078](B2078-a-bake-ignored-a-gateway-without-etcd.md) | A bake took the silence of a gateway without etcd for health, fixed in part (open) |
 | [B2233](B2233-lost-manifest-holds-its-replacement.md) | With the serving manifest lost, another model's additions hold its replacement, fixed in part (open) |
 | [B2274](B2274-clean-up-spoils-a-backup.md) | The clean-up deleted what a backup under way still needed, fixed for the manual's steps (open) |
-| [B2310](B2310-ready-without-replicas.md) | A gateway that reached no replica said that it was ready, fixed in part (open) |
 | [B2340](B2340-stand-ins-block-a-rollout.md) | Stand-ins for a dead replica took the memory that a rollout needed, fixed in part (open) |
-| [B2341](B2341-first-publish-gets-no-stand-in.md) | A second model's first generation gets no stand-in (open) |
-| [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout (open) |
-| [B2371](B2371-drain-without-store-is-undone.md) | A drain that is made after a restore of etcd, while the store is away, is undone (open) |
-| [B2373](B2373-controller-on-empty-mount-point.md) | A controller that starts before its store is mounted fails writes with `DATA_LOSS`, and says that it is ready (open) |
+| [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout, fixed in part (open) |
 | [B2427](B2427-a-seal-ignored-common-vocabularies.md) | A seal ignored vocabularies that a module keeps in other forms, fixed in part (open) |
 | [B2433](B2433-serial-dates-pass-an-embargo.md) | A spreadsheet's serial dates passed an embargo, fixed in part (open) |
 | [B2441](B2441-seals-misread-containers-and-odd-values.md) | Seals missed encoders in containers, and failed on odd values, fixed in part (open) |
 | [B2448](B2448-a-python-process-aborted-at-its-exit.md) | A Python process that had used the clients aborted at its exit (open) |
+| [B2454](B2454-an-upload-let-a-rolled-back-refresh-return.md) | After one upload, a job brought back what was rolled back, fixed in part (open) |
+| [B2460](B2460-pending-takedowns-were-dropped.md) | A takedown that was called pending could be dropped, fixed in part (open) |
+| [B2465](B2465-a-lost-record-cost-a-generations-files.md) | After the loss of one claim or marker, the clean-up deleted a generation's files, fixed in part (open) |
+| [B2481](B2481-replicas-kept-the-additions-of-shards-that-had-left.md) | Replicas went on taking the additions of shards that had left, fixed in part (open) |
+| [B2483](B2483-a-tight-fleet-leaves-a-canary-short-of-copies.md) | A tight fleet that loses half of its replicas leaves a canary short of copies (open) |
+| [B2486](B2486-changes-are-kept-once-for-each-arrival.md) | A replica keeps all changed attributes once for each arrival of shards, fixed in part (open) |
+| [B2512](B2512-a-stale-cache-in-both-halves.md) | A stale cached item table was sealed if one process exported both halves (open) |
+| [B2515](B2515-sound-text-in-brackets-was-refused.md) | Sound tags, titles and versions were refused (open) |
+| [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch (open) |
+| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name (open) |
 
 ## Fixed
 
@@ -682,6 +688,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2296](B2296-threads-sealed-with-dropout.md) | Threads that shared a model sealed vectors made with dropout |
 | [B2297](B2297-writer-wrapped-a-number-for-a-float.md) | The writer stored an integer from 2^63 as a negative float |
 | [B2298](B2298-get-many-failed-through-nginx.md) | Through nginx, `get_many` lost most requests that had a `SeenFilter` |
+| [B2310](B2310-ready-without-replicas.md) | A gateway that reached no replica said that it was ready |
 | [B2311](B2311-a-set-stayed-on-one-machine.md) | All three copies of a set stayed on one machine |
 | [B2312](B2312-no-stand-in-for-a-resharded-canary.md) | Nobody stood in for the lost shard of a canary with another shard count |
 | [B2313](B2313-two-test-stores-shared-a-socket.md) | The S3 stores of two tests could share a socket |
@@ -690,6 +697,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2321](B2321-the-use-of-an-attribute-was-forgotten.md) | The hold for `attributes` forgot a gateway that had restarted or lost etcd |
 | [B2322](B2322-a-try-without-a-filter-ended-a-canary.md) | One try without its required filter ended a sound canary |
 | [B2323](B2323-regions-parted-after-an-import.md) | After `route import`, regions parted again when changes were undone |
+| [B2341](B2341-first-publish-gets-no-stand-in.md) | A second model's first generation gets no stand-in |
 | [B2360](B2360-retreats-hid-a-models-service.md) | After a canary's retreat, four brief runs pushed out a model that had served long |
 | [B2361](B2361-repeats-undid-a-later-export.md) | The upgrade of a restored cluster appended old writes again, over a later export |
 | [B2362](B2362-late-entry-replaces-a-new-clusters-log.md) | An old cluster's late entry replaced a new cluster's item log |
@@ -701,7 +709,9 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2368](B2368-damaged-settings-had-no-remedy.md) | No command mended a store whose `cluster.json` was damaged or lost |
 | [B2369](B2369-restore-deleted-a-kept-generation.md) | A restored cluster deleted a kept generation that its backup had whole |
 | [B2370](B2370-mended-end-repeats-old-writes.md) | Mending the item log's end can append old writes again, over a later export |
+| [B2371](B2371-drain-without-store-is-undone.md) | A drain that is made after a restore of etcd, while the store is away, is undone |
 | [B2372](B2372-wrong-digit-in-settings-is-believed.md) | A wrong digit in a backup's `cluster.json` is believed |
+| [B2373](B2373-controller-on-empty-mount-point.md) | A controller that starts before its store is mounted fails writes with `DATA_LOSS`, and says that it is ready |
 | [B2380](B2380-replica-on-a-copy-served-its-item-log.md) | A replica on a copy of the store served the copy's item log |
 | [B2381](B2381-mean-recall-missed-for-long-answers.md) | `--mean-recall` was missed for a `count` over 200 |
 | [B2382](B2382-mean-recall-missed-for-own-vectors.md) | `--mean-recall` was missed with `like_item_ids` and `query_vectors` |
@@ -743,3 +753,41 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2446](B2446-a-test-raced-a-stand-in.md) | The status page's test raced a stand-in |
 | [B2447](B2447-a-test-of-a-hold-needed-a-fast-cluster.md) | A test of a hold needed a cluster that answers in 30 ms |
 | [B2449](B2449-unit-tests-starved-cluster-tests.md) | Unit tests starved the cluster tests beside them |
+| [B2450](B2450-a-stall-refused-a-sound-tower.md) | A stalled machine made `publish` refuse a sound tower |
+| [B2451](B2451-tests-shared-the-index-of-another-export.md) | Tests got the index of another test's export |
+| [B2452](B2452-a-repeat-of-a-served-addition-was-dropped.md) | A publish dropped a video that served by an addition, and was added again elsewhere |
+| [B2453](B2453-a-lost-lineups-number-was-used-again.md) | Running gateways ignored a `route set` after etcd and the newest lineup were lost |
+| [B2455](B2455-lost-additions-counted-as-none.md) | Additions that the store had lost counted as none |
+| [B2456](B2456-a-paused-command-blamed-etcd.md) | A command that had stood still failed with "etcd is away" |
+| [B2457](B2457-keyless-requests-moved-past-a-filter.md) | `route set` moved the requests without a key to an arm that lacked their filter |
+| [B2461](B2461-import-moved-keys-past-filters.md) | `route import` moved keys to an arm without their filters |
+| [B2462](B2462-backup-held-in-a-copy.md) | `backup begin` and `items repair` took a copy for the store |
+| [B2463](B2463-a-dead-backups-hold-never-ended.md) | A dead backup's hold never ended if no leader lasted a day |
+| [B2464](B2464-refreshes-reset-a-runs-service.md) | Refreshes of its catalog reset a good model's time of service |
+| [B2466](B2466-a-wrong-digit-reached-the-spare.md) | A wrong digit in a live store's `cluster.json` was copied over its spare |
+| [B2480](B2480-a-rollout-waited-for-an-accept-that-nothing-asked-for.md) | A rollout waited for an `accept` that nothing asked for |
+| [B2482](B2482-a-gateway-hung-in-a-named-models-retreat.md) | A gateway that started in a named model's retreat never became ready |
+| [B2484](B2484-a-drain-waited-for-a-first-generation.md) | A drain waited for another model's first generation that nobody could load |
+| [B2485](B2485-a-filled-gap-did-not-end-an-unloaded-hold.md) | Filling a gap did not end the hold of a generation that had lost its memory |
+| [B2500](B2500-others-ids-taken-down.md) | A takedown list headed `sound_id` or `uid` was taken for videos |
+| [B2501](B2501-json-decimal-bound-and-null-list.md) | JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null |
+| [B2502](B2502-choices-ignored-attribute-types.md) | An index with other types of attributes passed for a retry |
+| [B2503](B2503-lists-as-text-still-passed.md) | The text of a list still passed for one string |
+| [B2504](B2504-rows-of-one-frame-in-two-orders.md) | The rows of one frame were paired by place, though their labels had another order |
+| [B2505](B2505-a-cache-outlived-its-weights.md) | A seal hid a cached item table after other weights were loaded |
+| [B2506](B2506-a-vocabulary-changed-during-a-job.md) | Rows were sealed after a module's vocabulary had changed during the job |
+| [B2507](B2507-a-new-id-was-a-former-one.md) | Two different checkpoints of 0.7.0 passed as a sealed pair |
+| [B2508](B2508-a-float-for-a-string-of-digits.md) | A CSV's `4.81516E+11` was taken for a string of digits |
+| [B2510](B2510-an-empty-any-of-beside-null-lists.md) | An empty `any_of` passed everything if the unused lists were null |
+| [B2511](B2511-a-look-up-that-counts-changed-the-id.md) | A module's mapper that counts or remembers changed the checkpoint id |
+| [B2513](B2513-words-after-the-ids-of-others.md) | A takedown list headed `creator_id_x` or `creatorIdsToBan` was taken for videos |
+| [B2514](B2514-empty-lists-as-text.md) | `index build` took sets, and lists of at most one member, as text for strings |
+| [B2530](B2530-record-excused-missed-plants.md) | CI's record excused every planted error that its checker missed |
+| [B2531](B2531-record-ignored-about-ranks.md) | The record did not check ranks that were `ABOUT` |
+| [B2532](B2532-four-releases-had-no-stored-fixture.md) | CI did not open a whole store of every release |
+| [B2550](B2550-pack-mixed-alike-attributes.md) | Packing gave an attribute the value of another with an alike name |
+| [B2551](B2551-gap-check-exhausted-controllers.md) | The check for `fresh-gap` took one controller after another past its memory limit |
+| [B2553](B2553-staged-refresh-hid-a-gap.md) | A staged refresh hid the serving generation's gap from `items missing` |
+| [B2554](B2554-rollback-without-its-additions.md) | `keep` and `rollback` took a generation whose additions had been trimmed |
+| [B2555](B2555-pack-dropped-a-value-that-was-not-replaced.md) | A pack dropped a value that a later write had not replaced |
+| [B2556](B2556-a-files-column-took-another-models-spelling.md) | A file's column took another model's spelling, and changed the wrong attribute |
