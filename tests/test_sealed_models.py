@@ -285,7 +285,20 @@ def test_nor_does_what_it_counts_or_collects_while_it_runs(module_with):
     assert seal.checkpoint_id([A, module]) != checkpoint
 
 
-@pytest.mark.parametrize("keep", [lambda it: it, lambda it: {"genre": it}, lambda it: [it]])
+UNWATCHED = pytest.mark.xfail(strict=True, reason="B2511: only a layer's small containers are watched")
+
+
+@pytest.mark.parametrize(
+    "keep",
+    [
+        lambda it: it,
+        lambda it: {"genre": it},
+        lambda it: [it],
+        lambda it: (it, Vocab("de", "fr")),
+        pytest.param(lambda it: {"item": {"genre": it}}, marks=UNWATCHED),
+        pytest.param(lambda it: [it] * 65, marks=UNWATCHED),
+    ],
+)
 def test_nor_does_what_its_look_ups_count_or_remember(module_with, keep):
     vocab = Vocab("cats", "news")
     vocab.unknown, vocab.memo = {"words": 0}, {}
@@ -300,6 +313,20 @@ def test_nor_does_what_its_look_ups_count_or_remember(module_with, keep):
     for batches in [[0], [1]], [[2]]:
         assert {rows.checkpoint for rows in seal.embed_rows(model, batches, look_up)} == {checkpoint}
     vocab.stoi["cats"] = 7
+    assert seal.checkpoint_id(model) != checkpoint
+
+
+@pytest.mark.parametrize("words", [2, 5000])
+@pytest.mark.parametrize("in_look_up", [False, True])
+def test_nor_does_an_unknown_word_in_a_defaultdict_of_any_size(module_with, words, in_look_up):
+    vocab = Vocab(*map(str, range(words)))
+    vocab.stoi = defaultdict(int, vocab.stoi)
+    model = [A, module_with(words=vocab if in_look_up else vocab.stoi)]
+    checkpoint = seal.checkpoint_id(model)
+    for batches in [[0], [1]], [[2]]:
+        rows = seal.embed_rows(model, batches, lambda _, ids: [A + vocab.stoi[f"new {ids}"]])
+        assert {each.checkpoint for each in rows} == {checkpoint} == {seal.checkpoint_id(model)}
+    vocab.stoi["golf"] = 7
     assert seal.checkpoint_id(model) != checkpoint
 
 
@@ -382,6 +409,12 @@ def test_no_id_is_another_models_former_one():
 @pytest.mark.xfail(strict=True, reason="B2427: a module's step, dropout and device have the same form")
 def test_a_single_number_that_a_module_keeps_counts(module_with):
     assert seal.checkpoint_id([A, module_with(buckets=7)]) != seal.checkpoint_id([A, module_with(buckets=8)])
+
+
+@pytest.mark.xfail(strict=True, reason="B2427: only its name tells a table of floats from a trainer's notes")
+def test_a_table_that_is_named_like_a_trainers_notes_counts(module_with):
+    one, other = (seal.checkpoint_id([A, module_with(genre_scores={"cats": n + 0.5})]) for n in (0, 1))
+    assert one != other
 
 
 @pytest.mark.xfail(strict=True, reason="B2025: NumPy counts no changes, and reading all is too slow")

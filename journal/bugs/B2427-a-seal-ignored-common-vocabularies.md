@@ -12,6 +12,6 @@ Modules keep losses and settings in just those forms, and these differ between s
 **What is left.** Tables under such names, single numbers and strings, and other objects do not count unless they are passed beside the module. Counting them would refuse each trainer that keeps its step or a logger.
 Counting only what `embed` reads cannot work: the trainer reads another tower than the item job, and a job's driver reads none.
 
-**Test.** `test_what_a_module_does_not_save_counts`, which needs PyTorch, and `test_the_tables_that_a_module_keeps_count`. Their new cases failed before. `test_a_single_number_that_a_module_keeps_counts` is expected to fail.
+**Test.** `test_what_a_module_does_not_save_counts`, which needs PyTorch, and `test_the_tables_that_a_module_keeps_count`. Their new cases failed before. `test_a_single_number_that_a_module_keeps_counts` and `test_a_table_that_is_named_like_a_trainers_notes_counts` are expected to fail.
 
 **Cost.** A sound pair is refused if only one job's module has a table, under a name that we do not know.

@@ -1,4 +1,4 @@
-# B2511: a module's mapper that counts or remembers changed the checkpoint id
+# B2511: a module's mapper that counts or remembers changed the checkpoint id, fixed in part (open)
 
 **Found by** a model testing the fixes to the clients and input files.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The fix of B2427 made the tables in such objects count, but only a layer's own attributes were watched for what it caches.
 
-**Fix.** The attributes of its look-ups are watched as its own are, also in a dictionary or list of up to 64. Those in a tuple or a deeper container are not.
+**Fix.** The attributes of its look-ups are watched as its own are, also in a dictionary, list or tuple of up to 64.
 
-**Test.** `test_nor_does_what_its_look_ups_count_or_remember`, which failed before.
+**What remains.** One in a deeper or larger container, or in a named tuple, still changes the id, so later rows are refused. To find those, each batch would have to walk all of a module's tables.
+
+**Test.** `test_nor_does_what_its_look_ups_count_or_remember`, which failed before. Its last two cases show the rest.
 
 **Cost.** A look-up's small tables are copied for each batch.

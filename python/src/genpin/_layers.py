@@ -31,8 +31,8 @@ class _EarlierLookup(SimpleNamespace):
 
 def _look_ups(value: Any) -> dict[Any, Any]:
     """Those in a small container by their keys, or the value itself under None."""
-    if isinstance(value, dict | list):
-        if type(value) not in _ASSIGNABLE or not 0 < len(value) <= _MOST_LOOK_UPS:
+    if isinstance(value, dict | list | tuple):
+        if type(value) not in (*_ASSIGNABLE, tuple) or not 0 < len(value) <= _MOST_LOOK_UPS:
             return {}
         entries = list(value.items() if isinstance(value, dict) else enumerate(value))
     else:
@@ -64,7 +64,7 @@ def _with_earlier_look_ups(value: Any, attributes: dict[str, Any]) -> Any:
             continue
         if look_up is value:
             return _EarlierLookup(**earlier)
-        value = copy.copy(value)
+        value = list(value) if isinstance(value, tuple) else copy.copy(value)
         value[key] = _EarlierLookup(**earlier)
     return value
 
@@ -105,6 +105,14 @@ def _content(value: Any, most: int = _MOST_ENTRIES) -> object:
     members = list(value.values() if isinstance(value, dict) else value)
     each = most // (len(members) + 1)
     return [_content(it, each) if _is_small(it, each) else id(it) for it in members]
+
+
+def _start_of(table: Any, length: int) -> Any:
+    """A defaultdict stays one, since its default decides which entries count."""
+    if not isinstance(table, dict):
+        return table[:length]
+    entries = islice(list(table.items()), length)
+    return defaultdict(table.default_factory, entries) if isinstance(table, defaultdict) else dict(entries)
 
 
 class _Cache:
@@ -160,9 +168,7 @@ class _Use:
             elif self._was_overwritten(name, value):
                 earlier[name] = self.copies[name]
             elif name in self.lengths and len(value) > (length := self.lengths[name]):
-                earlier[name] = (
-                    dict(islice(list(value.items()), length)) if isinstance(value, dict) else value[:length]
-                )
+                earlier[name] = _start_of(value, length)
         return earlier
 
 
