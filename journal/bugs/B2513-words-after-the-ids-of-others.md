@@ -6,7 +6,7 @@
 
 **Cause.** The fix of B2500 looked only at a name's end, and missed a purpose in camel case.
 
-**Fix.** Camel case is split into words, and a name is also judged without what follows its word for ids. Any header is allowed above one column, so a phrase without such a word, such as `Creators banned`, still passes, as in B2500.
+**Fix.** Camel case is split into words, and a name is also judged without what follows its word for ids. A plural is also judged without a participle after it, as in `Creators banned`. Other phrases remain open under [B2500](B2500-others-ids-taken-down.md).
 
 **Test.** New cases of `ParseIdList.TakesNoIdsOfSomethingElse`, which failed before.
 

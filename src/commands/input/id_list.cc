@@ -74,6 +74,7 @@ bool IsName(const std::string& cell) {
 bool NamesOthers(const std::string& cell) {
   static const LazyRE2 kPurpose = {"(?i)[_ ](to|for)[_ ].*"};
   static const LazyRE2 kCamelCase = {"([a-z])([A-Z])"};
+  static const LazyRE2 kFate = {"(?i)s[_ ][a-z]+ed$"};  // as in "Creators banned"
   static const LazyRE2 kAfterIds = {"(?i)([_ ]([gu]?u)?ids?)[_ ].*"};
   static const LazyRE2 kItems = {
       "^(v|blocked|removed|deleted)?ids?$|"
@@ -85,6 +86,7 @@ bool NamesOthers(const std::string& cell) {
   std::string subject = cell;
   RE2::GlobalReplace(&subject, *kCamelCase, R"(\1 \2)");
   RE2::Replace(&subject, *kPurpose, "");
+  RE2::Replace(&subject, *kFate, "s");
   std::string ids = subject;
   RE2::Replace(&ids, *kAfterIds, R"(\1)");
   const Cells names = {PlainName(cell), PlainName(subject), PlainName(ids)};
