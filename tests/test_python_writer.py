@@ -169,6 +169,19 @@ def test_a_writer_leaves_a_controller_on_which_a_call_ran_out_of_time(controller
     assert len(sound.added) == 1
 
 
+@pytest.mark.xfail(strict=True, reason="B2095: a sound controller may be silent for 10 s too")
+def test_a_call_with_a_short_timeout_gets_past_a_stuck_controller(controllers):
+    stuck, sound = controllers
+    released = threading.Event()
+    stuck.on_add = lambda _: released.wait()
+    with Writer([stuck.address, sound.address], timeout=5) as writer:
+        try:
+            writer.add("old", embed("old", [7]))
+        finally:
+            released.set()
+    assert len(sound.added) == 1
+
+
 def test_an_aborted_attempt_is_made_anew_from_the_present_position(controllers, writer):
     own = controllers[0]
 

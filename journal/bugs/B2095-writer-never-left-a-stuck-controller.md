@@ -1,4 +1,4 @@
-# B2095: a writer with a short timeout never left a stuck controller
+# B2095: a writer with a short timeout never left a stuck controller, fixed in part (open)
 
 **Found by** a model testing the clients.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The first try took the whole timeout, and the error was raised before the writer turned to the next controller.
 
-**Fix.** It turns first. The call that met the stuck controller still fails if its timeout is under the 10 s for which a sound controller may wait.
+**Fix.** It turns first.
 
-**Test.** `test_a_writer_leaves_a_controller_on_which_a_call_ran_out_of_time`.
+**What remains.** The call that met the stuck controller still fails if its timeout is under the 10 s for which a sound controller may wait, or the 30 s for `set_attributes`. So does the first call of each new writer.
+Sharing the timeout among the controllers would fail slow calls that succeed now.
+
+**Test.** `test_a_writer_leaves_a_controller_on_which_a_call_ran_out_of_time`. `test_a_call_with_a_short_timeout_gets_past_a_stuck_controller` shows the rest.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# B2500: a takedown list headed `sound_id` or `uid` was taken for videos
+# B2500: a takedown list headed `sound_id` or `uid` was taken for videos, fixed in part (open)
 
 **Found by** a model reading the code.
 
@@ -7,8 +7,9 @@
 **Cause.** The fix of B2049 refused only a list of nouns, and only at a name's end.
 
 **Fix.** A name that ends as ids, keys or numbers do needs `--id-column`, unless it calls them items, videos, clips or the like. A purpose such as "to ban" is set aside first.
-We did not refuse every unknown name, since 0.6.0 documents any header above one column. So a bare noun that we do not know, such as `Löschungen`, still passes, and the command prints it.
 
-**Test.** `ParseIdList.TakesNoIdsOfSomethingElse`, which failed before.
+**What remains.** We did not refuse every unknown name, since 0.6.0 documents any header above one column, and jobs that take videos down would stop. So a noun or phrase that we do not know passes, whether it is `Löschungen` or `Advertisers`, and the command prints it.
+
+**Test.** `ParseIdList.TakesNoIdsOfSomethingElse`, which failed before. `test_a_list_under_an_unknown_noun_takes_no_video_down` shows the rest.
 
 **Cost.** A list of videos under a name such as `uid` needs the flag.

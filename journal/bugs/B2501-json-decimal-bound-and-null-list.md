@@ -1,4 +1,4 @@
-# B2501: JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null
+# B2501: JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null, fixed in part (open)
 
 **Found by** a model reading the code.
 
@@ -6,9 +6,12 @@
 
 **Cause.** The fixes of B2040 and B2041 looked only at integers and at lists.
 
-**Fix.** Such a bound is judged as the whole number that it is. One with an exponent still passes, since that is how a double is printed.
-A null counts as an empty list. Other printers write it for each unused test, so it passes in a condition that has a null bound or writes four tests. There the two meanings have the same bytes.
+**Fix.** Such a bound is judged as the whole number that it is. A null counts as an empty list.
 
-**Test.** New cases of `RefusesAConditionThatWouldArriveAsAnother`, which failed before.
+**What remains.** A bound with an exponent is still rounded, since that is how a double is printed.
+Some printers write null for each unused test, so it passes in a condition that has a null bound or writes four tests. So does an empty `any_of` if all four lists are written, as in B2040.
+In each case the two meanings have the same bytes, so a refusal would stop sound callers.
+
+**Test.** New cases of `RefusesAConditionThatWouldArriveAsAnother`, which failed before. `test_json_that_could_mean_another_condition_is_refused` shows the rest.
 
 **Cost.** A request with either form goes to protobuf's slower parser, and what goes there is copied once more.

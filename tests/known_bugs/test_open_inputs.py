@@ -25,3 +25,9 @@ def test_integers_with_gaps_are_integers_under_any_name(tmp_path):
 def test_serial_dates_are_refused_under_any_name(tmp_path):
     (tmp_path / "a.csv").write_text("item_id,premiere\n0,47484\n77,43831\n")
     assert build(tmp_path, tmp_path / "a.csv").returncode == 1
+
+
+@shows("B2514: codes such as {A-1} have the same form")
+def test_lists_as_text_are_refused_though_each_has_one_bare_member(tmp_path):
+    table = pa.table({"item_id": IDS, "blocked_in": ["{DE}", "{FR}", None, "{DE}"]})
+    assert build(tmp_path, table).returncode == 1
