@@ -366,6 +366,69 @@ def test_only_a_cache_that_follows_from_earlier_weights_is_refused(module_with, 
         next(seal.embed_rows(model, [[], [0]], embed_with_cache(compute)))
 
 
+@pytest.mark.parametrize("is_rewritten", [True, False])
+def test_the_check_for_stale_caches_never_changes_the_vectors(module_with, is_rewritten):
+    model, out = [np.eye(2), module_with(mask=None)], np.empty((1, 2))
+
+    def use_up(model, ids):
+        if is_rewritten or model[1].mask is None:
+            model[1].mask = np.ones(2)
+        out[:] = 0
+        out[:] = model[0][ids] + (features.pop(ids[0], 0) if is_rewritten else features.pop(ids[0]))
+        return out
+
+    for _ in range(2):
+        model[0] += 1
+        features = {0: 5, 1: 7}
+        vectors = [rows.vectors[0] for rows in seal.embed_rows(model, [[0], [1]], use_up)]
+        assert np.array_equal(vectors, model[0] + [[5], [7]])
+
+
+@pytest.mark.xfail(strict=True, reason="B2631: only a second call tells a mask from a stale table")
+def test_embed_may_use_up_its_input_beside_a_cached_mask(module_with):
+    model, masked = [np.eye(2), module_with()], embed_with_cache(np.ones_like)
+    for features in {0: 5}, {0: 5}:
+        model[0] += 1
+        next(seal.embed_rows(model, [[0]], lambda it, ids, left=features: masked(it, ids) + left.pop(0, 0)))
+
+
+def test_a_cache_that_is_made_from_a_stale_one_is_refused(module_with):
+    model, cached = [np.eye(2), module_with()], embed_with_cache(np.tanh)
+    next(seal.embed_rows(model, [[0]], cached))
+    model[0] += 1
+    with pytest.raises(RuntimeError, match="cached"):
+        next(seal.embed_rows(model, [[0]], lambda it, ids: vars(it[1]).setdefault("rows", cached(it, ids))))
+
+
+@pytest.mark.parametrize(
+    "key",
+    [int, pytest.param(str, marks=pytest.mark.xfail(strict=True, reason="B2632: notes have that form"))],
+)
+def test_vectors_that_are_remembered_as_lists_go_stale_too(module_with, key):
+    def remember(model, ids):
+        return [model[1].vectors.setdefault(key(it), model[0][it].tolist()) for it in ids]
+
+    model = [np.eye(8), module_with(vectors={})]
+    for _ in range(2):
+        next(seal.embed_rows(model, [[0, 1]], remember))
+    model[0] += 1
+    assert seal.checkpoint_id(model) != seal.checkpoint_id([model[0], module_with(vectors={})])
+    with pytest.raises(RuntimeError, match="vectors was cached"):
+        next(seal.embed_rows(model, [[0, 1]], remember))
+
+
+def test_notes_of_floats_do_not_go_stale(module_with):
+    def note(model, ids):
+        model[1].norms["item"].append(0.5)
+        model[1].ranges.append((0.5, 1.5))
+        return model[0][ids]
+
+    worker, trainer = ([np.eye(8), module_with(norms={"item": []}, ranges=[])] for _ in range(2))
+    list(seal.embed_rows(worker, np.arange(8)[:, None], note))
+    worker[0][:] = trainer[0][:] = 2
+    assert next(seal.embed_rows(worker, [[0]], note)).checkpoint == seal.checkpoint_id(trainer)
+
+
 @pytest.mark.xfail(
     strict=True, reason="B2512: a tensor that the helpers did not see cached could be a constant"
 )

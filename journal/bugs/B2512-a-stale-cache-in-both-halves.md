@@ -12,4 +12,4 @@
 
 **Test.** `test_only_a_cache_that_follows_from_earlier_weights_is_refused`, which failed before. `test_a_cache_that_the_trainer_filled_beside_earlier_weights_is_refused` shows the rest.
 
-**Cost.** Only with a cache left over: a copy of the model without its parameters, and one more call of `embed`. An `embed` that draws random numbers is then refused until the cache is cleared.
+**Cost.** Only with a cache left over: a copy of the model without its parameters, and one more call of `embed`. An `embed` that draws random numbers is then refused until the cache is cleared. So is one that uses up its input: see [B2631](B2631-embed-was-called-twice.md).

@@ -29,6 +29,7 @@ _OF_A_JOB = re.compile(
 )
 _MOST_SETTINGS = 16
 _GLANCED = 32
+_SHORTEST_VECTOR = 8
 _SAMPLED = 4096  # values of a tensor, or members of a list
 
 
@@ -303,11 +304,24 @@ def _glance(value: Any, depth: int) -> object:
     return id(value)
 
 
+def _holds_vectors(value: Any) -> bool:
+    """As a data frame, or as lists by place or by id. Short lists, and lists by name, are mostly notes."""
+    if not isinstance(value, Mapping | list | tuple):
+        return "pandas" in sys.modules and isinstance(value, sys.modules["pandas"].DataFrame)
+    return any(
+        isinstance(row, list | tuple)
+        and len(row) >= _SHORTEST_VECTOR
+        and isinstance(row[0], float | np.floating)
+        for key, row in islice(_entries(value), _GLANCED)
+        if not isinstance(key, str)
+    )
+
+
 def expire_caches_of(model: Any, weights: set[str]) -> bool:
     """A cached tensor may follow from earlier weights. Returns whether its modules had any."""
 
     def has_tensor(value: Any) -> bool:
-        return any(map(_is_constant, _members(value, _GLANCED)))
+        return any(map(_is_constant, _members(value, _GLANCED))) or _holds_vectors(value)
 
     return sum(expire_caches(layer, weights, has_tensor) for layer in layers_of(model)) > 0
 

@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -27,19 +28,34 @@ def _without_caches(model: Any) -> Any:
     return twin
 
 
+def _differ(vectors: np.ndarray, fresh: np.ndarray) -> bool:
+    if vectors.shape != fresh.shape:
+        return True
+    return bool(np.linalg.norm(vectors - fresh) > _TOLERANCE * np.linalg.norm(fresh))
+
+
 def embed_checked(model: Any, batch: Any, embed: Callable[[Any, Any], ArrayLike]) -> ArrayLike:
-    """Only a run without a cache tells whether it follows from the weights."""
+    """Only a run without a cache tells whether it follows from the weights.
+
+    `embed` may use up its input. So the first call is the one that counts, and a second is made only if the
+    first has left such a cache as it was.
+    """
     if not _stale_names(model):
         return embed(model, batch)
     try:
-        fresh = as_array(embed(_without_caches(model), copy.deepcopy(batch))).astype(float)
+        twin, same_batch = _without_caches(model), copy.deepcopy(batch)
     except Exception:  # A sound model need not allow a copy.
         return embed(model, batch)
-    vectors = embed(model, batch)
-    differs = np.linalg.norm(as_array(vectors) - fresh) > _TOLERANCE * np.linalg.norm(fresh)
-    if differs and (names := _stale_names(model)):
+    output = embed(model, batch)
+    if not (names := _stale_names(model)):
+        return output
+    vectors = fresh = as_array(output).copy()
+    with suppress(Exception):
+        fresh = as_array(embed(twin, same_batch)).astype(float)
+    if fresh is not vectors and _differ(vectors, fresh):
         raise RuntimeError(
             f"{', '.join(names)} was cached beside other weights, and embed gives other vectors without it: "
             "clear it whenever the weights change"
         )
-    return vectors
+    # The second call may have filled the same array again. Otherwise a frame must keep its labels.
+    return output if np.array_equal(as_array(output), vectors) else vectors
