@@ -27,8 +27,8 @@ def answer(cluster):
 
 def test_aborted_and_superseded_generations_fail_their_publish_and_never_serve(serving, exports, tmp_path):
     assert "no generation is staged" in serving.run("abort", check=False).stderr
-    lost = replicas_of(serving, [0])
-    serving.kill(*lost)
+    hidden = replicas_of(serving, [0])
+    faults.hide_from_peers(serving, *hidden)  # No commit passes them. Dead ones would get stand-ins.
     with checked_load(serving, exports[0]) as load:
         superseded = serving.start_publish(exports[1])
         serving.wait_for_status("staging", lambda status: status["staged"] == 2)
@@ -39,7 +39,8 @@ def test_aborted_and_superseded_generations_fail_their_publish_and_never_serve(s
         assert "is a copy" in serving.run("abort", "--store", copy, check=False).stderr
         serving.run("abort")
         assert "generation 3 was aborted" in aborted.result().stderr
-        serving.restart(*lost)
+        serving.kill(*replicas_of(serving, [0]))
+        serving.restart(*hidden)
         serving.wait_until_ready()
         healed = window()
     assert_all_complete(load, healed, generation=1)

@@ -8,6 +8,7 @@ from pathlib import Path
 from test_tower_life_cycle import hosts, send
 from towers import tower, write_run
 
+from harness import faults
 from harness.program import wait_until
 
 
@@ -17,7 +18,7 @@ def test_a_generation_that_answers_nothing_fails_its_trial(start_cluster, tmp_pa
     export = write_run(tmp_path, tower())
     cluster.publish(export)
     serving = hosts(gateway)
-    cluster.kill(replica)  # The trial waits for it.
+    faults.hide_from_peers(cluster, replica)  # No commit passes it. A dead one would get a stand-in.
     staged = cluster.publish(export, "--exact", "--no-wait")
     wait_until(lambda: gateway.total("genpin_resident_generations") == 2, "the tower to load")
     # Its host lives, and can start no process to run it.
@@ -28,6 +29,7 @@ def test_a_generation_that_answers_nothing_fails_its_trial(start_cluster, tmp_pa
     cluster.wait_for_status(
         "the traffic to show", lambda status: any(node.get("requests_per_second") for node in status["nodes"])
     )
+    cluster.kill(cluster.node(replica.name))
     cluster.restart(replica)
     status = cluster.wait_for_status(
         "a verdict", lambda status: status["held"] or status["serving"] == staged
