@@ -224,6 +224,20 @@ TEST_F(AddedShardsTest, TheItemsOfShardsThatLeftAreStillFetched) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetched.batches(0).ids_size(), static_cast<int>(added.items())), "400");
 }
 
+TEST_F(AddedShardsTest, SegmentsWithTheItemsOfShardsThatLeftAreFetchedFewerAtOnce) {
+  AddedShards added(reader, manifest, {0, 1, 2, 3});
+  added.LetGo([](uint32_t, uint32_t shard) { return shard == 0; });
+  for (int64_t segment = 1; segment <= 4; ++segment) Write("run", Ids(segment * kCatalog, 100), 1);
+  std::vector<int> read_when_taken;
+  segments_read = 0;
+  const Allowance allowance{.spare = 300 << 20, .reserve = [&](uint64_t) {  // for four of its own
+                              read_when_taken.push_back(segments_read);
+                              return absl::OkStatus();
+                            }};
+  CHECK_OK(added.Advance(log.ReadHead(etcd).value(), {}, allowance));
+  EXPECT_THAT(read_when_taken, testing::ElementsAre(1, 2, 3, 4));
+}
+
 // An open fault: B2486.
 TEST_F(AddedShardsTest, ShardsThatComeApartStillEachKeepAllChanges) {
   Write("", Ids(0, 100), 2);
