@@ -29,14 +29,19 @@ def test_a_held_generation_makes_room_and_a_canary_that_has_it_is_named(start_cl
     def status():
         return json.loads(cluster.run("status", *WIDE, "--json").stdout)
 
+    def shows_hold(wait_reason):
+        now = status()
+        return (now["wait_reason"], now["held_for"]) == (wait_reason, ["memory"])
+
     cluster = start_cluster(1, 1, "--gateways", 1)
     cluster.relaunch(cluster.nodes("replica")[0], {"--memory-limit": "230MB"})  # for two such generations
     cluster.publish(export(1))
     cluster.run("model create", "wide")
     cluster.publish(second := export(2), *WIDE, "--no-wait")
-    wait_until(lambda: status()["held_for"] == ["memory"], "the hold", 120)
+    wait_until(lambda: shows_hold("operator"), "the hold", 120)
 
     cluster.publish(second, "--canary", 10, "--timeout", 120)
     wait_until(lambda: "Canary 3 of the model default has the memory" in status()["waiting_for"], "the cause")
+    wait_until(lambda: shows_hold("nodes"), "the hold to show while it has no memory")
     cluster.run("promote", 3, "--model", "default")
-    wait_until(lambda: status()["held_for"] == ["memory"], "the hold to be back", 120)
+    wait_until(lambda: shows_hold("operator"), "the hold to be back", 120)

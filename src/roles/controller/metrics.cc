@@ -59,8 +59,10 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   for (const ModelName& model : state->Models()) {
     const ModelState& one = state->Of(model);
     rollout_age = std::max(rollout_age, RolloutAge(*one.record));
-    held = held || (!state->leader.empty() && one.wait_reason == pb::WAIT_OPERATOR &&
-                    !one.record->objections().empty());
+    const bool is_held = one.wait_reason == pb::WAIT_NODES
+                             ? IsHeldWithoutMemory(*one.record, state->nodes)
+                             : one.wait_reason == pb::WAIT_OPERATOR && !one.record->objections().empty();
+    held = held || (!state->leader.empty() && is_held);
     retreated = retreated || ServesARetreat(*one.record);
   }
   Gauge(registry, "genpin_rollout_age_seconds",

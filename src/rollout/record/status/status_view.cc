@@ -23,6 +23,7 @@
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/fleet/upgrade.h"
 #include "rollout/record/lineup.h"
+#include "rollout/record/objections.h"
 #include "rollout/record/record.h"
 #include "rollout/record/status/fleet_view.h"
 
@@ -242,12 +243,22 @@ std::pair<pb::WaitReason, std::string> WaitOf(const ClusterState& state) {
   return {state.wait_reason == pb::WAIT_COPIES ? pb::WAIT_OPERATOR : state.wait_reason, state.waiting_for};
 }
 
+bool LacksMemoryFor(const pb::NodeStatus& node, uint64_t id) {
+  return std::ranges::any_of(node.generations(), [&](const pb::GenerationStatus& one) {
+    return one.generation().id() == id && one.short_of_memory();
+  });
+}
+
 void AddWait(const ClusterState& state, const pb::Record& record, pb::ClusterStatus& status) {
   const auto [reason, text] = WaitOf(state);
   status.set_waiting_for(text);
   status.set_wait_reason(absl::AsciiStrToLower(absl::StripPrefix(pb::WaitReason_Name(reason), "WAIT_")));
   // The reason may still be that of a generation which this one has superseded.
   if (record.has_staged() && reason == pb::WAIT_OPERATOR) *status.mutable_held_for() = record.objections();
+  if (reason == pb::WAIT_NODES && IsHeldWithoutMemory(record, state.nodes)) {
+    *status.mutable_held_for() = record.objections();
+    absl::StrAppend(status.mutable_waiting_for(), ", and for ", AcceptCommand(record), " or `genpin abort`");
+  }
   status.set_held(!status.held_for().empty());
 }
 
@@ -386,11 +397,8 @@ std::string WhoHasTheMemory(const ClusterState& state, const ModelName& model) {
     const auto holds = [&](const pb::GenerationStatus& one) {
       return one.generation().id() == id && one.state() == pb::GenerationStatus::READY;
     };
-    const auto lacks = [&](const pb::GenerationStatus& one) {
-      return one.generation().id() == own->staged().id() && one.short_of_memory();
-    };
     for (const pb::NodeStatus& node : std::views::values(state.nodes)) {
-      if (std::ranges::none_of(node.generations(), holds) || std::ranges::none_of(node.generations(), lacks))
+      if (std::ranges::none_of(node.generations(), holds) || !LacksMemoryFor(node, own->staged().id()))
         continue;
       return StagedIsCanary(other)
                  ? absl::Substitute(
@@ -407,6 +415,12 @@ std::string WhoHasTheMemory(const ClusterState& state, const ModelName& model) {
 }
 
 }  // namespace
+
+bool IsHeldWithoutMemory(const pb::Record& record, const LiveNodes& nodes) {
+  const auto lacks = [&](const pb::NodeStatus& node) { return LacksMemoryFor(node, record.staged().id()); };
+  return record.has_held_at() && !record.objections().empty() &&
+         std::ranges::any_of(std::views::values(nodes), lacks);
+}
 
 const pb::GenerationStatus& Described(const LiveNodes& nodes, const pb::GenerationRef& generation) {
   for (const auto& [name, node] : nodes) {

@@ -18,6 +18,9 @@ std::string StatusJson(const pb::ClusterStatus& status);
 std::string ModelsText(const pb::ClusterStatus& status);
 std::string StatusText(const pb::ClusterStatus& status);
 
+// A held generation goes last for memory. The controller then waits for nodes, but the hold stands.
+bool IsHeldWithoutMemory(const pb::Record& record, const LiveNodes& nodes);
+
 // Any node's status of the generation that tells of its manifest, or else an empty one.
 const pb::GenerationStatus& Described(const LiveNodes& nodes, const pb::GenerationRef& generation);
 

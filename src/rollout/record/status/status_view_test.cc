@@ -126,6 +126,20 @@ TEST_F(StatusView, GivesTheKindOfEachWaitAndIsHeldOnlyForAnOperator) {
   EXPECT_EQ(BuildStatus({{.record = record}}, ModelName::Default()).wait_reason(), "controller");
 }
 
+TEST_F(StatusView, AHeldGenerationThatHasLostItsMemoryIsStillShownAsHeld) {
+  *record.mutable_staged() = SampleGeneration(1);
+  record.add_objections("older");
+  record.mutable_held_at();
+  SetAll(1, pb::GenerationStatus::READY);
+  pb::GenerationStatus& copy = Set("2a", 1, pb::GenerationStatus::FETCHED);
+  EXPECT_FALSE(Shown(pb::WAIT_NODES).held()) << "it is judged anew once it is loaded";
+  copy.set_short_of_memory(true);
+  EXPECT_THAT(Shown(pb::WAIT_NODES).held_for(), ElementsAre("older"));
+  EXPECT_THAT(Shown(pb::WAIT_NODES).waiting_for(), HasSubstr("`genpin accept 1 --for older`"));
+  record.clear_held_at();
+  EXPECT_FALSE(Shown(pb::WAIT_NODES).held());
+}
+
 TEST_F(StatusView, AddsUpRefusalsByCauseAndSaysWhenNothingIsAnswered) {
   Refuse("ga", "UNAVAILABLE", 5);
   Refuse("ga", "INVALID_ARGUMENT", 4);
