@@ -38,6 +38,21 @@ def test_a_gateway_that_reaches_only_a_drained_replica_is_not_ready(start_cluste
     gateway.wait_until_ready()
 
 
+def test_a_drained_replica_makes_no_gateway_ready_while_etcd_is_away(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1, "--hosts", 2)
+    cluster.publish(model(tmp_path, 0))
+    [gateway], [drained, serving] = cluster.nodes("gateway"), cluster.nodes("replica")
+    cluster.run("drain", drained.name)
+    wait_until(lambda: drained.total("genpin_resident_generations") == 0, "its shard to leave")
+    cluster.pause(*cluster.nodes("etcd"))
+    time.sleep(7)  # Until a lease has passed, the gateway goes by etcd's list.
+    gateway.wait_until_ready()
+    cluster.pause(serving)
+    wait_until(lambda: "reaches no replica" in gateway.fetch("/readyz")[1], "a balancer to be told", 60)
+    cluster.resume(serving)
+    gateway.wait_until_ready()
+
+
 def test_a_region_whose_lease_has_ended_can_publish(start_cluster, tmp_path):
     """Its queue has the next lease behind uploads to runs that it has missed."""
     cluster = start_cluster(1, 1, "--gateways", 1)

@@ -46,6 +46,8 @@ enum class SectionId : uint32_t {
   kSelection = 250 | kRequired | kByQuery,
   // In the reply to an inquiry, a CorePool.
   kCorePool = 16,
+  // In the reply to an inquiry, and empty. The replica has no shard of any generation in memory.
+  kNoShards = 17,
   // In an answer, the position of the item log that all its shards have reached. See position.h.
   kPosition = 270,
   // In a scan, positions that they must have reached, or else it is dropped. By query, so that rounds can
@@ -75,7 +77,7 @@ inline constexpr std::array kFeatureSections = {
     SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,  SectionId::kPosition,
     SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds, SectionId::kSiblings,
     SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows,    SectionId::kCountAhead,
-    SectionId::kAhead};
+    SectionId::kAhead,         SectionId::kNoShards};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

@@ -198,6 +198,8 @@ std::shared_ptr<const Resident> Node::Find(uint64_t generation, uint32_t shard) 
   return parts_->context->serving.Find(generation, shard);
 }
 
+bool Node::has_shards() const { return parts_->context->serving.resident_count() > 0; }
+
 Takedowns Node::takedowns() const { return parts_->context->serving.Get(&Serving::Terms::takedowns); }
 
 bool Node::IsAssigned(uint32_t shard_count, uint32_t shard) const {

@@ -234,6 +234,8 @@ class Node {
   // Replicas: the shard, if it is resident and ready. One that has moved is found for a little longer than
   // it is listed.
   std::shared_ptr<const Resident> Find(uint64_t generation, uint32_t shard) const;
+  // Replicas: whether any is found.
+  bool has_shards() const;
   // The latest list that this node has read. A replica's may be behind a gateway's, or ahead of it.
   Takedowns takedowns() const;
   // Replicas: the bytes that waiting scans may take. What its shards leave, up to a quarter of its limit.

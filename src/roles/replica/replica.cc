@@ -58,6 +58,7 @@ class RunningReplica final : public Replica {
     service_.emplace(
         ScanServiceOptions{.find = [this](uint64_t id, uint32_t shard) { return node_->Find(id, shard); },
                            .floor = [this](uint64_t id) { return node_->FloorBeside(id); },
+                           .has_shards = [this] { return node_->has_shards(); },
                            .cluster_id = [this] { return node_->cluster_id(); },
                            .takedowns = [this] { return node_->takedowns(); },
                            .tls = tls_.get(),

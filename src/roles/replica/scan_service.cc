@@ -68,6 +68,13 @@ Sections OwnCorePool() {
   return std::move(sections).Build();
 }
 
+Sections WithNoShards(const Sections& sections) {
+  SectionsBuilder more;
+  more.Join(sections, 0);
+  more.Set(SectionId::kNoShards, "");
+  return std::move(more).Build();
+}
+
 }  // namespace
 
 ScanService::ScanService(ScanServiceOptions options, ReplicaMetrics& metrics)
@@ -109,7 +116,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     return Send(*channel, std::move(reply));
   if (request.header.kind == FrameKind::kInquiry) {
     NoteRestoration(request);
-    reply.sections = core_pool_;
+    reply.sections = options_.has_shards() ? core_pool_ : WithNoShards(core_pool_);
   }
   QueuedScan scan{.priority = request.header.priority,
                   .arrived = now,

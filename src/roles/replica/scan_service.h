@@ -19,6 +19,7 @@ struct ScanServiceOptions {
   // Thread-safe, and as those of Node. What `find` gives is a ServedShard.
   std::function<std::shared_ptr<const Resident>(uint64_t generation, uint32_t shard)> find;
   std::function<uint64_t(uint64_t generation)> floor;  // as Node::FloorBeside
+  std::function<bool()> has_shards = [] { return true; };
   std::function<std::string()> cluster_id;
   std::function<Takedowns()> takedowns;
   boost::asio::ssl::context* tls = nullptr;     // must outlive the service

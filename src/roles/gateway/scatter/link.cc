@@ -277,6 +277,7 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   }
   if (sent.header.kind == FrameKind::kScan) upkeeps_in_use_ = kUpkeepsInUse;
   draining_ = reply.report.draining != 0;
+  has_no_shards_ = !answered && reply.sections.Find(SectionId::kNoShards).has_value();
   if (answered)
     queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.report.queued_us);
   const bool dropped = reply.header.kind == FrameKind::kDropped;

@@ -74,6 +74,8 @@ class ReplicaLink {
   bool greeted() const { return greeted_; }
   // Whether that is yet to be seen.
   bool dialling() const { return !greeted_ && failures_ == 0; }
+  // By its last reply. Releases before 0.7 never say so.
+  bool has_no_shards() const { return has_no_shards_; }
   // Whether it has left an inquiry unanswered from one upkeep to the next. A busy replica answers those at
   // once.
   bool silent() const { return silent_; }
@@ -149,6 +151,7 @@ class ReplicaLink {
   bool redialled_ = false;  // since the last upkeep
   bool greeted_ = false;
   bool draining_ = false;
+  bool has_no_shards_ = false;
   bool suspected_ = false;
   bool silent_ = false;
   int failures_ = 0;  // connections in a row that have ended, but for one that is redialled at once

@@ -163,7 +163,9 @@ void Links::Upkeep(Instant now) {
 bool Links::KeepInTouch() {
   Held* outside = nullptr;
   for (Held& held : std::views::values(links_)) {
-    if (!held.link->greeted() || !(standpoint_.list_is_old || HasShards(held.link->entry()))) continue;
+    const ReplicaLink& link = *held.link;
+    if (!link.greeted() || (standpoint_.list_is_old ? link.has_no_shards() : !HasShards(link.entry())))
+      continue;
     if (held.in_aperture) return true;
     outside = &held;
   }
@@ -173,7 +175,8 @@ bool Links::KeepInTouch() {
              std::ranges::none_of(all(), &ReplicaLink::dialling)) {
     // A prime, so that all get a turn, and not one zone after another.
     constexpr size_t kStride = 100'003;
-    Want((*directory_)[++searched_ * kStride % directory_->size()]);
+    ReplicaLink& next = *Want((*directory_)[++searched_ * kStride % directory_->size()]).link;
+    if (standpoint_.list_is_old) next.Probe();  // Nothing else tells that it has got a shard.
   }
   return outside != nullptr;
 }

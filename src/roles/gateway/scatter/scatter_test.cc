@@ -365,6 +365,24 @@ TEST_F(ApertureTest, AGatewayWithoutRequestsFindsTheOnlyReplicaThatItCanReach) {
   EXPECT_TRUE(Eventually([&] { return scatter_->ReachesAReplica(); }));
 }
 
+TEST_F(ScatterTest, UnderAnOldListAReplicaCountsOnlyWhileItSaysThatItHasShards) {
+  std::atomic<bool> empty = true;
+  std::atomic<int> inquiries = 0;
+  const FakeReplica replica([&](Frame& reply, Channel&) {
+    ++inquiries;
+    SectionsBuilder sections;
+    if (empty) sections.Set(SectionId::kNoShards, "");
+    reply.sections = std::move(sections).Build();
+    return true;
+  });
+  standpoint_.list_is_old = true;
+  Start({&replica});
+  ASSERT_TRUE(Eventually([&] { return inquiries > 10 || scatter_->ReachesAReplica(); }));
+  EXPECT_FALSE(scatter_->ReachesAReplica());
+  empty = false;
+  EXPECT_TRUE(Eventually([&] { return scatter_->ReachesAReplica(); }));
+}
+
 TEST_F(ApertureTest, AnOldListDoesNotHideAShardThatHasMoved) {
   held_ = {{2, {0}}};
   shards_ = 2;
