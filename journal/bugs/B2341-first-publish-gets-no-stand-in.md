@@ -9,6 +9,6 @@
 **Fix.** A further model's first generation gets a stand-in for each shard that no owner can load. It does not count as serving: it takes only memory that no rollout needs, and never another model's spare copy.
 A replica that has failed on its own shards of it is not chosen, so a broken export moves nothing.
 
-**Tests.** `TightMemory.ASecondModelsFirstGenerationGetsAStandIn` and `test_a_second_models_first_publish_gets_past_a_full_disk` fail without the fix. The two tests after the first have its end and its bounds.
+**Tests.** `TightMemory.ASecondModelsFirstGenerationGetsAStandIn` and `test_a_second_models_first_publish_gets_past_a_full_disk` fail without the fix. The two tests after the first have its end and its bounds. One fails without the fix, and the other if a stand-in may take a rollout's memory.
 
 **Cost.** None. If no replica has such memory, the publish waits as before, and names the fault.

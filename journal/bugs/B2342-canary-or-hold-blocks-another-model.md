@@ -11,7 +11,7 @@ A wait for memory that another model's canary or rollout has now names it, and t
 
 **Tests.** `TightMemory.AHeldGenerationRanksBehindOtherRolloutsUntilItIsAccepted`, `StatusView.NamesTheOtherModelThatHasARolloutsMemory` and `test_a_held_generation_makes_room_and_a_canary_that_has_it_is_named`.
 
-**Cost.** While a held generation is unloaded, `status` shows its wait for memory in place of its hold.
+**Cost.** While a held generation is unloaded, `status` names the reasons for its hold, but not their figures.
 
 **What remains.** A canary keeps its room. To unload it would end one model's experiment for another's rollout, which is an operator's choice. Its spare copies alone would leave both the canary and the rollout without one.
 `TightMemory.AnotherModelsCanaryStillBlocksARollout` is expected to fail.

@@ -15,5 +15,5 @@ Until then a part is scanned under a mask, by the shards that it was built for. 
 
 **What remains.** In the first case each replica now keeps its own 62,000 items in 89 MiB, and further writes pass. But while it read them, its peak was 297 MiB in one run and 226 in another.
 Each segment that it fetches still has the items of all eight shards, as `AddedShardsTest.TheItemsOfShardsThatLeftAreStillFetched` shows.
-It now fetches fewer of those at once, and four runs peaked at 201 to 231 MiB. That proves no bound: by reading, up to six slow relays may each send such a segment.
+It now fetches fewer of those at once, and four runs peaked at 201 to 231 MiB. `SegmentsWithTheItemsOfShardsThatLeftAreFetchedFewerAtOnce` fails without that. That proves no bound: by reading, up to six slow relays may each send such a segment.
 Fetching only its own part needs a new shelf, which would lack the earlier segments for a restart without the store.

@@ -11,3 +11,6 @@
 **Test.** `Rollout.AFilledGapEndsTheHoldOfAGenerationThatHasLostItsMemory` fails without the fix.
 
 **Cost.** Such a generation is loaded twice.
+
+**A second fix.** While it had no memory, `held_for` was empty and `genpin_rollout_held` was 0, so nobody learnt that it waited for an operator. Now both show the hold, and the wait names the `accept`. Its `wait_reason` stays `nodes`.
+`StatusView.AHeldGenerationThatHasLostItsMemoryIsStillShownAsHeld` and `test_a_held_generation_makes_room_and_a_canary_that_has_it_is_named` failed without that.
