@@ -10,5 +10,6 @@
 A replica that has failed on its own shards of it is not chosen, so a broken export moves nothing.
 
 **Tests.** `TightMemory.ASecondModelsFirstGenerationGetsAStandIn` and `test_a_second_models_first_publish_gets_past_a_full_disk` fail without the fix. The two tests after the first have its end and its bounds. One fails without the fix, and the other if a stand-in may take a rollout's memory.
+No unit test or simulation of several models fails without the clause of `Handover::MustKeep` that keeps such a stand-in while it loads.
 
 **Cost.** None. If no replica has such memory, the publish waits as before, and names the fault.

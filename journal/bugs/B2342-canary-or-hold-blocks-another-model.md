@@ -10,6 +10,7 @@
 A wait for memory that another model's canary or rollout has now names it, and the commands that end it.
 
 **Tests.** `TightMemory.AHeldGenerationRanksBehindOtherRolloutsUntilItIsAccepted`, `StatusView.NamesTheOtherModelThatHasARolloutsMemory` and `test_a_held_generation_makes_room_and_a_canary_that_has_it_is_named`.
+The first fails without the rank, the second without the name, and the third without either.
 
 **Cost.** While a held generation is unloaded, `status` names the reasons for its hold, but not their figures.
 

@@ -9,6 +9,6 @@ A pause of 25 s before its publish did the same to `test_a_generation_that_answe
 
 **Fix.** The replicas now serve on, and only their peer ports are hidden. A commit waits for good for a shard that answers no probe. The tests still kill and restart them afterwards, and assert what they did.
 
-**Test.** Both pass with those pauses.
+**Test.** Both pass with those pauses. The second still fails without the fix of B63.
 
 **Cost.** None.

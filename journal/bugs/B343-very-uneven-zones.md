@@ -15,3 +15,6 @@
 **What failed.** We took the limit out. The example then has two sets, and each machine holds three times its share. But one machine with a mistyped zone
 turns six sets into one, and every machine loads the whole catalog (`AStrayMachineInAnotherZoneReshapesNothing` fails). Placement cannot tell that from a small zone, and it
 knows that the shards fit only where nodes know their memory. That risks an outage with no fault at all, to soften one that needs a zone's loss.
+
+**A later attempt.** We kept the limit only for a single machine outside the largest zone. The example then had no shard in one zone, and the other tests of placement and 17 simulations of the fleet passed.
+But by that rule two mistyped zones turn a fleet of any size into two sets, unless its memory is known to be too small. That is the same outage, one typing error later, so it stayed out.

@@ -20,3 +20,6 @@ But the rule also passed a spare that had restarted, and answered that it had on
 `Rollout.ASpareThatAnswersWithoutTheGenerationIsAwaitedHoweverLongOthersWereSilent` shows it. It failed with the fix taken out.
 
 **Still open.** A cutover that passes silent spares can leave a shard with one confirmed copy. `Rollout.ACutoverStillTrustsSparesThatAnswerNoProbe` is expected to fail. A fix must be reconciled with `ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever`, which requires that cutover.
+
+**A later attempt.** After the 12 s we had the commit wait for the spares or for `accept --for copies`, once for all rollouts and once for publishes alone. That closes the gap, and the 17 simulations of the fleet that we ran on the first form passed.
+But both forms fail `Churn.AReplicaIsReplacedEveryThreeSeconds`. With two copies, and replicas that die faster than etcd notices, some spare is always silent, and no rollout ends without an operator. So it stayed out.
