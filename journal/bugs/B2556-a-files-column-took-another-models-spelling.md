@@ -11,3 +11,11 @@
 **Test.** `test_another_models_spelling_does_not_redirect_a_files_column`.
 
 **Cost.** That write is refused while the two models differ in this way, since `default` would need it under a name that is another attribute in `wide`.
+
+**Two remainders**, both fixed since.
+
+- The refusal advised giving the values under the other name, which sets the other attribute in `wide`. It now says to publish the models with the same names.
+- A write is logged under each kept generation's spelling. So a staged generation or rollback target that had both names got the value in both attributes. Such a copy is now `not_for` its own name, and readers skip it:
+  a generation with one spelling takes the given column. The copy stays for replicas of 0.6.0, which match exact names and so still fill both. The writer is warned.
+  A refusal would have let a generation that does not serve stop writes. `EachGenerationGetsAValueInTheOneAttributeThatItsNameMeansThere` and `test_a_generation_with_both_spellings_gets_a_value_in_one` failed before.
+  The cost: what was written as `ageRating` and served as `age_rating` is not in `age_rating` once that generation serves.

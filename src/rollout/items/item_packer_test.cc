@@ -38,7 +38,13 @@ auto ReadUnder(const Schema& schema, const pb::ItemSegment& changes) {
   return values;
 }
 
-TEST(ItemPacker, APackMeansWhatItsSegmentsMeantUnderEverySpelling) {
+// Which names a column may be `not_for`.
+enum class Rivals : uint8_t { kNone, kOthers, kAny };
+
+class ItemPacker : public testing::TestWithParam<Rivals> {};
+INSTANTIATE_TEST_SUITE_P(, ItemPacker, testing::Values(Rivals::kNone, Rivals::kOthers, Rivals::kAny));
+
+TEST_P(ItemPacker, APackMeansWhatItsSegmentsMeantUnderEverySpelling) {
   for (uint32_t seed = 0; seed < 1000; ++seed) {
     std::mt19937 random(seed);
     pb::ItemSegment written;
@@ -50,8 +56,8 @@ TEST(ItemPacker, APackMeansWhatItsSegmentsMeantUnderEverySpelling) {
       for (const pb::Attribute& attribute : AnySchema(random)) {
         pb::ItemColumn& column = *batch.add_columns();
         *column.mutable_attribute() = attribute;
-        for (const pb::Attribute& rival : AnySchema(random)) {
-          if (rival.name() != attribute.name() && random() % 4 == 0)
+        for (const pb::Attribute& rival : GetParam() == Rivals::kNone ? Schema() : AnySchema(random)) {
+          if ((GetParam() == Rivals::kAny || rival.name() != attribute.name()) && random() % 4 == 0)
             column.mutable_attribute()->add_not_for(rival.name());
         }
         while (column.values_size() < 3) column.add_values(++value);

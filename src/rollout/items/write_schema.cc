@@ -214,6 +214,14 @@ std::set<std::string> WriteSchema::Rivals(std::string_view name) const {
   return rivals;
 }
 
+const KeptGeneration* WriteSchema::WithBoth(std::string_view one, std::string_view other) const {
+  const auto found = std::ranges::find_if(kept_, [&](const KeptGeneration* generation) {
+    const Schema& schema = generation->index.attributes();
+    return one != other && Reaches(*generation) && FindAttribute(schema, one) && FindAttribute(schema, other);
+  });
+  return found == kept_.end() ? nullptr : *found;
+}
+
 absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::span<const int64_t> ids,
                                                 std::vector<std::string>& warnings) const {
   RETURN_IF_ERROR(CheckSchema(given.schema));
@@ -228,6 +236,13 @@ absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::sp
     }
     pb::Attribute& written = *resolved.schema.Add() = given.schema[number];
     for (const std::string& rival : Rivals(written.name())) written.add_not_for(rival);
+    // Those that have only this spelling then take the given column.
+    if (const KeptGeneration* const both = WithBoth(written.name(), spelling)) {
+      written.add_not_for(spelling);
+      warnings.push_back(
+          absl::StrFormat("generation %d has both \"%s\" and \"%s\", and gets these values only in the first",
+                          both->id, written.name(), spelling));
+    }
     written.set_name(spelling);
     resolved.columns.push_back(given.columns[number]);
   };
@@ -243,10 +258,18 @@ absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::sp
     if (!Decides(*generation)) continue;
     if (generation->lost && !given.schema.empty()) return LostManifest(*generation);
     RETURN_IF_ERROR(CheckSchema(named));
-    for (const pb::Attribute& own : named) {
-      if (FindAttribute(resolved.schema, own.name())) continue;
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "generation %d would not get \"%s\"; give the values under that name", generation->id, own.name()));
+    for (const pb::Attribute& column : given.schema) {
+      const pb::Attribute* const own = KnownAttribute(generation->index.attributes(), column.name());
+      if (own == nullptr || FindAttribute(resolved.schema, own->name())) continue;
+      const std::string remedy =
+          Misleads(own->name(), column.name())
+              ? absl::StrFormat(
+                    ", since another serving model has that and \"%s\" as two attributes; publish "
+                    "the models with the same names",
+                    column.name())
+              : "; give the values under that name";
+      return absl::InvalidArgumentError(
+          absl::StrFormat("generation %d would not get \"%s\"%s", generation->id, own->name(), remedy));
     }
   }
   return resolved;

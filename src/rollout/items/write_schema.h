@@ -52,6 +52,8 @@ class WriteSchema {
   // Whether a serving generation would take that spelling of `name` for another attribute.
   bool Misleads(std::string_view spelling, std::string_view name) const;
   std::set<std::string> Rivals(std::string_view name) const;  // the alike names that mislead
+  // A generation that the write reaches, and that has two attributes of these names. Null if there is none.
+  const KeptGeneration* WithBoth(std::string_view one, std::string_view other) const;
 
   const std::string run_;
   std::vector<const KeptGeneration*> kept_;  // those that decide first, and then the others that it reaches

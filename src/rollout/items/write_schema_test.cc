@@ -7,6 +7,7 @@
 #include <random>
 
 #include "rollout/items/batch_columns.h"
+#include "search/filter/spelling.h"
 #include "search/filter/unreadable.h"
 
 namespace genpin {
@@ -117,6 +118,36 @@ TEST(WriteSchema, AWriteNeverReachesAnAttributeThatWasServedBesideItsOwn) {
     };
     EXPECT_EQ(served_later("age_rating"), 0);
     EXPECT_EQ(served_later("ageRating"), 1);
+  }
+}
+
+TEST(WriteSchema, EachGenerationGetsAValueInTheOneAttributeThatItsNameMeansThere) {
+  const std::array names = {"age_rating", "ageRating"};
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<KeptGeneration> kept;
+    for (const Role role : {Role::kStaged, Role::kServing, Role::kRollbackTarget}) {
+      std::vector<pb::Attribute> schema;
+      for (const char* name : names) {
+        if (random() % 3 != 0) schema.push_back(Named(name, Type::INT64));
+      }
+      kept.push_back(With(role, schema));
+    }
+    const char* const name = names[random() % names.size()];
+    std::vector<std::string> warnings;
+    const Attributes logged = WriteSchema(kept, random() % 2 == 0 ? "" : "run")
+                                  .Resolve(One(Named(name, Type::INT64), 4), kIds, warnings)
+                                  .value();
+    for (const KeptGeneration& one : kept) {
+      const Schema& schema = one.index.attributes();
+      for (int number = 0; number < schema.size(); ++number) {
+        const bool is_rival = kept[1].index.attributes_size() == 2 && schema[number].name() != name;
+        const bool meant = KnownAttribute(schema, name) == &schema[number] && !is_rival;
+        ASSERT_EQ(logged.Under(schema, 1).columns[number][0].size(), meant ? 1 : 0) << "seed " << seed;
+        // 0.6.0 matches exact names.
+        ASSERT_TRUE(!meant || FindAttribute(logged.schema, schema[number].name())) << "seed " << seed;
+      }
+    }
   }
 }
 

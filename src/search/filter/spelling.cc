@@ -23,11 +23,15 @@ const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column
 
 std::optional<uint32_t> FindColumn(const Schema& columns, const Schema& schema, size_t attribute) {
   const pb::Attribute& own = schema[static_cast<int>(attribute)];
-  if (const std::optional<uint32_t> exact = FindAttribute(columns, own.name())) return exact;
+  const auto is_for_old_readers = [](const pb::Attribute& column) {
+    return std::ranges::count(column.not_for(), column.name()) > 0;
+  };
+  const std::optional<uint32_t> exact = FindAttribute(columns, own.name());
+  if (exact && !is_for_old_readers(columns[static_cast<int>(*exact)])) return exact;
   const std::string plain = PlainName(own.name());
   for (uint32_t number = 0; const pb::Attribute& column : columns) {
     if (PlainName(column.name()) == plain && KnownAttribute(schema, column.name()) == &own &&
-        std::ranges::count(column.not_for(), own.name()) == 0)
+        std::ranges::count(column.not_for(), own.name()) == 0 && !is_for_old_readers(column))
       return number;
     ++number;
   }

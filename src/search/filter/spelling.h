@@ -16,7 +16,7 @@ std::string PlainName(std::string_view name);
 const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column);
 
 // The one of a write's `columns` that is for that attribute of `schema`: that of its name, or else the first
-// whose KnownAttribute it is, unless that is `not_for` it.
+// whose KnownAttribute it is, unless that is `not_for` it. One that is `not_for` its own name is for none.
 std::optional<uint32_t> FindColumn(const Schema& columns, const Schema& schema, size_t attribute);
 // That column with the attribute's type, as in Attributes::Under.
 std::optional<Column> ColumnFor(const Attributes& write, const Schema& schema, size_t attribute);
