@@ -101,4 +101,38 @@ def test_another_models_spelling_does_not_redirect_a_files_column(start_cluster,
     ):
         result = cluster.run(*command, check=False)
         assert result.returncode == 1 and 'would not get "age_rating"' in result.stderr, result.stderr
+        assert "two attributes" in result.stderr and "under that name" not in result.stderr
     assert not passing(cluster, "age_rating", 4, model="wide")
+
+
+def test_a_generation_with_both_spellings_gets_a_value_in_one(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    first = cluster.publish(having(exports[0], tmp_path / "both-spellings", age_rating=18, ageRating=1))
+    cluster.publish(having(exports[0], tmp_path / "one-spelling", age_rating=18))
+    video = int(np.load(exports[0].ids)[0])
+    (tmp_path / "ratings.csv").write_text(f"item_id,ageRating\n{video},4\n")
+    done = cluster.run("items set", "--attributes", tmp_path / "ratings.csv")
+    assert passing(cluster, "age_rating", 4, int(done.stdout)) == {video}
+    cluster.run("rollback", "--to", first)
+    assert passing(cluster, "ageRating", 4) == {video}
+    assert not passing(cluster, "age_rating", 4)
+    assert 'has both "ageRating" and "age_rating"' in done.stderr
+
+
+def test_an_export_is_held_if_a_dropped_attributes_values_would_reach_another(
+    start_cluster, exports, tmp_path
+):
+    cluster = start_cluster(1, 1)
+    cluster.publish(having(exports[0], tmp_path / "one-spelling", ageRating=1))
+    video = int(np.load(exports[0].ids)[0])
+    with Writer.local(cluster.directory) as writer:
+        writer.set_attributes([video], {"ageRating": [4]})  # It is logged as 0.6.0 logs any change.
+        cluster.publish(having(exports[0], tmp_path / "both-spellings", age_rating=18, ageRating=1))
+        publishing = cluster.start_publish(having(exports[0], tmp_path / "other-spelling", age_rating=18))
+        status = cluster.wait_for_status(
+            "its fate", lambda status: "fresh-gap" in status.get("held_for", []) or status["serving"] == 3
+        )
+        assert not passing(cluster, "age_rating", 4) and status["serving"] == 2
+        writer.set_attributes([video], {"age_rating": [16]})
+    assert publishing.result().returncode == 0
+    assert passing(cluster, "age_rating", 16) == {video}

@@ -12,4 +12,8 @@
 
 **Cost.** An optional field in the item log. 0.6.0 matches exact names, and ignores it.
 
-**What remains.** What 0.6.0 wrote or packed has no such list, and its packs have each column alone as in B2550. To match only exact names there would lose every such write at a respelling, which is the likelier case. An export with a later `--position` ends it.
+**What remains.** What 0.6.0 wrote or packed has no such list, and its packs have each column alone as in B2550. To match only exact names there would lose every such write at a respelling, which is the likelier case. An export with a later `--position` ends it. What 0.7.0 wrote before any generation had both names has no list either.
+
+**A second attempt** stops the common way there. If the serving generation has both attributes, an export in which a logged value would reach the other one is held for `fresh-gap`.
+`test_an_export_is_held_if_a_dropped_attributes_values_would_reach_another` failed before. The hold also meets an attribute that was renamed by serving both names for a while, unless the export's `--position` is after those writes.
+It does not cover a generation that 0.6.0 published, a rollback, or a change from before the `--position` to an id that is added later. Replicas would have to know each earlier generation's attributes for those, and cleaned-up ones are gone.

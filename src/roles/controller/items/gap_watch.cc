@@ -69,11 +69,8 @@ absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
     ASSIGN_OR_RETURN(const ModelName model,
                      ModelName::Parse(ClaimInHistory(record, record.staged()).model()));
     from.model = model;
-    const bool has_new_types = std::ranges::any_of(staged_.attributes(), [&](const pb::Attribute& attribute) {
-      return !serving.ok() ||
-             std::ranges::none_of(serving->index().attributes(), std::bind_front(Alike, attribute));
-    });
-    if (has_new_types) lost_values_.emplace(log_, staged_);
+    if (LostValues::ArePossible(staged_.attributes(), from.index.attributes()))
+      lost_values_.emplace(log_, staged_, from.index.attributes());
     gap_.emplace(log_, std::move(from),
                  KeptGeneration{record.staged().id(), KeptGeneration::Role::kStaged, staged_, model});
   }

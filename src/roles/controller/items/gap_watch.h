@@ -35,7 +35,7 @@ class GapWatch {
   pb::IndexDescription staged_;
   std::optional<ItemGap> gap_;
   Takedowns takedowns_;
-  std::optional<LostValues> lost_values_;  // if it has new types
+  std::optional<LostValues> lost_values_;  // if any are possible
 
   mutable absl::Mutex mutex_;
   std::string judged_ ABSL_GUARDED_BY(mutex_);
