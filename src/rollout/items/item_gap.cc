@@ -45,13 +45,10 @@ std::vector<const KeptGeneration*> InNeed(const std::vector<KeptGeneration>& kep
   return found;
 }
 
-// The serving generation of its own run and model that `next` would replace. Null if there is none.
-const KeptGeneration* RefreshedBy(const std::vector<KeptGeneration>& kept, const KeptGeneration& next) {
-  const auto found = std::ranges::find_if(kept, [&](const KeptGeneration& one) {
-    return next.role == kStaged && one.role == kServing && one.model == next.model && !one.lost &&
-           one.index.training_run() == next.index.training_run();
-  });
-  return found == kept.end() ? nullptr : &*found;
+// Whether `one` serves the run of `next`, which is staged, in any model.
+bool ServesRunOf(const KeptGeneration& one, const KeptGeneration& next) {
+  return next.role == kStaged && one.role == kServing && !one.lost &&
+         one.index.training_run() == next.index.training_run();
 }
 
 // The generation of `run` that `next` is compared with. Null if there is no other.
@@ -326,15 +323,16 @@ absl::StatusOr<std::vector<int64_t>> ListMissing(const ItemLog& log, const pb::I
   for (const KeptGeneration* const next : InNeed(kept, training_run)) {
     ASSIGN_OR_RETURN(std::vector<int64_t> ids, gap_of(*next));
     list(std::move(ids));
-    const KeptGeneration* const serving = RefreshedBy(kept, *next);
-    if (serving == nullptr || from_run == training_run) continue;
-    ASSIGN_OR_RETURN(const std::vector<int64_t> unserved, gap_of(*serving));
-    if (unserved.empty()) continue;
-    // An addition reaches the refresh too, and must not bring back what that has dropped.
-    const auto is_unserved = [&](int64_t id) { return std::ranges::binary_search(unserved, id); };
-    ASSIGN_OR_RETURN(std::vector<int64_t> wanted,
-                     ReadCatalogIds(log.catalog().store(), next->index, is_unserved));
-    list(std::move(wanted));
+    for (const KeptGeneration& serving : kept) {
+      if (!ServesRunOf(serving, *next) || from_run == training_run) continue;
+      ASSIGN_OR_RETURN(const std::vector<int64_t> unserved, gap_of(serving));
+      if (unserved.empty()) continue;
+      // An addition reaches the staged one too, and must not bring back what that has dropped.
+      const auto is_unserved = [&](int64_t id) { return std::ranges::binary_search(unserved, id); };
+      ASSIGN_OR_RETURN(std::vector<int64_t> wanted,
+                       ReadCatalogIds(log.catalog().store(), next->index, is_unserved));
+      list(std::move(wanted));
+    }
   }
   return all;
 }

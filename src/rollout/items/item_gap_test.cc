@@ -308,6 +308,16 @@ TEST_F(ItemGapTest, AStagedRefreshDoesNotHideTheGapOfARollback) {
   EXPECT_THAT(Missing("a").value(), IsEmpty());
 }
 
+TEST_F(ItemGapTest, NorDoesAGenerationOfItsRunThatAnotherModelHasStaged) {
+  kept = {Export("a", kServing, 0), Export("x", kServing, 0, {}, "wide"),
+          Export("y", kRollbackTarget, 0, {}, "wide")};
+  const uint64_t position = Add("y", {1, 2});
+  EXPECT_THAT(Missing("x", "y").value(), ElementsAre(1, 2));
+  kept.insert(kept.begin(), Export("x", kStaged, position, {1}));
+  EXPECT_THAT(Missing("x", "y").value(), ElementsAre(1));  // the staged one has dropped 2
+  EXPECT_THAT(Missing("x").value(), IsEmpty());
+}
+
 TEST_F(ItemGapTest, OnlyAGenerationWhoseOwnAdditionsAreTrimmedCannotServeAgain) {
   const uint64_t position = Add("a", {1});
   kept = {Export("c", kServing, Add("b", {2}))};
