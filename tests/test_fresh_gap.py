@@ -3,11 +3,15 @@
 import subprocess
 from hashlib import sha256
 
+import numpy as np
 import pytest
 from small_jobs import VIDEOS, Jobs
 from test_control_faults import etcdctl
+from towers import item_vectors
 
-from harness.program import ROOT
+from genpin import Writer
+from harness.footprint import Footprint
+from harness.program import ROOT, wait_until
 
 OLD, NEW = VIDEOS[:-5], VIDEOS[-5:]
 
@@ -71,7 +75,8 @@ def trim(cluster, run, through):
     etcdctl(cluster, "put", f"/genpin/.items/queue/tickets/{digest}", "")
 
 
-def test_a_generation_whose_additions_are_trimmed_is_neither_kept_nor_rolled_back_to(jobs):
+def outlive_its_listing(jobs):
+    """Generation 1 keeps its files unlisted. Returns its additions' position, and the serving id."""
     cluster, position = jobs.cluster, jobs.add("a", NEW)
     manifests = cluster.directory / "store/default/manifests"
     before = set(manifests.iterdir())
@@ -82,6 +87,11 @@ def test_a_generation_whose_additions_are_trimmed_is_neither_kept_nor_rolled_bac
     for run in "bcde":
         last = jobs.go_live(*jobs.export(run, position=position), "--accept-cost")
     cluster.wait_for_status("run a to go", lambda status: status["rollback_targets"] == [5, 4, 3])
+    return position, last
+
+
+def test_a_generation_whose_additions_are_trimmed_is_neither_kept_nor_rolled_back_to(jobs):
+    cluster, (position, last) = jobs.cluster, outlive_its_listing(jobs)
     trim(cluster, "a", position)
     assert jobs.add("e", NEW) == position + 2  # It queues behind the trim.
     for command in ("keep", 1), ("rollback", "--to", 1, "--no-wait"):
@@ -89,3 +99,18 @@ def test_a_generation_whose_additions_are_trimmed_is_neither_kept_nor_rolled_bac
         assert done.returncode == 1 and 'added to training run "a" have been cleaned up' in done.stderr, done
     status = cluster.status()
     assert (status["serving"], status["staged"]) == (last, None)
+
+
+def test_a_leader_keeps_little_more_of_a_large_gap_than_its_ids(jobs, tmp_path):
+    cluster, slow, count = jobs.cluster, jobs.export("c", OLD, jobs.position()), 1_000_000
+    name = cluster.status()["controller"]
+    [leader] = [node for node in cluster.nodes("controller") if node.name == name]
+    before = Footprint.of(leader).memory
+    np.save(tmp_path / "ids.npy", np.arange(-count, 0))
+    np.save(tmp_path / "vectors.npy", np.tile(item_vectors(ord("a")), (count // len(VIDEOS), 1)))
+    files = ["--vectors", tmp_path / "vectors.npy", "--ids", tmp_path / "ids.npy"]
+    cluster.run("items add", *files, "--training-run", "a")
+    assert "fresh-gap" in jobs.held_for(*slow, "--accept-cost")
+    with Writer([leader.grpc]) as writer:
+        assert len(writer.missing("c")) == count
+    wait_until(lambda: Footprint.of(leader).memory < before + 80 * count, "the leader to free the rest", 30)

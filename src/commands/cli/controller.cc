@@ -1,5 +1,6 @@
 #include "roles/controller/controller.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -44,6 +45,9 @@ void Add(CLI::App& app) {
                   "Where to serve the gRPC service Items, for writers")
       ->type_name("HOST:PORT");
   OnRun(command, [=]() -> absl::Status {
+    // By default these rise with the largest block that is freed, and each thread's heap then keeps its peak.
+    mallopt(M_MMAP_THRESHOLD, 1 << 20);
+    mallopt(M_TRIM_THRESHOLD, 4 << 20);
     const StopSignal stop;
     const BackgroundLog log;
     ASSIGN_OR_RETURN(const NodeOptions node, flags());

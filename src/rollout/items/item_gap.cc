@@ -250,7 +250,7 @@ absl::Status ItemGap::MarkAdded(const pb::ItemStream& stream, uint64_t after, ui
   });
 }
 
-absl::StatusOr<std::vector<int64_t>> ItemGap::Missing(const IdSet& taken_down) const {
+absl::StatusOr<size_t> ItemGap::CountMissing(const IdSet& taken_down) const {
   for (const Entry& entry : unexplained_.entries()) {
     const int64_t id = entry.id;
     if (taken_down.contains(id) || missing_.contains(id)) continue;
@@ -259,8 +259,14 @@ absl::StatusOr<std::vector<int64_t>> ItemGap::Missing(const IdSet& taken_down) c
         "added: %s. An index that is built with a later --position needs no such check",
         from_.id, next_.id, id, unread_));
   }
+  const auto counts = [&](const Entry& entry) { return !taken_down.contains(int64_t{entry.id}); };
+  return std::ranges::count_if(missing_.entries(), counts);
+}
+
+absl::StatusOr<std::vector<int64_t>> ItemGap::Missing(const IdSet& taken_down) const {
+  ASSIGN_OR_RETURN(const size_t count, CountMissing(taken_down));
   std::vector<int64_t> ids;
-  ids.reserve(missing_.entries().size());
+  ids.reserve(count);
   for (const Entry& entry : missing_.entries()) {
     if (const int64_t id = entry.id; !taken_down.contains(id)) ids.push_back(id);
   }

@@ -32,6 +32,8 @@ class ItemGap {
   bool empty() const { return missing_.empty() && unexplained_.empty(); }
   // Ascending. FAILED_PRECONDITION if more may be missing, by a part of the log whose ids are not known.
   absl::StatusOr<std::vector<int64_t>> Missing(const IdSet& taken_down) const;
+  // How many those are. It takes no memory for them.
+  absl::StatusOr<size_t> CountMissing(const IdSet& taken_down) const;
 
  private:
   absl::StatusOr<MarkedIds> FindMissing(const pb::ItemLogHead& head, uint64_t through);

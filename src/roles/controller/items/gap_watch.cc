@@ -92,14 +92,14 @@ absl::StatusOr<std::string> GapWatch::FindMissing(const pb::Record& record, cons
   if (takedowns_.version != record.takedowns()) {
     ASSIGN_OR_RETURN(takedowns_, TakedownLog(log_.catalog()).Read(TakedownsInForce(record), takedowns_));
   }
-  const absl::StatusOr<std::vector<int64_t>> missing = gap.Missing(*takedowns_.ids);
+  const absl::StatusOr<size_t> missing = gap.CountMissing(*takedowns_.ids);
   if (!missing.ok()) return absl::StrCat("may lack added items, as ", missing.status().message());
-  if (missing->empty()) return "";
+  if (*missing == 0) return "";
   return absl::StrFormat(
       "lacks %d of the items that were added to the serving run or an earlier one. Adding them to its own "
       "run too ends the "
       "hold for fresh-gap; `genpin items missing --training-run %s` lists them",
-      missing->size(), staged_.training_run());
+      *missing, staged_.training_run());
 }
 
 }  // namespace genpin

@@ -283,6 +283,7 @@ void ItemService::ListMissing(const Calls& calls) {
       ASSIGN_OR_RETURN(
           const std::vector<int64_t> ids,
           genpin::ListMissing(etcd_, catalog_, record, request.training_run(), request.from_run()));
+      messages.reserve(ids.size() * (sizeof(int64_t) + 1));  // with room for the framing
       for (size_t first = 0; first < ids.size(); first += kIdsInAMessage) {
         v1::ItemIds some;
         some.mutable_item_ids()->Assign(&ids[first],
