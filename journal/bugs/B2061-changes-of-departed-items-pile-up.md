@@ -27,3 +27,13 @@ Its cost: if a repair gives up an item's last value, the one before may be gone 
 
 **What is left.** The last value of each id and attribute that was ever changed stays, at about 16 bytes, and each load reads those. None can be dropped while a change holds for an id that is added later.
 `tests/known_bugs/test_open_changes.py` shows it.
+
+An attempt to bound it had replicas pass over the changes that their export reflects, as they would if the store dropped those. An addition then undid a confirmed change:
+`AnExportsPositionHidesWhatCameBeforeButNoAdditionUndoesAChange` and two more tests failed. So the bound needs a weaker promise, and the attempt stays out.
+
+**Two more things grow**, and are not bounded either.
+
+| What | How it grows | Why it stays |
+|---|---|---|
+| The records of trimmed additions (`RecordTrimmedIds`) | One object for each trim of a run, with about 8 bytes for each id. A check for `fresh-gap` may read them all, one at a time. `TheRecordsOfTrimmedIdsGrowWithoutABound` is expected to fail. | They tell whether an export of any age drops an addition. Without them such an export is held for every item that it lacks. |
+| The leader's sets of ids in `LostValues` | By reading, 10 to 20 bytes for each id and attribute whose value the staged generation would lose. The next staging or cutover frees them. So they are bounded only by the last values above, and the run's additions. | With a cap, the hold could not tell when all of them have been mended. |

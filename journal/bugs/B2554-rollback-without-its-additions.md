@@ -1,4 +1,4 @@
-# B2554: `keep` and `rollback` took a generation whose additions had been trimmed
+# B2554: `keep` and `rollback` took a generation whose additions had been trimmed (open)
 
 **Found by** a model testing the operator's tools.
 
@@ -10,4 +10,14 @@
 
 **Test.** `OnlyAGenerationWhoseOwnAdditionsAreTrimmedCannotServeAgain`, and `test_a_generation_whose_additions_are_trimmed_is_neither_kept_nor_rolled_back_to`, which queues the trim itself.
 
-**Cost.** A few more reads of etcd. Such a refusal leaves a canary running, and a trim that lands between the check and the staging is not seen.
+**Cost.** A few more reads of etcd. Such a refusal leaves a canary running.
+
+**What is left.** A trim that lands between the check and the staging is not seen, and the rollback then serves without those additions. `keep` has the same window.
+It takes a generation that has been unlisted for six hours and still has its files. `test_a_rollback_that_a_trim_overtakes_is_refused_or_whole` stretches the window with a clean-up's notice, and is expected to fail.
+
+| Option, not built | Why not |
+|---|---|
+| Checking again after the staging | The rollback may serve by then. And the leader may have passed a trim that it has not yet written. |
+| Holding the rollback in the controller | Every rollback would wait for the item log. |
+| Refusing each unlisted generation with additions | It refuses sound rollbacks. |
+| Writing a trim only if no model's record has changed since `CheckTrim`, and staging only if the log is not trimmed further | This would close it. It changes both transactions, and there was no time to test that. |

@@ -1,6 +1,7 @@
 #include "rollout/items/item_gap.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -331,6 +332,17 @@ TEST_F(ItemGapTest, OnlyAGenerationWhoseOwnAdditionsAreTrimmedCannotServeAgain) 
     EXPECT_TRUE(passes("a", position));
     EXPECT_TRUE(passes("c", 0));
   }
+}
+
+// An open fault: B2061.
+TEST_F(ItemGapTest, TheRecordsOfTrimmedIdsGrowWithoutABound) {
+  std::vector<size_t> records;
+  for (int64_t day = 0; day < 40; ++day) {
+    kept = {Export("a", kServing, Add("a", {day}))};
+    Trim();
+    records.push_back(ListTrimmedIds(ItemLog(StoreLayout(store))).value().size());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(records.back(), records[19]), "40 vs 20");
 }
 
 TEST_F(ItemGapTest, ARunThatIsForgottenIsStillTrimmed) {
