@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from arms import model
 from test_backup_beside_commands import add, attributed_model
 
@@ -42,7 +43,8 @@ def test_a_wrong_digit_in_the_settings_loses_no_generation(start_cluster, tmp_pa
     assert json.loads(config.read_text())["cluster_id"] == own
 
 
-def test_a_wrong_digit_in_a_live_store_does_not_reach_the_spare(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_spare", [True, False])
+def test_a_wrong_digit_in_a_live_store_does_not_reach_the_spare(start_cluster, tmp_path, has_spare):
     cluster = start_cluster(1, 1)
     cluster.publish(model(tmp_path, 0))
     config = cluster.directory / "store/default/cluster.json"
@@ -50,6 +52,8 @@ def test_a_wrong_digit_in_a_live_store_does_not_reach_the_spare(start_cluster, t
     sound = json.loads(config.read_text())
     (tmp_path / "wrong").write_text(json.dumps(sound | {"permit_ms": 1000}))
     (tmp_path / "wrong").replace(config)
+    if not has_spare:  # As 0.6.0 leaves it.
+        config.with_name("cluster-spare").unlink()
     cluster.run("keep", 1)  # It calls for a clean-up.
     cluster.wait_for_status("the damage", lambda status: "cluster.json is damaged" in str(status["problems"]))
     cluster.run("recover")
@@ -66,4 +70,27 @@ def test_a_lost_marker_costs_no_rollback_target(start_cluster, tmp_path):
             marker.unlink()
     cluster.restart(*controllers)
     cluster.run("keep", 2)  # It calls for a clean-up.
+    assert cluster.rollback(1) == 3
+
+
+def lose_with_etcd(cluster, pattern):
+    """Deletes those objects from the store while etcd loses its disks, and recovers."""
+    controllers, members = cluster.nodes("controller"), cluster.nodes("etcd")
+    cluster.kill(*controllers, *members)
+    for path in list((cluster.directory / "store/default").glob(pattern)):
+        path.unlink()
+    for member in members:
+        faults.wipe_disk(member)
+    cluster.restart(*members, *controllers)
+    wait_until(lambda: cluster.run("recover", check=False).returncode == 0, "the recovery")
+
+
+def test_a_marker_that_is_lost_with_etcd_costs_no_rollback_target(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    for seed in range(2):
+        cluster.publish(model(tmp_path, seed))
+    store = cluster.directory / "store/default"
+    wait_until(lambda: list(store.glob("past/0000000001-brief-*")), "the first to be logged")
+    lose_with_etcd(cluster, "floors/0000000001-*")
+    cluster.wait_for_status("the target", lambda status: 1 in status["rollback_targets"])
     assert cluster.rollback(1) == 3

@@ -115,7 +115,9 @@ def test_an_upload_lets_no_job_bring_back_what_was_rolled_back(jobs, wrong):
     jobs.cluster.run("rollback", "--to", 1)
     jobs.add("a", VIDEOS[:1])
     assert not jobs.publish(*jobs.export("a", VIDEOS, jobs.position(), AGES), "--dry-run").get("holds")
-    assert jobs.publish(*bad_job(VIDEOS), "--dry-run").get("holds") == ["rolled-back"]
+    done = jobs.cluster.run("publish", *bad_job(VIDEOS), "--leave-held", "--json", "--dry-run", check=False)
+    assert json.loads(done.stdout).get("holds") == ["rolled-back"]
+    assert f"repeats the {'flags' if wrong == 'flags' else 'attributes'} of generation 2" in done.stderr
 
 
 def test_attributes_that_were_rolled_back_stay_out(jobs):
@@ -227,3 +229,14 @@ def test_a_publish_that_is_repeated_with_above_is_no_retry(jobs):
     export = *jobs.export("a"), "--if-serving", 0
     assert jobs.go_live(*export) == jobs.go_live(*export) == 1
     assert jobs.publish(*export, "--above", 1000)["outcome"] == "refused"
+
+
+def test_a_rollback_whose_claim_is_lost_still_holds_what_it_undid(jobs):
+    jobs.go_live(*jobs.export("a"))
+    jobs.go_live(*(bad := jobs.export("b")))
+    jobs.cluster.run("rollback", "--to", 1)
+    claim = jobs.cluster.directory / "store/default/claims/0000000003"
+    claim.unlink()
+    jobs.cluster.run("keep", 3)  # It calls for a clean-up.
+    wait_until(claim.exists, "the claim")
+    assert jobs.publish(*bad, "--dry-run").get("holds") == ["rolled-back"]

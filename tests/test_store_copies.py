@@ -96,3 +96,13 @@ def test_no_backup_is_held_and_no_log_repaired_in_a_copy(original, tmp_path):
         for command in (("backup", "begin"), ("items", "repair")):
             done = genpin(*command, "--etcd", etcd, "--store", store, check=False)
             assert done.returncode == 1 and "a copy of the one" in done.stderr, (name, done)
+
+
+def test_no_backup_is_held_in_a_copy_while_etcd_is_down(original, tmp_path):
+    wait_until(lambda: list(original.directory.glob("store/default/rosters/0*")), "a roster")
+    etcd = ",".join(member.grpc for member in original.nodes("etcd"))
+    original.kill(*original.nodes("controller"), *original.nodes("etcd"))
+    store = copy_store(original, tmp_path / "copy")
+    done = genpin("backup", "begin", "--etcd", etcd, "--store", store, check=False)
+    assert done.returncode == 1 and "a copy of the one" in done.stderr, done
+    original.run("backup end", original.run("backup begin").stdout.strip())

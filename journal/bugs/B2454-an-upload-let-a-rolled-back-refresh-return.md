@@ -6,7 +6,7 @@
 
 **Cause.** The log knew a generation by digests of its whole catalog, with its position.
 
-**Fix.** It also keeps a digest of the flags alone, and the attributes' digests of 16 items that overlapping catalogs choose alike. An export of the serving run is held if it repeats the flags or the sampled changes of a generation that was rolled back, and no later good one had them.
+**Fix.** It also keeps a digest of the flags alone, and the attributes' digests of 16 items that overlapping catalogs choose alike. An export of the serving run is held if it repeats the flags or the sampled changes of a generation that was rolled back, and no later good one had them. The hold says which of the two it repeats, and of which generation.
 
 **What failed.** A model testing the first fix showed that it held nothing if 0.6.0 had built the good index, which then has no sample.
 

@@ -6,8 +6,8 @@
 
 **Cause**. `backup` did not check its store, and `items repair` only that it was not behind.
 
-**Fix**. Both make the controllers' check, which also tells a copy of hard links. Without etcd, `backup` still passes unchecked.
+**Fix**. Both make the controllers' check, which also tells a copy of hard links. Without etcd, `backup` at first passed unchecked. Now it compares the store with the stamp in its roster. A roster of 0.6.0 has none, which is B215.
 
-**Test**. `test_no_backup_is_held_and_no_log_repaired_in_a_copy`, which failed before.
+**Test**. `test_no_backup_is_held_and_no_log_repaired_in_a_copy` and `test_no_backup_is_held_in_a_copy_while_etcd_is_down`, which failed before.
 
-**Cost**. A few reads for each command.
+**Cost**. A few reads for each command. A store that has been moved takes no `backup begin` until its cluster has started on it.

@@ -8,8 +8,12 @@
 
 **Fix**. A canary's marker keeps its files too. Before each clean-up, the leader stores again a canary's claim, and the markers of the generations that etcd has in its history or as rollback targets.
 
-**Test**. `Sweep.ACanaryKeepsItsFilesWithoutItsClaim` and `test_a_lost_marker_costs_no_rollback_target`.
+For a marker that is lost together with etcd, the log of generations now says of each whether it was the floor. The clean-up deletes a claim before the last marker, so such a generation that has only its claim gets its marker again.
+The leader also stores again the claim of any served generation that is not logged yet. Only that claim says what a rollback has undone.
 
-**Cost**. One more listing for each model in a clean-up.
+**Test**. `Sweep.ACanaryKeepsItsFilesWithoutItsClaim` and `test_a_lost_marker_costs_no_rollback_target`. `test_a_marker_that_is_lost_with_etcd_costs_no_rollback_target` and `test_a_rollback_whose_claim_is_lost_still_holds_what_it_undid` failed before the second fix. `Sweep.TheLogBringsBackLostMarkersOfFloorsAndNoOthers` checks that no canary and nothing cleaned up comes back.
 
-**What is left**. A marker that is lost together with etcd, or in the midst of a clean-up, still costs its generation: `tests/known_bugs/test_open_markers.py`. No fix has been tried.
+**Cost**. Three more listings and a few reads for each model in a clean-up, and at most one more empty object for each generation.
+
+**What is left**. A marker still costs its generation if it is lost in the midst of a clean-up, or together with etcd before 0.7.0 has logged the generation: `tests/known_bugs/test_open_markers.py`. The log follows the next cutover within seconds, but has no such word on what 0.6.0 logged.
+A claim that is cleared and has no marker is also what a leader leaves that died before its commit, and 0.6.0 logged an ended canary as it did a floor. Marking those would make a model that never went live the target of a plain `rollback`.

@@ -1,4 +1,4 @@
-# B2466: a wrong digit in a live store's `cluster.json` was copied over its spare
+# B2466: a wrong digit in a live store's `cluster.json` was copied over its spare, fixed in part (open)
 
 **Found by** a model testing the operator's tools.
 
@@ -6,8 +6,10 @@
 
 **Cause**. The fix of B2372 let the leader's file win over the spare, though the leader had checked only the cluster's id.
 
-**Fix**. An intact spare of the same cluster is never replaced. `status` names the damage, and `recover` mends it.
+**Fix**. An intact spare of the same cluster is never replaced. `status` names the damage, and `recover` mends it. At first, damage from before the store's first spare was still copied. Now the spare is made from etcd's record, and never from the file.
 
-**Test**. `test_a_wrong_digit_in_a_live_store_does_not_reach_the_spare`.
+**Test**. `test_a_wrong_digit_in_a_live_store_does_not_reach_the_spare`. Its case without a spare failed before the second fix.
 
-**Cost**. None. Damage from before the store's first spare is still copied.
+**Cost**. None.
+
+**What is left**. A store that no controller of 0.7.0 has led has no spare. If etcd is lost too, nothing tells which digit is right, and `recover` believes the file: `tests/known_bugs/test_open_restores.py`. With a wrong id, the takedown list is then refused as another cluster's.

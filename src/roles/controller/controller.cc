@@ -470,7 +470,8 @@ class RunningController final : public Controller {
           announced.Update(AnnounceForgotten(*etcd_, own, *state->Of(model).record));
           announced.Update(ListRollbackTargets(own));
         }
-        status = SweepStore(catalog_, RealEnvironment(), memory, state->queued_takedowns);
+        status = catalog_.KeepSpareConfig(state->record->config());
+        status.Update(SweepStore(catalog_, RealEnvironment(), memory, state->queued_takedowns));
       }
       // An outage, or any fault of etcd, shows in other ways, and may be over long before the next attempt.
       const bool lasting = !status.ok() && !absl::IsUnavailable(status);

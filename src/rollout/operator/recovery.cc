@@ -175,7 +175,7 @@ absl::Status Operator::AwaitUpgrade(std::string_view what) {
 }
 
 absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
-  RETURN_IF_ERROR(catalog().MendConfig(/*is_checked=*/false));
+  RETURN_IF_ERROR(catalog().MendConfig());
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
   if (adopt_store) {
     ASSIGN_OR_RETURN(const ClusterState state, ReadAllRecords());

@@ -58,7 +58,7 @@ absl::Status EnsureCluster(Etcd& etcd, const StoreLayout& catalog, Environment& 
   ASSIGN_OR_RETURN(const Etcd::Result reading, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
   std::optional<std::string> value = reading.Find(keys::kRecord);
   if (!value) {
-    RETURN_IF_ERROR(catalog.MendConfig(/*is_checked=*/false));
+    RETURN_IF_ERROR(catalog.MendConfig());
     absl::StatusOr<pb::ClusterConfig> config = catalog.ReadConfig();
     if (absl::IsNotFound(config.status()) && shards != 0)
       config = catalog.CreateConfig(NewConfig(environment, shards, replicas));

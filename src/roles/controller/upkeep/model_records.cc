@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
+#include "rollout/record/store/past.h"
 
 namespace genpin {
 namespace {
@@ -42,6 +43,14 @@ absl::Status DeleteForeignMarkers(const StoreLayout& catalog, const pb::Record& 
     RETURN_IF_ERROR(catalog.store().Delete(key));
   }
   return absl::OkStatus();
+}
+
+// Whether the log tells of this very claim. A store that was set back may have used its id twice.
+absl::StatusOr<bool> IsClaimOf(const StoreLayout& catalog, const pb::Claim& claim,
+                               const PastGeneration& one) {
+  const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(claim.generation().manifest());
+  if (!IsLost(manifest.status())) RETURN_IF_ERROR(manifest.status());
+  return manifest.ok() && catalog.Owns(claim) && HadPair(one, manifest->pair_digest());
 }
 
 }  // namespace
@@ -89,17 +98,29 @@ absl::Status RestoreLostRecords(const StoreLayout& catalog, const ModelState& st
   const auto mark = [&](const pb::Claim& claim) {
     return catalog.WriteMarker({KeyOf(claim.generation())}, record.config().cluster_id());
   };
+  ASSIGN_OR_RETURN(const auto logged, ReadLog(catalog));
   for (const pb::HistoryEntry& entry : record.history()) {
     const uint64_t id = entry.claim().generation().id();
     if (HasServed(entry) && is_lost(id)) RETURN_IF_ERROR(mark(entry.claim()));
     // Its marker keeps the files, so a full store is still cleaned.
-    if (id != 0 && id == record.canary().generation().id())
+    if (id != 0 && (id == record.canary().generation().id() || (HasServed(entry) && !logged.contains(id))))
       catalog.RestoreServed(entry.claim()).IgnoreError();
   }
   for (const uint64_t id : state.rollback_targets.ids()) {
     if (!is_lost(id)) continue;
     const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
     if (!IsLost(claim.status())) RETURN_IF_ERROR(claim.ok() ? mark(*claim) : claim.status());
+  }
+  // The clean-up deletes a claim before the last marker, so a floor that still has its claim has lost that.
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> claimed, catalog.ListNumbers(StoreLayout::kClaims));
+  for (const uint64_t id : claimed) {
+    const auto one = logged.find(id);
+    if (one == logged.end() || !one->second.logged_as_floor || !is_lost(id)) continue;
+    const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
+    if (IsLost(claim.status())) continue;
+    RETURN_IF_ERROR(claim.status());
+    ASSIGN_OR_RETURN(const bool same, IsClaimOf(catalog, *claim, one->second));
+    if (same) RETURN_IF_ERROR(mark(*claim));
   }
   return absl::OkStatus();
 }

@@ -15,8 +15,8 @@ absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const Clus
 // left.
 absl::Status KeepMarker(const StoreLayout& catalog, const pb::Record& record);
 
-// Stores again the markers of earlier floors, and the claim of a canary, if they are lost. The clean-up would
-// else take those generations' files for unused.
+// Stores again the markers of earlier floors, and the claims that the log of generations still needs, if
+// they are lost. The clean-up would else take those generations' files for unused, or forget a rollback.
 absl::Status RestoreLostRecords(const StoreLayout& catalog, const ModelState& state);
 
 }  // namespace genpin

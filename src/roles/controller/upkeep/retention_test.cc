@@ -27,6 +27,7 @@ class Retention : public TestCluster {
   void Sweep() {
     EXPECT_EQ(AnnounceForgotten(*etcd, catalog, Record()), absl::OkStatus());
     etcd->values[keys::RollbackTargets({})] = DescribeRollbackTargets(catalog)->SerializeAsString();
+    EXPECT_EQ(catalog.KeepSpareConfig(Record().config()), absl::OkStatus());
     EXPECT_EQ(SweepStore(catalog, *this, memory_), absl::OkStatus());
   }
 

@@ -387,7 +387,6 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, Sw
                 [&](const ModelName& one) { return std::ranges::count(lineup.deleted(), one.text()) > 0; });
   const Ages ages(all, began, environment.Now(), memory);
   absl::Status status = DeleteIf(store, all, [&](const std::string& key) { return ages.HasExpired(key); });
-  status.Update(catalog.MendConfig(/*is_checked=*/true));
   status.Update(LapseNotices(store, all, ages));
   const absl::Status restored = RestoreFromSpares(store);
   status.Update(restored);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "roles/controller/upkeep/founding.h"
+#include "roles/controller/upkeep/model_records.h"
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
@@ -543,7 +544,7 @@ TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
     sizes.push_back(store.List("")->size() - store.List(catalog.past())->size());
   }
   EXPECT_EQ(sizes[199], sizes[199 - 10 * StoreLayout::kNumbersKept]);  // as long after a checkpoint
-  EXPECT_EQ(store.List(catalog.past())->size(), 2 * 199);
+  EXPECT_EQ(store.List(catalog.past())->size(), 3 * 199);
   EXPECT_EQ(catalog.ReadFence()->floor.id, 200);
   EXPECT_EQ(catalog.ReadTakedowns(catalog.ReadFence()->takedowns)->size(), 200);
   EXPECT_EQ(Claim(0).id, 201);
@@ -605,6 +606,32 @@ TEST_F(Sweep, ACanaryKeepsItsFilesWithoutItsClaim) {
   ASSERT_TRUE(catalog.WriteMarker({catalog.ReadFence()->floor, 0, canary}).ok());
   ASSERT_TRUE(store.Delete(StoreLayout::NumberedKey(StoreLayout::kClaims, canary.id)).ok());
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1));
+}
+
+TEST_F(Sweep, TheLogBringsBackLostMarkersOfFloorsAndNoOthers) {
+  ModelState state;
+  state.record = pb::Record();
+  const auto floors = [&] {
+    const std::vector<Fence> markers = *catalog.ListMarkers();
+    std::set<uint64_t> ids;
+    for (const Fence& marker : markers) ids.insert(marker.floor.id);
+    ids.erase(0);
+    return ids;
+  };
+  for (uint64_t turn = 0; turn < 40; ++turn) {
+    Serve(turn % 9);
+    const GenerationKey canary = Claim(9);  // The next floor ends it.
+    ASSERT_TRUE(catalog.WriteMarker({catalog.ReadFence()->floor, 0, canary}).ok());
+    const std::vector<uint64_t> whole = WholeAfterSweep();
+    const std::set<uint64_t> before = floors();
+    if (turn > 0) {
+      const std::string previous = StoreLayout::NumberedKey(catalog.floors(), canary.id - 3);
+      ASSERT_TRUE(store.Delete(store.List(previous)->front().key).ok());
+    }
+    ASSERT_EQ(RestoreLostRecords(catalog, state), absl::OkStatus());
+    ASSERT_EQ(floors(), before);
+    ASSERT_EQ(WholeAfterSweep(), whole);
+  }
 }
 
 TEST_F(Sweep, RetreatsDoNotInterruptAModelsService) {

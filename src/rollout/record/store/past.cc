@@ -60,31 +60,6 @@ std::optional<PastGeneration> ParseLogKey(const StoreLayout& catalog, std::strin
   return valid ? std::optional(one) : std::nullopt;
 }
 
-absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(catalog.past()));
-  Past past;
-  for (const StoredObject& object : objects) {
-    const std::optional<PastGeneration> one = ParseLogKey(catalog, object.key);
-    if (!one) continue;
-    // Two controllers may have logged it, and one of them after the other had begun to delete.
-    const auto knows = [](const PastGeneration& it) { return std::tie(it.service, it.rollback_of, it.pair); };
-    if (!past.contains(one->id) || knows(*one) > knows(past[one->id])) past[one->id] = *one;
-  }
-  for (const StoredObject& object : objects) {
-    std::string_view name = absl::StripPrefix(object.key, catalog.past());
-    const std::string_view id = name.substr(0, name.find('-'));
-    name.remove_prefix(id.size());
-    const auto one = past.find(StoreLayout::NumberOf(id));
-    if (one == past.end()) continue;
-    if (absl::ConsumePrefix(&name, kVariant)) {
-      one->second.variant = name;
-    } else if (int minutes = 0; absl::ConsumePrefix(&name, kMinutes) && absl::SimpleAtoi(name, &minutes)) {
-      one->second.served = std::max(one->second.served, std::chrono::minutes(minutes));
-    }
-  }
-  return past;
-}
-
 // What the store still has of a generation that is not logged. A default where that is lost.
 template <typename Value>
 absl::StatusOr<Value> UnlessLost(absl::StatusOr<Value> read) {
@@ -216,11 +191,16 @@ bool RepeatsChanges(std::string_view base, std::string_view changed, std::string
   return any;
 }
 
+struct UndoneRefresh {
+  const PastGeneration* generation = nullptr;
+  std::string_view repeated;
+};
+
 // A generation of its run that was rolled back, and whose flags or changes of attributes `manifest` repeats,
-// as the same job does with a later catalog. Null if there is none.
-absl::StatusOr<const PastGeneration*> FindUndoneRefresh(const StoreLayout& catalog,
-                                                        const std::vector<PastGeneration>& past,
-                                                        const pb::Manifest& manifest) {
+// as the same job does with a later catalog. Empty if there is none.
+absl::StatusOr<UndoneRefresh> FindUndoneRefresh(const StoreLayout& catalog,
+                                                const std::vector<PastGeneration>& past,
+                                                const pb::Manifest& manifest) {
   const std::string run = Tag(manifest.training_run());
   const std::string wanted = VariantOf(manifest);
   std::vector<std::string> good;  // the variants of later ones
@@ -235,12 +215,12 @@ absl::StatusOr<const PastGeneration*> FindUndoneRefresh(const StoreLayout& catal
     };
     if (one.undone_by == 0) {
       good.push_back(variant);
-    } else if (!good.empty() &&
-               (std::ranges::all_of(good, other_flags) || std::ranges::all_of(good, other_values))) {
-      return &one;
+    } else if (!good.empty()) {
+      if (std::ranges::all_of(good, other_flags)) return UndoneRefresh{&one, "flags"};
+      if (std::ranges::all_of(good, other_values)) return UndoneRefresh{&one, "attributes"};
     }
   }
-  return nullptr;
+  return UndoneRefresh();
 }
 
 // Generations of the same weights may differ in their attributes, their positions or their flags. This
@@ -264,6 +244,32 @@ absl::StatusOr<const PastGeneration*> FindFormerVariant(const StoreLayout& catal
 }
 
 }  // namespace
+
+absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(catalog.past()));
+  Past past;
+  for (const StoredObject& object : objects) {
+    const std::optional<PastGeneration> one = ParseLogKey(catalog, object.key);
+    if (!one) continue;
+    // Two controllers may have logged it, and one of them after the other had begun to delete.
+    const auto knows = [](const PastGeneration& it) { return std::tie(it.service, it.rollback_of, it.pair); };
+    if (!past.contains(one->id) || knows(*one) > knows(past[one->id])) past[one->id] = *one;
+  }
+  for (const StoredObject& object : objects) {
+    std::string_view name = absl::StripPrefix(object.key, catalog.past());
+    const std::string_view id = name.substr(0, name.find('-'));
+    name.remove_prefix(id.size());
+    const auto one = past.find(StoreLayout::NumberOf(id));
+    if (one == past.end()) continue;
+    if (absl::ConsumePrefix(&name, kVariant)) {
+      one->second.variant = name;
+    } else if (int minutes = 0; absl::ConsumePrefix(&name, kMinutes) && absl::SimpleAtoi(name, &minutes)) {
+      one->second.served = std::max(one->second.served, std::chrono::minutes(minutes));
+      one->second.logged_as_floor = true;
+    }
+  }
+  return past;
+}
 
 absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
                                                      const std::vector<Fence>& markers) {
@@ -306,8 +312,7 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
   for (const PastGeneration& one : past | std::views::drop(1)) {
     if (!one.unlogged) continue;
     const std::string id = StoreLayout::NumberedKey(catalog.past(), one.id);
-    if (one.service == Service::kBrief && one.served.count() > 0)
-      RETURN_IF_ERROR(log(absl::StrCat(id, kMinutes, one.served.count()), ""));
+    if (one.marked) RETURN_IF_ERROR(log(absl::StrCat(id, kMinutes, one.served.count()), ""));
     if (!one.variant.empty()) RETURN_IF_ERROR(log(absl::StrCat(id, kVariant, one.variant), ""));
     RETURN_IF_ERROR(log(LogKey(catalog, one), *one.unlogged));
   }
@@ -346,9 +351,11 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   const PastGeneration& serving = past.front();
   const PastGeneration* speaker = last(same_catalog);
   ASSIGN_OR_RETURN(const PastGeneration* const variant, FindFormerVariant(catalog, past, manifest));
-  ASSIGN_OR_RETURN(const PastGeneration* const undone, FindUndoneRefresh(catalog, past, manifest));
-  if (undone != nullptr && same_run(serving)) {
-    speaker = undone;
+  ASSIGN_OR_RETURN(const UndoneRefresh undone, FindUndoneRefresh(catalog, past, manifest));
+  std::string_view repeats;
+  if (undone.generation != nullptr && same_run(serving)) {
+    speaker = undone.generation;
+    repeats = undone.repeated;
   } else if (variant != nullptr && (variant->undone_by != 0 || speaker == &serving)) {
     speaker = variant;
   } else if (serving.pair.empty() && same_run(serving)) {
@@ -377,7 +384,8 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   if (speaker == nullptr || speaker == &serving) return Precedent();
   Precedent precedent{.undone_by = speaker->undone_by,
                       .older_than = speaker->undone_by == 0 ? serving.id : 0,
-                      .generation = speaker->id};
+                      .generation = speaker->id,
+                      .repeats = repeats};
   ASSIGN_OR_RETURN(precedent.training_run, RunOf(catalog, *speaker));
   return precedent;
 }

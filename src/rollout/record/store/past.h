@@ -2,15 +2,18 @@
 //
 // The clean-up logs each generation once a later one is marked, and never deletes the log. An entry's name
 // says all but the training run's name, which is its content. So one listing reads the whole log, and no copy
-// of the store changes what it says. Further entries say for how long it served (ID-minutes-N), and what sets
-// it apart from others of its weights (ID-variant-ATTRIBUTES.CHOICES.SAMPLE.FLAGS).
+// of the store changes what it says. Further entries say that it was the floor, and for how long
+// (ID-minutes-N), and what sets it apart from others of its weights
+// (ID-variant-ATTRIBUTES.CHOICES.SAMPLE.FLAGS).
 #pragma once
 
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -31,6 +34,7 @@ struct PastGeneration {
   uint64_t id = 0;
   Service service = Service::kNone;
   std::chrono::minutes served{};  // at least
+  bool logged_as_floor = false;   // and not only as a canary; never by releases before 0.7
   uint64_t rollback_of = 0;
   // Short digests, empty where unknown: of its run's name, of that with its catalog, and of its weights
   // alone.
@@ -45,6 +49,8 @@ struct PastGeneration {
   std::optional<std::string> unlogged;  // the run's name, until it is logged
 };
 
+// What the log alone says, by id. It costs one listing.
+absl::StatusOr<std::map<uint64_t, PastGeneration>> ReadLog(const StoreLayout& catalog);
 // The floor and all before it, the newest first. `markers` are in the store's order.
 absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
                                                      const std::vector<Fence>& markers);
@@ -63,6 +69,7 @@ struct Precedent {
   uint64_t older_than = 0;   // the serving generation, whose model came after it
   uint64_t generation = 0;   // the earlier one that had it
   std::string training_run;  // of that one
+  std::string_view repeats;  // "flags" or "attributes", if it has only those of that one
 };
 
 // A model is known by its training run, because a job that is retried builds other index files, and by its

@@ -217,18 +217,30 @@ absl::StatusOr<pb::ClusterConfig> StoreLayout::CreateConfig(const pb::ClusterCon
   return ReadConfig();
 }
 
-absl::Status StoreLayout::MendConfig(bool is_checked) const {
+absl::Status StoreLayout::MendConfig() const {
   const absl::StatusOr<pb::ClusterConfig> config = ReadJson<pb::ClusterConfig>(*store_, kConfig);
   if (!IsLost(config.status())) RETURN_IF_ERROR(config.status());
   pb::ClusterConfig spare;
   const absl::Status has_spare = Unseal(kSpareConfig, spare);
   if (!IsLost(has_spare)) RETURN_IF_ERROR(has_spare);
   if (config.ok() && has_spare.ok() && ToJson(spare) == ToJson(*config)) return absl::OkStatus();
-  // Storing it again would change the store's stamp, so that is left to a recovery.
-  if (config.ok() && is_checked && has_spare.ok() && spare.cluster_id() == config->cluster_id())
-    return absl::DataLossError(absl::StrCat(kConfig, " is damaged; run `genpin recover`"));
-  if (config.ok() && is_checked) return store_->Replace(kSpareConfig, Seal(*config));
   return has_spare.ok() ? store_->Replace(kConfig, ToJson(spare)) : absl::OkStatus();
+}
+
+absl::Status StoreLayout::KeepSpareConfig(const pb::ClusterConfig& in_force) const {
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
+  if (config.cluster_id() != in_force.cluster_id())
+    return absl::InvalidArgumentError("the store is another cluster's; check --store");
+  pb::ClusterConfig spare;
+  const absl::Status has_spare = Unseal(kSpareConfig, spare);
+  if (!IsLost(has_spare)) RETURN_IF_ERROR(has_spare);
+  if (!has_spare.ok() || spare.cluster_id() != in_force.cluster_id()) {
+    spare = in_force;
+    RETURN_IF_ERROR(store_->Replace(kSpareConfig, Seal(spare)));
+  }
+  if (ToJson(spare) == ToJson(config)) return absl::OkStatus();
+  // Storing it again would change the store's stamp, so that is left to a recovery.
+  return absl::DataLossError(absl::StrCat(kConfig, " is damaged; run `genpin recover`"));
 }
 
 absl::StatusOr<std::string> StoreLayout::ReadStamp() const {

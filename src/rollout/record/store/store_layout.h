@@ -118,9 +118,10 @@ class StoreLayout {
   absl::StatusOr<pb::ClusterConfig> ReadConfig() const;
   // Returns the config that is in force, which is `wanted` only if there was none.
   absl::StatusOr<pb::ClusterConfig> CreateConfig(const pb::ClusterConfig& wanted) const;
-  // Makes the config and its sealed spare alike. The spare decides, unless the config `is_checked` against
-  // etcd's record. OK if there is neither.
-  absl::Status MendConfig(bool is_checked) const;
+  // Makes the config like its sealed spare, if there is one.
+  absl::Status MendConfig() const;
+  // Stores `in_force`, which is etcd's, as the spare unless that is intact. DATA_LOSS if the config differs.
+  absl::Status KeepSpareConfig(const pb::ClusterConfig& in_force) const;
   // A text that tells the store from a copy of it, however each is reached. See IsSameStore.
   absl::StatusOr<std::string> ReadStamp() const;
   // Whether anything was ever published or taken down. If so, only `Operator::Recover` may give an
