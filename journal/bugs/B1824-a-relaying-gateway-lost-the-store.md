@@ -19,6 +19,7 @@ A list is copied only by the digest that etcd names. A gateway that starts must 
 
 **Tests.** Both of `tests/test_takedown_relay.py` failed without the fix. So did `WaitingForATakedownListIsNoGapIfEtcdAnswersThroughout`, `TheTimeToPassAChangeOnCountsFromItsFirstReader`
 and `EveryNodeTakesItsTurnAsASourceForAsLongAsAGatewayIsBehind`, each without its part. `TakedownCopy.*` check the new call over random histories.
+`PassesOverSourcesThatAreSilentBehindOrOnAnotherBranch` failed once a source that lacked the list sent its own, and never ended once only the first source was asked.
 `test_a_gateway_without_the_store_gets_takedowns_from_a_peer_and_else_refuses` broke the source's disk, which no longer matters. It now hides all peers, and asserts the same.
 
 **Cost.** Each list keeps up to 64 steps, of 100,000 ids in all. While a gateway stays behind, the record is written every 3 s.

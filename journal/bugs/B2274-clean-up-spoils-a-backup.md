@@ -16,4 +16,7 @@ The clean-up looks for holds after it has decided what is unused, so the two nee
 **What failed**. At first holds were only counted, and a model testing the fix had one backup's `end` succeed on another's hold. Now `end` takes the id that `begin` prints.
 It also found that a store with room for a byte, but not for a publish, kept its hold, and that both commands succeeded under a leader of 0.6.0. An upload that lacks room now ends the holds, and such a controller is refused.
 
-**What was weighed**. Keeping all files for six hours would let frequent publishes fill the store, and delay every `forget`. Reserving only what serves at `backup begin` misses a cutover just before the first pass.
+**What was weighed**. Reserving only what serves at `backup begin` misses a cutover just before the first pass.
+
+**What was tried for a copy without those steps**. A trial kept every generation's files for six hours after it had retired. Then nothing bounds the store: it keeps all that is published in that time, and a full store takes no takedown.
+Thirteen of the clean-up's 46 tests failed, among them those on how many generations stay, so it was taken out. No delay can help after `forget`, which promises to delete at once, and a copy only reads, so the store cannot tell that one is under way.
