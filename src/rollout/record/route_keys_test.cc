@@ -132,6 +132,12 @@ TEST(RouteKeys, RampsEndWhereANewRegionBegins) {
     EXPECT_EQ(east.Set(step), Region().Set(step)) << testing::PrintToString(step);
 }
 
+TEST(RouteKeys, ARouteThatIsDownToOneArmStartsAfresh) {
+  Region east;
+  for (const Percents& step : std::vector<Percents>{{50, 10, 40}, {50, 5, 45}, {100, 0, 0}}) east.Set(step);
+  EXPECT_EQ(east.Set({70, 20, 10}), Region().Set({70, 20, 10}));
+}
+
 TEST(RouteKeys, ACopyHasTheSameKeysAndChangesAlike) {
   Region east;
   Region west;
