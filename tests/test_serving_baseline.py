@@ -161,6 +161,7 @@ def test_a_later_export_may_return_to_earlier_attributes(jobs):
         jobs.go_live(*jobs.export("a", VIDEOS, jobs.position(), ages))
 
 
+@pytest.mark.xfail(strict=True, reason="B2233: nothing tells which additions a lost catalog has")
 def test_another_models_addition_holds_no_replacement_of_a_lost_manifest(start_cluster, tmp_path):
     jobs = Jobs(start_cluster(1, 1), tmp_path)
     export = jobs.export("a", VIDEOS[1:])
@@ -190,7 +191,7 @@ def test_a_lost_catalog_may_have_what_was_added_before_its_model(jobs):
     assert jobs.publish(*jobs.export("x", VIDEOS[1:]), "--model", "wide")["outcome"] == "held"
 
 
-@pytest.mark.xfail(strict=True, reason="B2233: nothing tells which additions came before a later model")
+@pytest.mark.xfail(strict=True, reason="B2233: nothing tells which additions a lost catalog has")
 def test_a_lost_catalog_has_nothing_that_another_model_got_later(jobs):
     jobs.go_live(*jobs.export("a", VIDEOS[1:]))
     lose_a_later_models_manifest(jobs)

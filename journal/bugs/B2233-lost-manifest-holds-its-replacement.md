@@ -1,4 +1,4 @@
-# B2233: with the serving manifest lost, another model's additions hold its replacement, fixed in part (open)
+# B2233: with the serving manifest lost, another model's additions hold its replacement (open)
 
 **Found by** a model testing the fix of [B2001](B2001-publish-drops-additions-of-an-earlier-run.md).
 
@@ -6,12 +6,14 @@
 
 **Cause.** Without the manifest, nothing tells which added videos the serving catalog has, so all count.
 
-**Fix.** The model's log of generations says which runs it has had, and only additions to those count. Counting none would let a slow export drop videos unheld.
-If the name of one of its runs is lost too, all count as before.
+**What was tried.** Each way of counting fewer additions let a slow export drop a video unheld.
 
-**What is left.** A model testing the fix showed that it let a slow export drop an upload from before its model existed. So it now applies only to the model that had the cluster's first generation.
-`test_a_lost_catalog_may_have_what_was_added_before_its_model` failed before that, and `test_a_lost_catalog_has_nothing_that_another_model_got_later` is expected to fail.
+| Attempt | What it dropped |
+|---|---|
+| Counting only additions to runs that the model has had | An upload from before the model existed. `test_a_lost_catalog_may_have_what_was_added_before_its_model` shows it. |
+| The same, only for the model with the cluster's first generation | An upload to the other model that a later export had ([B2570](B2570-lost-manifest-let-an-export-drop-an-addition.md)). So this is undone. |
+| Counting only additions from before the lost generation was staged (not built) | A catalog can have a video before any writer adds it. With the manifest whole that export is held, and its log is the same as in the case that should pass. |
 
-**Test.** `test_another_models_addition_holds_no_replacement_of_a_lost_manifest`, which failed before.
+**What is left.** All of it. Only the lost catalog's ids can tell the cases apart, and only its manifest names their files. The hold loses nothing: add the videos to the new run, or accept it.
 
-**Cost.** None while the manifest is whole.
+**Tests.** `test_another_models_addition_holds_no_replacement_of_a_lost_manifest` and `test_a_lost_catalog_has_nothing_that_another_model_got_later` are expected to fail.

@@ -102,10 +102,6 @@ absl::StatusOr<MarkedIds> ItemGap::FindMissing(const pb::ItemLogHead& head, uint
     const std::string& run = stream.training_run();
     if (run.empty() || run == next_.index.training_run()) continue;
     const bool own = run == from_.index.training_run();
-    // A generation whose claim is lost may have been of any run.
-    const bool of_model = own || FirstOfRun(past_, run) || (from_.lost && FirstOfRun(past_, ""));
-    // A lost catalog may have whatever was added to its own model, or to any before that had a generation.
-    if (from_.lost && !of_model && !past_.empty() && past_.back().id == 1) continue;
     const bool took_uploads = Counts(own) && (own || FirstOfRun(floors, run));
     const absl::Status read =
         VisitBatches(log_, stream, counted_, through, [&](const pb::ItemBatch& batch, uint64_t position) {

@@ -319,6 +319,18 @@ TEST_F(ItemGapTest, NorDoesAGenerationOfItsRunThatAnotherModelHasStaged) {
   EXPECT_THAT(Missing("x").value(), IsEmpty());
 }
 
+TEST_F(ItemGapTest, ALostCatalogMayHaveWhatOnlyAnotherModelWasGiven) {
+  Served(Export("a", kServing, 0));
+  KeptGeneration serving = Served(Export("b", kServing, Add("w", {1}), {1}));
+  const KeptGeneration slow = Export("c", kStaged, 0);
+  for (const bool lost : {false, true}) {
+    serving.lost = lost;
+    ItemGap gap = Gap(serving, slow);
+    CHECK_OK(gap.Update(Head()));
+    EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(1)) << lost;
+  }
+}
+
 TEST_F(ItemGapTest, OnlyAGenerationWhoseOwnAdditionsAreTrimmedCannotServeAgain) {
   const uint64_t position = Add("a", {1});
   kept = {Export("c", kServing, Add("b", {2}))};
