@@ -5,7 +5,7 @@ import json
 import logging
 import pickle
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import nullcontext
 from hashlib import sha256
 from importlib.util import find_spec
@@ -328,6 +328,28 @@ def test_nor_does_an_unknown_word_in_a_defaultdict_of_any_size(module_with, word
         assert {each.checkpoint for each in rows} == {checkpoint} == {seal.checkpoint_id(model)}
     vocab.stoi["golf"] = 7
     assert seal.checkpoint_id(model) != checkpoint
+
+
+@pytest.mark.parametrize("words", [2, 5000])
+@pytest.mark.parametrize("in_look_up", [False, True])
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_nor_does_what_another_thread_counts_meanwhile(
+    module_with, monkeypatch, words, in_look_up, has_begun
+):
+    vocab = Vocab("cats", "news")
+    vocab.unknown = Counter(range(words))
+    module = module_with(words=vocab if in_look_up else vocab.unknown)
+    checkpoint, plain = seal.checkpoint_id([A, module]), _models._plain
+
+    def after_another_threads_turn(value):
+        with _layers.running([module]):
+            vocab.unknown[len(vocab.unknown)] += 1
+        return plain(value)
+
+    monkeypatch.setattr(_models, "_plain", after_another_threads_turn)
+    with _layers.running([module] if has_begun else []):
+        assert seal.checkpoint_id([A, module]) == checkpoint
+    assert len(vocab.unknown) > words and seal.checkpoint_id([A, module]) == checkpoint
 
 
 def test_a_cached_tensor_counts_once_the_weights_have_changed(module_with):

@@ -3,7 +3,7 @@
 import copy
 import re
 import threading
-from collections import OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -214,12 +214,29 @@ def running(layers: list[Any]) -> Iterator[None]:
                     del _uses[layer]
 
 
-def attributes_as_loaded(layer: Any) -> dict[str, Any]:
-    """With its buffers, but without what it has cached, which must not make it another model."""
+def _detached(name: str, value: Any, use: _Use | None) -> Any:
+    """A table as it was before its layer began to run, and out of its reach. The caller holds the lock."""
+    if type(value) not in (*_ASSIGNABLE, Counter, set):
+        return value
+    if use and value is use.attributes.get(name):
+        if use.copies[name] is not None:
+            return use.copies[name]
+        if name in use.lengths:
+            return _start_of(value, use.lengths[name])
+    return _copy(value) or copy.copy(value)
+
+
+def attributes_as_loaded(layer: Any, detached: bool = False) -> dict[str, Any]:
+    """With its buffers, but without what it has cached, which must not make it another model.
+
+    If `detached`, its tables are copies, which can be read while other threads run the layer.
+    """
     with _lock:
         use = _uses.get(layer)
         own = use.attributes | use.changed(layer) if use else _attributes(layer)
         own |= _before_caching(layer)
+        if detached:
+            own = {name: _detached(name, it, use) for name, it in own.items()}
     return {name: _with_earlier_look_ups(it, own) for name, it in own.items() if not name.startswith(_INNER)}
 
 

@@ -220,7 +220,7 @@ def _unsaved(module: Any) -> Iterator[tuple[str, Any]]:
         # What PyTorch's own layers and wrappers keep follows from their parameters, or tells of devices.
         is_bare = type(layer) in (nn.Module, nn.ModuleDict, nn.ModuleList, nn.Sequential)
         is_users = is_bare or not type(layer).__module__.startswith("torch.")
-        for name, kept in attributes_as_loaded(layer).items():
+        for name, kept in attributes_as_loaded(layer, detached=True).items():
             value = kept if name in ("_modules", "_parameters") else _plain(kept)
             if name in layer._buffers:
                 counts = name in layer._non_persistent_buffers_set
