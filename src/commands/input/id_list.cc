@@ -74,24 +74,27 @@ bool IsName(const std::string& cell) {
 bool NamesOthers(const std::string& cell) {
   static const LazyRE2 kPurpose = {"(?i)[_ ](to|for)[_ ].*"};
   static const LazyRE2 kCamelCase = {"([a-z])([A-Z])"};
+  static const LazyRE2 kWordAfterId = {"ID([A-Z][a-z])"};
   static const LazyRE2 kFate = {"(?i)s[_ ][a-z]+ed$"};  // as in "Creators banned"
-  static const LazyRE2 kAfterIds = {"(?i)([_ ]([gu]?u)?ids?)[_ ].*"};
+  static const std::string kNouns =
+      "creator|uploader|author|owner|channel|publisher|artist|user|account|playlist|category|sound|hashtag|"
+      "comment|ticket|case|claim|report";
+  static const RE2 kAfterIds("(?i)(([_ ]|" + kNouns + ")([gu]?u)?ids?)[_ ].*");
   static const LazyRE2 kItems = {
       "^(v|blocked|removed|deleted)?ids?$|"
       "(item|video|clip|movie|film|episode|reel|content|media|asset|post|pin)s?ids?$|"
       "(item|video|clip|movie|film)s?([gu]?uids?|keys?|numbers?)$"};
-  static const LazyRE2 kOthers = {
-      "(id|key|number|creator|uploader|author|owner|channel|publisher|artist|user|account|playlist|category|"
-      "sound|hashtag|comment|ticket|case|claim|report)s?(no)?$"};
+  static const RE2 kOthers("(id|key|number|" + kNouns + ")s?(no)?$");
   std::string subject = cell;
   RE2::GlobalReplace(&subject, *kCamelCase, R"(\1 \2)");
+  RE2::GlobalReplace(&subject, *kWordAfterId, R"(ID \1)");
   RE2::Replace(&subject, *kPurpose, "");
   RE2::Replace(&subject, *kFate, "s");
   std::string ids = subject;
-  RE2::Replace(&ids, *kAfterIds, R"(\1)");
+  RE2::Replace(&ids, kAfterIds, R"(\1)");
   const Cells names = {PlainName(cell), PlainName(subject), PlainName(ids)};
   return std::ranges::any_of(names, [](const std::string& name) {
-    return RE2::PartialMatch(name, *kOthers) && !RE2::PartialMatch(name, *kItems);
+    return RE2::PartialMatch(name, kOthers) && !RE2::PartialMatch(name, *kItems);
   });
 }
 

@@ -100,17 +100,52 @@ TEST(ParseIdList, NeverChoosesBetweenColumnsThatCouldBeTheIds) {
 }
 
 TEST(ParseIdList, TakesNoIdsOfSomethingElse) {
-  for (const std::string name : {"creator_uid", "sound_id", "uid", "UUID", "videoSoundId", "hashtagids",
-                                 "Sound IDs to remove", "Creators to ban", "id_creator", "user_key", "Sounds",
-                                 "creator_id_x", "user_id_str", "creatorIdsToBan", "Creator IDs banned",
-                                 "usersToBan", "Creators banned", "accounts_suspended", "soundsMuted"}) {
+  for (const std::string name : {"creator_uid",
+                                 "sound_id",
+                                 "uid",
+                                 "UUID",
+                                 "videoSoundId",
+                                 "hashtagids",
+                                 "Sound IDs to remove",
+                                 "Creators to ban",
+                                 "id_creator",
+                                 "user_key",
+                                 "Sounds",
+                                 "creator_id_x",
+                                 "user_id_str",
+                                 "creatorIdsToBan",
+                                 "Creator IDs banned",
+                                 "usersToBan",
+                                 "Creators banned",
+                                 "accounts_suspended",
+                                 "soundsMuted",
+                                 "creatorid_x",
+                                 "userid_str",
+                                 "CreatorIDList"}) {
     ExpectRefused(name + "\n7\n", "--id-column");
     EXPECT_THAT(Ids(name + "\n7\n", name), ElementsAre(7));
   }
-  for (const std::string name :
-       {"movieId", "clip_uid", "vid", "content_id", "blocked_ids", "IDs to remove", "Reported videos",
-        "user_video_id", "id_video", "Löschungen", "takedowns", "video_id_x", "videoIDsToRemove",
-        "IDs banned", "Videos removed", "user_reported"})
+  for (const std::string name : {"movieId",
+                                 "clip_uid",
+                                 "vid",
+                                 "content_id",
+                                 "blocked_ids",
+                                 "IDs to remove",
+                                 "Reported videos",
+                                 "user_video_id",
+                                 "id_video",
+                                 "Löschungen",
+                                 "takedowns",
+                                 "video_id_x",
+                                 "videoIDsToRemove",
+                                 "IDs banned",
+                                 "Videos removed",
+                                 "user_reported",
+                                 "videoid_x",
+                                 "VideoIDList",
+                                 "IDList",
+                                 "user_identified_videos",
+                                 "valid_videos"})
     EXPECT_THAT(Ids(name + "\n7\n"), ElementsAre(7));
 }
 
