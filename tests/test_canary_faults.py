@@ -52,6 +52,17 @@ def test_a_new_leader_closes_a_failing_canary_without_the_store(start_cluster, t
         wait_for_generations(gateway, {1})
 
 
+def test_a_rollback_closes_a_canary_while_the_store_is_not_mounted(start_cluster, tmp_path):
+    cluster, gateway = with_canary(start_cluster, tmp_path)
+    with faults.away(store := cluster.directory / "store"):
+        store.mkdir()
+        done = cluster.run("rollback", "--to", 1, "--timeout", 15, check=False)
+        assert "has not begun" in done.stderr, done
+        wait_for_generations(gateway, {1})
+        store.rename(store.with_suffix(".empty"))
+    wait_for_generations(gateway, {3})
+
+
 def test_a_gateway_without_etcd_loads_a_canary_after_a_cutover(start_cluster, tmp_path):
     cluster = start_cluster(1, 1, "--gateways", 2)
     cluster.publish(model(tmp_path, 0))

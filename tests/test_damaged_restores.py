@@ -56,6 +56,7 @@ def test_a_wrong_digit_in_a_live_store_does_not_reach_the_spare(start_cluster, t
         config.with_name("cluster-spare").unlink()
     cluster.run("keep", 1)  # It calls for a clean-up.
     cluster.wait_for_status("the damage", lambda status: "cluster.json is damaged" in str(status["problems"]))
+    wait_until(config.with_name("cluster-spare").exists, "the spare")
     cluster.run("recover")
     assert json.loads(config.read_text()) == sound
 

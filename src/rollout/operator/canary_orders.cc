@@ -44,7 +44,9 @@ absl::StatusOr<pb::Record> Operator::Retreat(uint64_t id, std::string_view reaso
 absl::StatusOr<std::optional<pb::Claim>> Operator::RetreatFor(uint64_t to, uint64_t above,
                                                               const pb::Record& before) {
   const uint64_t id = before.canary().generation().id();
-  RETURN_IF_ERROR(CheckNoOtherCluster());
+  // A store that is not mounted looks empty, and must not keep a bad canary open.
+  const absl::Status own = CheckNoOtherCluster();
+  if (!absl::IsNotFound(own) || to != before.floor().id()) RETURN_IF_ERROR(own);
   ASSIGN_OR_RETURN(const std::optional<GenerationKey> target, FindCommitted(catalog(), before, to));
   if (!target) {
     return absl::FailedPreconditionError(absl::StrCat(
