@@ -17,4 +17,4 @@ The leader also stores again the claim of any served generation that is not logg
 
 **What is left**. A marker still costs its generation if it is lost in the midst of a clean-up, or together with etcd before 0.7.0 has logged the generation: `tests/known_bugs/test_open_markers.py`. The log follows the next cutover within seconds, but has no such word on what 0.6.0 logged.
 A claim that is cleared and has no marker is also what a leader leaves that died before its commit, and 0.6.0 logged an ended canary as it did a floor. Marking those would make a model that never went live the target of a plain `rollback`.
-The last rollback holds nothing from the loss of its claim until the next clean-up, and for good if etcd is lost meanwhile. The same file shows that.
+The `rolled-back` hold misses the last rollback from the loss of its claim until the next clean-up, and for good if etcd is lost meanwhile. The same file shows that.

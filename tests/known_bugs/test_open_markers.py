@@ -16,7 +16,7 @@ def test_an_unlogged_marker_that_is_lost_with_etcd_costs_no_rollback_target(star
     assert cluster.rollback(1) == 3
 
 
-@shows("B2465: a rollback holds nothing if its claim is lost together with etcd")
+@shows("B2465: the `rolled-back` hold misses a rollback whose claim is lost together with etcd")
 def test_a_rollback_whose_claim_is_lost_with_etcd_holds_what_it_undid(start_cluster, tmp_path):
     jobs = Jobs(start_cluster(1, 1), tmp_path)
     jobs.go_live(*jobs.export("a"))
