@@ -16,4 +16,4 @@
 
 **A second attempt** stops the common way there. If the serving generation has both attributes, an export in which a logged value would reach the other one is held for `fresh-gap`.
 `test_an_export_is_held_if_a_dropped_attributes_values_would_reach_another` failed before. The hold also meets an attribute that was renamed by serving both names for a while, unless the export's `--position` is after those writes.
-It does not cover a generation that 0.6.0 published, a rollback, or a change from before the `--position` to an id that is added later. Replicas would have to know each earlier generation's attributes for those, and cleaned-up ones are gone.
+It does not cover a generation that 0.6.0 published, a rollback, a new model's first generation (which a model testing the hold showed), or a change from before the `--position` to an id that is added later. Replicas would have to know each earlier generation's attributes for those, and cleaned-up ones are gone.

@@ -19,3 +19,6 @@
   a generation with one spelling takes the given column. The copy stays for replicas of 0.6.0, which match exact names and so still fill both. The writer is warned.
   A refusal would have let a generation that does not serve stop writes. `EachGenerationGetsAValueInTheOneAttributeThatItsNameMeansThere` and `test_a_generation_with_both_spellings_gets_a_value_in_one` failed before.
   The cost: what was written as `ageRating` and served as `age_rating` is not in `age_rating` once that generation serves.
+
+A model testing this found that a generation with both names that is published after the write gets the value in both, against a new sentence of the manual. The sentence was wrong, and is corrected.
+One attribute has the name that was given, and the other was serving the confirmed change, which must hold in later generations. Marking every copy would undo it.

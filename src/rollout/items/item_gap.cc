@@ -322,19 +322,21 @@ absl::StatusOr<std::vector<int64_t>> ListMissing(const ItemLog& log, const pb::I
     std::ranges::inplace_merge(all, all.insert(all.end(), ids.begin(), ids.end()));
     all.erase(std::ranges::unique(all).begin(), all.end());
   };
-  for (const KeptGeneration* const next : InNeed(kept, training_run)) {
+  const std::vector<const KeptGeneration*> in_need = InNeed(kept, training_run);
+  for (const KeptGeneration* const next : in_need) {
     ASSIGN_OR_RETURN(std::vector<int64_t> ids, gap_of(*next));
     list(std::move(ids));
-    for (const KeptGeneration& serving : kept) {
-      if (!ServesRunOf(serving, *next) || from_run == training_run) continue;
-      ASSIGN_OR_RETURN(const std::vector<int64_t> unserved, gap_of(serving));
-      if (unserved.empty()) continue;
-      // An addition reaches the staged one too, and must not bring back what that has dropped.
+  }
+  for (const KeptGeneration& serving : kept) {
+    if (in_need.empty() || !ServesRunOf(serving, *in_need[0]) || from_run == training_run) continue;
+    ASSIGN_OR_RETURN(std::vector<int64_t> unserved, gap_of(serving));
+    // An addition reaches the staged ones too, and must not bring back what any of them has dropped.
+    for (const KeptGeneration* const staged : in_need) {
+      if (unserved.empty()) break;
       const auto is_unserved = [&](int64_t id) { return std::ranges::binary_search(unserved, id); };
-      ASSIGN_OR_RETURN(std::vector<int64_t> wanted,
-                       ReadCatalogIds(log.catalog().store(), next->index, is_unserved));
-      list(std::move(wanted));
+      ASSIGN_OR_RETURN(unserved, ReadCatalogIds(log.catalog().store(), staged->index, is_unserved));
     }
+    list(std::move(unserved));
   }
   return all;
 }

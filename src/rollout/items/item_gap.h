@@ -73,7 +73,7 @@ absl::Status CheckPosition(const pb::ItemLogHead& head, const pb::IndexDescripti
 
 // What the run's staged generations lack, or else its serving ones, or else its rollback targets, less what
 // `record` has taken down. By default each is compared with the one that its model serves. Ascending.
-// While one is staged, those of its items that a serving generation of the run lacks count too.
+// While some are staged, the items that all of them have and a serving one of the run lacks count too.
 absl::StatusOr<std::vector<int64_t>> ListMissing(Etcd& etcd, const StoreLayout& catalog,
                                                  const pb::Record& record, std::string_view training_run,
                                                  std::string_view from_run = "");

@@ -319,6 +319,14 @@ TEST_F(ItemGapTest, NorDoesAGenerationOfItsRunThatAnotherModelHasStaged) {
   EXPECT_THAT(Missing("x").value(), IsEmpty());
 }
 
+TEST_F(ItemGapTest, AServingGenerationsGapBringsBackNothingThatAnyStagedOneHasDropped) {
+  const uint64_t position = Add("y", {1, 2, 3});
+  kept = {Export("x", kStaged, position, {1, 2}), Export("a", kServing, 0),
+          Export("x", kStaged, position, {1, 3}, "wide"), Export("x", kServing, 0, {}, "wide"),
+          Export("y", kRollbackTarget, 0, {}, "wide")};
+  EXPECT_THAT(Missing("x", "y").value(), ElementsAre(1));
+}
+
 TEST_F(ItemGapTest, ALostCatalogMayHaveWhatOnlyAnotherModelWasGiven) {
   Served(Export("a", kServing, 0));
   KeptGeneration serving = Served(Export("b", kServing, Add("w", {1}), {1}));
