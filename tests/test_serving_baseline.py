@@ -120,6 +120,28 @@ def test_an_upload_lets_no_job_bring_back_what_was_rolled_back(jobs, wrong):
     assert f"repeats the {'flags' if wrong == 'flags' else 'attributes'} of generation 2" in done.stderr
 
 
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        "no ages",
+        pytest.param(
+            "shards", marks=pytest.mark.xfail(strict=True, reason="B2454: --shards is not compared")
+        ),
+    ],
+)
+def test_an_upload_brings_back_no_layout_that_was_rolled_back(jobs, wrong):
+    def job(ids, bad):
+        jobs.cluster.shards = 2 if bad and wrong == "shards" else 1
+        return jobs.export("a", ids, jobs.position(), None if bad and wrong == "no ages" else AGES[ids])
+
+    jobs.go_live(*job(VIDEOS[1:], bad=False))
+    jobs.go_live(*job(VIDEOS[1:], bad=True), "--accept-cost")
+    jobs.cluster.run("rollback", "--to", 1)
+    jobs.add("a", VIDEOS[:1])
+    assert not jobs.publish(*job(VIDEOS, bad=False), "--dry-run").get("holds")
+    assert jobs.publish(*job(VIDEOS, bad=True), "--dry-run").get("holds") == ["rolled-back"]
+
+
 def test_attributes_that_were_rolled_back_stay_out(jobs):
     jobs.go_live(*jobs.export("a", ages=AGES))
     wrong = jobs.export("a", ages=0 * AGES)

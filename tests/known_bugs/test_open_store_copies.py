@@ -1,10 +1,14 @@
 """Open bugs in copies of the store."""
 
+import base64
 import hashlib
+import json
+import subprocess
 
 import pytest
 from arms import model
 from open_bug import shows
+from test_control_faults import etcdctl
 from test_store_copies import copy_store, id_of
 from test_stored_formats import STORED, unpack
 from test_stores_of_releases import has_what_was_confirmed_after_the_restore, opened
@@ -51,3 +55,22 @@ def test_a_gateway_on_an_old_copy_leaves_the_originals_replicas_alone(start_clus
     gateway = cluster.relaunch(cluster.nodes("gateway")[0], {"--store": copy})
     with pytest.raises(TimeoutError):
         wait_until(gateway.ready, "its readiness", 90)
+
+
+@shows("B2592: after a `chown`, new controllers take the store of 0.6.0 for a copy until a node is upgraded")
+def test_a_change_of_owner_during_the_upgrade_does_not_make_the_store_a_copy(start_cluster, tmp_path):
+    cluster, key = start_cluster(1, 1), "/genpin/default/record"
+    cluster.publish(model(tmp_path, 0))
+    cluster.kill(*cluster.nodes("controller"), *cluster.nodes("gateway"), *cluster.nodes("replica"))
+    # Nodes of 0.6.0 report no stamp.
+    wait_until(
+        lambda: "kvs" not in etcdctl(cluster, "get", "--prefix", "/genpin/default/status/"), "no reports"
+    )
+    record = base64.b64decode(json.loads(etcdctl(cluster, "get", key))["kvs"][0]["value"])
+    put = ["etcdctl", f"--endpoints={cluster.nodes('etcd')[0].grpc}", "put", key]
+    subprocess.run(put, input=record + b"\x92\x2d\x00", check=True)  # An empty store_stamp, as in 0.6.0.
+    config = cluster.directory / "store/default/cluster.json"
+    config.chmod(config.stat().st_mode)  # It moves the ctime, as `chown` does.
+    cluster.restart(*cluster.nodes("controller"))
+    wait_until(lambda: cluster.status()["controller"], "a leader")
+    cluster.run("backup begin")

@@ -20,13 +20,17 @@ std::string FlagsDigest(const pb::Manifest& manifest) {
   return Sha256Of(absl::StrJoin(flags, "\n"));
 }
 
-std::string ChoicesDigest(const pb::Manifest& manifest) {
-  const pb::IndexDescription& index = manifest.index();
-  std::set<std::string> types;  // The index's digest has only the values.
+std::string AttributeTypes(const pb::IndexDescription& index) {
+  std::set<std::string> types;
   for (const pb::Attribute& one : index.attributes())
     types.insert(absl::StrCat(one.name(), ":", one.type(), one.list() ? "[]" : ""));
+  return absl::StrJoin(types, ",");
+}
+
+std::string ChoicesDigest(const pb::Manifest& manifest) {
+  const pb::IndexDescription& index = manifest.index();
   const std::tuple choices(manifest.pair_digest(), index.shards_size(), index.attributes_digest(),
-                           index.position(), FlagsDigest(manifest), absl::StrJoin(types, ","));
+                           index.position(), FlagsDigest(manifest), AttributeTypes(index));
   return Sha256Of(absl::StrJoin(choices, "\n"));
 }
 

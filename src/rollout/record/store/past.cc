@@ -34,11 +34,19 @@ std::string Tag(std::string_view text) { return text.empty() ? "" : Sha256Of(tex
 std::string VariantOf(const pb::Manifest& manifest) {
   if (!manifest.has_index()) return "";
   return absl::StrCat(manifest.index().attributes_digest(), ".", Tag(ChoicesDigest(manifest)), ".",
-                      manifest.index().attributes_sample(), ".", Tag(FlagsDigest(manifest)));
+                      manifest.index().attributes_sample(), ".",
+                      Sha256Of(AttributeTypes(manifest.index())).substr(0, 8), ".",
+                      Tag(FlagsDigest(manifest)));
 }
 
 std::string_view AttributesIn(std::string_view variant) { return variant.substr(0, variant.find('.')); }
 std::string_view FlagsIn(std::string_view variant) { return variant.substr(variant.rfind('.') + 1); }
+
+// Empty if it is not known.
+std::string_view TypesIn(std::string_view variant) {
+  const std::vector<std::string_view> parts = absl::StrSplit(variant, '.');
+  return parts.size() > 4 ? parts[3] : "";
+}
 
 std::string LogKey(const StoreLayout& catalog, const PastGeneration& one) {
   return absl::StrFormat("%s-%s-%d-%s-%s-%s", StoreLayout::NumberedKey(catalog.past(), one.id),
@@ -211,7 +219,8 @@ absl::StatusOr<UndoneRefresh> FindUndoneRefresh(const StoreLayout& catalog,
       return !later.empty() && FlagsIn(later) != FlagsIn(wanted) && FlagsIn(variant) == FlagsIn(wanted);
     };
     const auto other_values = [&](const std::string& later) {
-      return RepeatsChanges(later, variant, wanted);
+      const bool other_types = !TypesIn(later).empty() && TypesIn(later) != TypesIn(wanted);
+      return (other_types && TypesIn(variant) == TypesIn(wanted)) || RepeatsChanges(later, variant, wanted);
     };
     if (one.undone_by == 0) {
       good.push_back(variant);

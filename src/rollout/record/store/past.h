@@ -4,7 +4,7 @@
 // says all but the training run's name, which is its content. So one listing reads the whole log, and no copy
 // of the store changes what it says. Further entries say that it was the floor, and for how long
 // (ID-minutes-N), and what sets it apart from others of its weights
-// (ID-variant-ATTRIBUTES.CHOICES.SAMPLE.FLAGS).
+// (ID-variant-ATTRIBUTES.CHOICES.SAMPLE.TYPES.FLAGS).
 #pragma once
 
 #include <array>

@@ -1,0 +1,11 @@
+# B2592: after a `chown` between the controllers of two releases, the store passes for a copy (open)
+
+**Found by** a model testing the operator's tools.
+
+**How it showed**. The controllers of 0.6.0 stopped, and the store got a `chown -R` or a snapshot by `cp -al`. The new controllers called it a copy, and `items add` failed until the first replica was upgraded. Takedowns still worked, and nothing was lost.
+
+**Cause**. 0.6.0 noted only the `ctime` of the store's settings, which both commands move. Its nodes report no stamp that could speak for the store.
+
+**Why it stays**. A true copy differs from what 0.6.0 noted in just the same way, and a controller on one confirmed additions that were then lost (B2364). No change was tried. The upgrade's steps say to avoid it.
+
+**Test**. `tests/known_bugs/test_open_store_copies.py`, with a record and nodes that have no stamp.
