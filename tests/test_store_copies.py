@@ -57,6 +57,28 @@ def test_neither_a_new_replica_nor_a_controller_on_a_copy_takes_part(original, t
     assert "stray" not in [node["name"] for node in original.status()["nodes"]]
 
 
+def test_a_controller_on_a_copy_commits_nothing(original, exports, tmp_path):
+    """Its marker would not reach the nodes that go by the store alone."""
+    canary = original.publish(exports[1], "--canary", 50)
+    sound, *others = original.nodes("controller")
+    original.kill(*others)
+    original.pause(sound)  # so that no file goes during the copy
+    stray = original.relaunch(sound, {"--store": copy_store(original, tmp_path / "copy")})
+    original.wait_for_status("the copy", lambda status: "a copy of the one" in str(status["problems"]))
+    promotion = original.start("promote", canary)
+    original.wait_for_status(
+        "a step", lambda status: status["serving"] == canary or status["canary"]["state"] == "promoting"
+    )
+    status = original.wait_for_status(
+        "its refusal",
+        lambda status: status["serving"] == canary or "a copy of the one" in status["waiting_for"],
+    )
+    assert status["serving"] != canary
+    original.kill(stray)
+    original.restart(sound)
+    assert promotion.wait(120) == 0
+
+
 def test_a_controller_on_a_copy_of_hard_links_stays_out_though_no_gateway_runs(original, tmp_path):
     original.kill(*original.nodes("gateway"))
     original.wait_for_status("no gateway", lambda status: not status["rollout"]["gateways_live"])

@@ -320,11 +320,12 @@ class RunningController final : public Controller {
 
   // `state` is as if the cluster had only its model.
   step::Wait RollModel(const ClusterState& state, const pb::Traffic& peak, ViewDate date,
-                       const Crowding& crowding = {}) {
+                       const absl::Status& in_use, const Crowding& crowding = {}) {
     date.epoch = state.record->epoch();
     RolloutDriver& driver = DriverOf(state.model);
     driver.Recall({AttributesInUse(state.known_gateways, state.model), state.waited});
-    const absl::StatusOr<step::Wait> advanced = driver.Advance(state.nodes, peak, date, crowding);
+    const absl::StatusOr<step::Wait> advanced =
+        in_use.ok() ? driver.Advance(state.nodes, peak, date, crowding) : in_use;
     step::Wait wait = advanced.value_or(
         step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
     if (wait.for_view) return wait;
@@ -350,6 +351,13 @@ class RunningController final : public Controller {
       announced = std::move(records);
   }
 
+  // A marker in a copy of the store would not reach the nodes that go by the store alone. This goes by the
+  // last stamp that was read, so that an outage holds up no acknowledgement.
+  absl::Status CheckStoreInUse(const ClusterState& state) {
+    const absl::MutexLock lock(mutex_);
+    return store_stamp_.empty() ? absl::OkStatus() : CheckInUse(store_stamp_, state);
+  }
+
   void Roll(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
       std::string announced;
@@ -363,13 +371,14 @@ class RunningController final : public Controller {
         std::vector<ModelName> models = state.Models();
         // The view ages while one model's probe waits, so they take turns to go first.
         std::ranges::rotate(models, models.begin() + static_cast<ptrdiff_t>(++turns_ % models.size()));
+        const absl::Status in_use = CheckStoreInUse(state);
         absl::Status duty;
         bool soon = false;
         for (const ModelName& model : models) {
           const step::Wait wait = models.size() == 1
-                                      ? RollModel(state, peak, date)
+                                      ? RollModel(state, peak, date, in_use)
                                       : RollModel(state.For(model), costs_.PeakOf(state, model, peak), date,
-                                                  CrowdsOthersOut(state, model));
+                                                  in_use, CrowdsOthersOut(state, model));
           if (wait.for_view) return true;
           if (wait.reason == pb::WAIT_FAULT || wait.reason == pb::WAIT_PROBE)
             duty.Update(absl::UnavailableError("waiting for " + wait.text));
@@ -556,6 +565,10 @@ class RunningController final : public Controller {
     do {
       const std::shared_ptr<const ClusterState> state = State();
       const StoreDeadline deadline(kStoreTimeout * std::ssize(state->Models()), stop);
+      if (absl::StatusOr<std::string> stamp = catalog_.ReadStamp(); stamp.ok()) {
+        const absl::MutexLock lock(mutex_);
+        store_stamp_ = *std::move(stamp);
+      }
       const absl::Status status =
           state->record.ok() ? CheckCurrentStore(catalog_, *state) : catalog_.ReadConfig().status();
       {
@@ -636,6 +649,7 @@ class RunningController final : public Controller {
   std::set<std::string> in_roster_ ABSL_GUARDED_BY(mutex_);          // addresses
   pb::PlacementReport placement_report_ ABSL_GUARDED_BY(mutex_);
   std::map<ModelName, std::string> bakes_ ABSL_GUARDED_BY(mutex_);  // what each canary waits for
+  std::string store_stamp_ ABSL_GUARDED_BY(mutex_);
   absl::Status store_found_ ABSL_GUARDED_BY(mutex_) =
       absl::UnavailableError("the store is yet to be checked");
   std::string sweep_problem_ ABSL_GUARDED_BY(mutex_);

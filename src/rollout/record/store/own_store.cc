@@ -77,18 +77,20 @@ absl::StatusOr<bool> IsSharedWithNodes(const StoreLayout& catalog, const LiveNod
   return AnyReports(nodes, stamp);
 }
 
+absl::Status CheckInUse(std::string_view stamp, const ClusterState& state) {
+  if (IsInUse(stamp, state)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "this store is a copy of the one that the nodes use; check --store. If the cluster has moved to it, "
+      "run `genpin recover --adopt-store`");
+}
+
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state) {
   RETURN_IF_ERROR(CheckOwnStore(catalog, *state.record));
   for (const ModelName& model : state.Models())
     RETURN_IF_ERROR(CheckKnowsFloor(StoreLayout(catalog.store(), model), *state.Of(model).record));
   if (!state.leader.empty() || !state.nodes.empty()) {
     ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
-    if (!IsInUse(stamp, state)) {
-      return absl::FailedPreconditionError(
-          "this store is a copy of the one that the nodes use; check --store. If the cluster has moved to "
-          "it, run "
-          "`genpin recover --adopt-store`");
-    }
+    RETURN_IF_ERROR(CheckInUse(stamp, state));
   }
   const uint64_t version = state.record->lineup().version();
   if (version == 0) return absl::OkStatus();

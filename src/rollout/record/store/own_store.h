@@ -24,6 +24,8 @@ absl::StatusOr<bool> IsSharedWithNodes(const StoreLayout& catalog, const LiveNod
 // The same check for every model, and for the lineup. `state` must have the record of `default`. If it has
 // the leader or the nodes too, a level copy fails as well.
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state);
+// Its check for a level copy alone, by the store's stamp. No I/O.
+absl::Status CheckInUse(std::string_view stamp, const ClusterState& state);
 // Whether one of those found the store at fault, and did not merely fail to read it.
 bool IsWrongStore(const absl::Status& status);
 
