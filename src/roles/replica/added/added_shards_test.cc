@@ -332,6 +332,25 @@ TEST_F(AddedShardsTest, StopsAtALostSegmentAndStartsOverIfTheStoreIsSetBack) {
   EXPECT_EQ(Held(added), Due(Ids(400, 50), 1, own));
 }
 
+// An open fault: B2650.
+TEST_F(AddedShardsTest, AReaderThatPacksHaveOvertakenStillStartsOver) {
+  AddedShards added(reader, manifest, own);
+  for (int64_t step = 0; step < 64; ++step) {
+    Write("run", Ids(kCatalog + (10 * step), 10), 1);
+    if (step == 9) CHECK_OK(Advance(added));
+  }
+  Pack();
+  const std::vector<SegmentName> chain = log.ListSegments(StreamOf(*log.ReadHead(etcd), "run"), 0).value();
+  for (const auto objects = store.List(ItemLog::kSegments); const StoredObject& object : *objects) {
+    const auto is_it = [&](const SegmentName& name) { return object.key.ends_with(name.ToString()); };
+    if (std::ranges::none_of(chain, is_it)) CHECK_OK(store.Delete(object.key));
+  }
+  Advance(added).IgnoreError();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(added.view()->position, 10), "position");
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(Held(added), Due(Ids(kCatalog, 640), 1, own));
+}
+
 TEST_F(AddedShardsTest, RelaysThatAreCutOffFromTheStoreAreOvertakenByOneThatIsNot) {
   Write("run", Ids(200, 500), 1);
   // All but the last to be asked hang. The reader's own store has nothing.
