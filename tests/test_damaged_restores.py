@@ -74,11 +74,11 @@ def test_a_lost_marker_costs_no_rollback_target(start_cluster, tmp_path):
     assert cluster.rollback(1) == 3
 
 
-def lose_with_etcd(cluster, pattern):
+def lose_with_etcd(cluster, pattern, folder="default"):
     """Deletes those objects from the store while etcd loses its disks, and recovers."""
     controllers, members = cluster.nodes("controller"), cluster.nodes("etcd")
     cluster.kill(*controllers, *members)
-    for path in list((cluster.directory / "store/default").glob(pattern)):
+    for path in list((cluster.directory / "store" / folder).glob(pattern)):
         path.unlink()
     for member in members:
         faults.wipe_disk(member)
@@ -95,3 +95,17 @@ def test_a_marker_that_is_lost_with_etcd_costs_no_rollback_target(start_cluster,
     lose_with_etcd(cluster, "floors/0000000001-*")
     cluster.wait_for_status("the target", lambda status: 1 in status["rollback_targets"])
     assert cluster.rollback(1) == 3
+
+
+def test_a_later_models_marker_that_is_lost_with_etcd_costs_no_rollback_target(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(model(tmp_path, 0))
+    cluster.run("model create", "wide")
+    for seed in 1, 2:
+        cluster.publish(model(tmp_path, seed), "--model", "wide")
+    store = cluster.directory / "store/wide"
+    wait_until(lambda: list(store.glob("past/0000000002-brief-*")), "its first to be logged")
+    lose_with_etcd(cluster, "floors/0000000002-*", "wide")
+    wait_until(lambda: list(store.glob("floors/0000000002-*")), "the marker")
+    rollback = ("rollback", "--to", 2, "--model", "wide")
+    wait_until(lambda: cluster.run(*rollback, check=False).returncode == 0, "the rollback")

@@ -72,5 +72,5 @@ def test_a_change_of_owner_during_the_upgrade_does_not_make_the_store_a_copy(sta
     config = cluster.directory / "store/default/cluster.json"
     config.chmod(config.stat().st_mode)  # It moves the ctime, as `chown` does.
     cluster.restart(*cluster.nodes("controller"))
-    wait_until(lambda: cluster.status()["controller"], "a leader")
-    cluster.run("backup begin")
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: "this store is a copy" in str(cluster.status()), "a controller's objection", 90)

@@ -53,6 +53,26 @@ absl::StatusOr<bool> IsClaimOf(const StoreLayout& catalog, const pb::Claim& clai
   return manifest.ok() && catalog.Owns(claim) && HadPair(one, manifest->pair_digest());
 }
 
+// The clean-up deletes a claim before the last marker, so a floor that still has its claim has lost that.
+absl::Status RestoreLoggedMarkers(const StoreLayout& catalog, std::string_view cluster_id) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  std::set<uint64_t> marked = {0};
+  for (const Fence& marker : markers) marked.insert(marker.floor.id);
+  ASSIGN_OR_RETURN(const auto logged, ReadLog(catalog));
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> claimed, catalog.ListNumbers(StoreLayout::kClaims));
+  for (const uint64_t id : claimed) {
+    const auto one = logged.find(id);
+    if (one == logged.end() || !one->second.logged_as_floor) continue;
+    if (id > *marked.rbegin() || marked.contains(id)) continue;
+    const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
+    if (IsLost(claim.status())) continue;
+    RETURN_IF_ERROR(claim.status());
+    ASSIGN_OR_RETURN(const bool same, IsClaimOf(catalog, *claim, one->second));
+    if (same) RETURN_IF_ERROR(catalog.WriteMarker({KeyOf(claim->generation())}, cluster_id));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state) {
@@ -111,18 +131,13 @@ absl::Status RestoreLostRecords(const StoreLayout& catalog, const ModelState& st
     const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
     if (!IsLost(claim.status())) RETURN_IF_ERROR(claim.ok() ? mark(*claim) : claim.status());
   }
-  // The clean-up deletes a claim before the last marker, so a floor that still has its claim has lost that.
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> claimed, catalog.ListNumbers(StoreLayout::kClaims));
-  for (const uint64_t id : claimed) {
-    const auto one = logged.find(id);
-    if (one == logged.end() || !one->second.logged_as_floor || !is_lost(id)) continue;
-    const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
-    if (IsLost(claim.status())) continue;
-    RETURN_IF_ERROR(claim.status());
-    ASSIGN_OR_RETURN(const bool same, IsClaimOf(catalog, *claim, one->second));
-    if (same) RETURN_IF_ERROR(mark(*claim));
-  }
-  return absl::OkStatus();
+  if (!catalog.model().is_default()) return absl::OkStatus();
+  // After a recovery, the clean-up sweeps models that have no record yet.
+  const absl::StatusOr<pb::Lineup> lineup = catalog.ReadLineup();
+  if (!IsLost(lineup.status())) RETURN_IF_ERROR(lineup.status());
+  for (const ModelName& model : OtherModels(lineup.value_or(pb::Lineup())))
+    RETURN_IF_ERROR(RestoreLoggedMarkers(StoreLayout(catalog.store(), model), record.config().cluster_id()));
+  return RestoreLoggedMarkers(catalog, record.config().cluster_id());
 }
 
 }  // namespace genpin
