@@ -43,5 +43,7 @@ def test_a_held_generation_makes_room_and_a_canary_that_has_it_is_named(start_cl
     cluster.publish(second, "--canary", 10, "--timeout", 120)
     wait_until(lambda: "Canary 3 of the model default has the memory" in status()["waiting_for"], "the cause")
     wait_until(lambda: shows_hold("nodes"), "the hold to show while it has no memory")
+    advice = "`genpin accept --model wide 2 --for memory` or `genpin abort --model wide`"
+    wait_until(lambda: advice in status()["waiting_for"], "commands that name its model")
     cluster.run("promote", 3, "--model", "default")
     wait_until(lambda: shows_hold("operator"), "the hold to be back", 120)

@@ -257,7 +257,8 @@ void AddWait(const ClusterState& state, const pb::Record& record, pb::ClusterSta
   if (record.has_staged() && reason == pb::WAIT_OPERATOR) *status.mutable_held_for() = record.objections();
   if (reason == pb::WAIT_NODES && IsHeldWithoutMemory(record, state.nodes)) {
     *status.mutable_held_for() = record.objections();
-    absl::StrAppend(status.mutable_waiting_for(), ", and for ", AcceptCommand(record), " or `genpin abort`");
+    status.mutable_waiting_for()->append(
+        NamingModel(absl::StrCat(", and for ", AcceptCommand(record), " or `genpin abort`"), state.model));
   }
   status.set_held(!status.held_for().empty());
 }

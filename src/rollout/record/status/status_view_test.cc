@@ -136,6 +136,15 @@ TEST_F(StatusView, AHeldGenerationThatHasLostItsMemoryIsStillShownAsHeld) {
   copy.set_short_of_memory(true);
   EXPECT_THAT(Shown(pb::WAIT_NODES).held_for(), ElementsAre("older"));
   EXPECT_THAT(Shown(pb::WAIT_NODES).waiting_for(), HasSubstr("`genpin accept 1 --for older`"));
+  const ModelName wide = *ModelName::Parse("wide");
+  ClusterState state;
+  state.record = NewRecord(record.config());
+  state.record->mutable_lineup()->add_models("wide");
+  state.others[wide] = {.record = record, .wait_reason = pb::WAIT_NODES};
+  state.leader = "c";
+  state.nodes = nodes;
+  EXPECT_THAT(BuildStatus(state, wide).waiting_for(),
+              HasSubstr("`genpin accept --model wide 1 --for older` or `genpin abort --model wide`"));
   record.clear_held_at();
   EXPECT_FALSE(Shown(pb::WAIT_NODES).held());
 }
