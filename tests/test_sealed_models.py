@@ -388,7 +388,12 @@ def test_only_a_cache_that_follows_from_earlier_weights_is_refused(module_with, 
         next(seal.embed_rows(model, [[], [0]], embed_with_cache(compute)))
 
 
-@pytest.mark.parametrize("is_rewritten", [True, False])
+ONLY_A_SECOND_CALL = pytest.mark.xfail(
+    strict=True, reason="B2631: only a second call tells a mask from a stale table"
+)
+
+
+@pytest.mark.parametrize("is_rewritten", [True, pytest.param(False, marks=ONLY_A_SECOND_CALL)])
 def test_the_check_for_stale_caches_never_changes_the_vectors(module_with, is_rewritten):
     model, out = [np.eye(2), module_with(mask=None)], np.empty((1, 2))
 
@@ -406,12 +411,60 @@ def test_the_check_for_stale_caches_never_changes_the_vectors(module_with, is_re
         assert np.array_equal(vectors, model[0] + [[5], [7]])
 
 
-@pytest.mark.xfail(strict=True, reason="B2631: only a second call tells a mask from a stale table")
+@ONLY_A_SECOND_CALL
 def test_embed_may_use_up_its_input_beside_a_cached_mask(module_with):
     model, masked = [np.eye(2), module_with()], embed_with_cache(np.ones_like)
     for features in {0: 5}, {0: 5}:
         model[0] += 1
         next(seal.embed_rows(model, [[0]], lambda it, ids, left=features: masked(it, ids) + left.pop(0, 0)))
+
+
+def test_a_stale_cache_is_refused_if_embed_cannot_run_without_it(module_with):
+    model, cached = [np.eye(2), module_with()], embed_with_cache(np.tanh)
+    next(seal.embed_rows(model, [[0]], cached))
+    model[0] += 1
+    features = {0: 5}
+    with pytest.raises(RuntimeError, match="cached"):
+        next(seal.embed_rows(model, [[0]], lambda it, ids: cached(it, ids) + features.pop(0)))
+
+
+@pytest.mark.parametrize("items", [2, 5000])
+def test_a_stale_cache_that_grows_is_refused(module_with, items):
+    def remember(model, ids):
+        return [model[1].vector_cache.setdefault(it, np.tanh(model[0][it % 2])) for it in ids]
+
+    model = [np.eye(2), module_with(vector_cache={})]
+    next(seal.embed_rows(model, [range(items)], remember))
+    model[0] += 1
+    with pytest.raises(RuntimeError, match="vector_cache was cached"):
+        next(seal.embed_rows(model, [[0, items]], remember))
+    model[1].vector_cache.clear()
+    rows = next(seal.embed_rows(model, [range(items + 2)], remember))
+    assert np.allclose(rows.vectors[:2], np.tanh(model[0]))
+
+
+def test_a_module_may_keep_a_frozen_table(module_with):
+    class Frozen(dict):
+        def __setitem__(self, key, value):
+            raise TypeError("frozen")
+
+    def model_with(**genres):
+        return [np.eye(2), module_with(genres=Frozen(genres), by={"genre": Frozen(genres)})]
+
+    rows = next(seal.embed_rows(model_with(cats=0, news=1), [[0]], lambda it, ids: it[0][ids]))
+    assert rows.checkpoint == seal.checkpoint_id(model_with(cats=0, news=1))
+    assert rows.checkpoint != seal.checkpoint_id(model_with(cats=1, news=0))
+
+
+@pytest.mark.xfail(strict=True, reason="B2653: they have the form of stale vectors")
+def test_features_that_are_remembered_as_lists_do_not_go_stale(module_with):
+    def remember(model, ids):
+        return [model[1].features.setdefault(it, [0.5] * 8) for it in ids] @ model[0]
+
+    worker, trainer = ([np.eye(8), module_with(features={})] for _ in range(2))
+    next(seal.embed_rows(worker, [[0, 1]], remember))
+    worker[0][:] = trainer[0][:] = 2
+    assert next(seal.embed_rows(worker, [[0, 1]], remember)).checkpoint == seal.checkpoint_id(trainer)
 
 
 def test_a_cache_that_is_made_from_a_stale_one_is_refused(module_with):

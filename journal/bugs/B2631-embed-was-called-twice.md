@@ -13,4 +13,4 @@ Without that call B2512 would return, which is a wrong answer.
 
 **Test.** `test_the_check_for_stale_caches_never_changes_the_vectors`, which failed before. `test_embed_may_use_up_its_input_beside_a_cached_mask` shows the rest.
 
-**Cost.** None.
+**Cost.** This fix caused B2651.

@@ -12,4 +12,4 @@
 
 **Test.** `test_vectors_that_are_remembered_as_lists_go_stale_too`, which failed before. Its case with string keys shows the rest.
 
-**Cost.** A worker that loads another checkpoint must clear such lists too, even if they are only notes.
+**Cost.** A worker that loads another checkpoint must clear such lists too, even if they are only notes (B2653).

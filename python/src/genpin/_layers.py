@@ -89,7 +89,10 @@ def _is_small(value: Any, most: int) -> bool:
 
 def _copy_containers(container: Any, most: int) -> Any:
     """Those within it share its room."""
-    other = copy.copy(container)
+    try:
+        other = copy.copy(container)
+    except Exception:  # A frozen subclass allows no copy, and needs none.
+        return container
     each = most // (len(other) + 1)
     for key, member in list(other.items() if isinstance(other, dict) else enumerate(other)):
         if type(other) in _ASSIGNABLE and _is_small(member, each):
@@ -121,6 +124,7 @@ class _Cache:
     def __init__(self, earlier: Any, left: Any, is_new: bool) -> None:
         self.is_new = is_new  # if the layer had no such attribute
         self.earlier, self._left, self._state = earlier, left, self._state_of(left)
+        self._length = len(left) if isinstance(left, dict | list) else None
 
     @staticmethod
     def _state_of(value: Any) -> object:
@@ -132,6 +136,9 @@ class _Cache:
 
     def is_still(self, value: Any) -> bool:
         return value is self._left and self._state_of(value) == self._state
+
+    def has_grown(self, value: Any) -> bool:
+        return value is self._left and self._length is not None and len(value) > self._length
 
 
 @dataclass
@@ -256,12 +263,14 @@ def expire_caches(layer: Any, weights: set[str], may_be_stale: Callable[[Any], b
 
 
 def stale_caches(layer: Any) -> list[str]:
-    """The names of its own caches that have expired, and that nobody has changed since."""
+    """The names of its own caches that have expired, and have since only grown, if anything."""
     with _lock:
         if expired := _expired.get(layer, {}):
             own = _attributes(layer)
             expired = _expired[layer] = {
-                name: it for name, it in expired.items() if it.is_still(own.get(name))
+                name: it
+                for name, it in expired.items()
+                if it.is_still(own.get(name)) or it.has_grown(own.get(name))
             }
         return [name for name in expired if not name.startswith(_INNER)]
 

@@ -2,7 +2,6 @@
 
 import copy
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -38,7 +37,7 @@ def embed_checked(model: Any, batch: Any, embed: Callable[[Any, Any], ArrayLike]
     """Only a run without a cache tells whether it follows from the weights.
 
     `embed` may use up its input. So the first call is the one that counts, and a second is made only if the
-    first has left such a cache as it was.
+    first has left such a cache as it was, or only added to it.
     """
     if not _stale_names(model):
         return embed(model, batch)
@@ -49,13 +48,16 @@ def embed_checked(model: Any, batch: Any, embed: Callable[[Any, Any], ArrayLike]
     output = embed(model, batch)
     if not (names := _stale_names(model)):
         return output
-    vectors = fresh = as_array(output).copy()
-    with suppress(Exception):
+    vectors = as_array(output).copy()
+    refusal = RuntimeError(
+        f"{', '.join(names)} was cached beside other weights, and a second call of embed without it does not "
+        "give the same vectors: clear it whenever the weights change"
+    )
+    try:
         fresh = as_array(embed(twin, same_batch)).astype(float)
-    if fresh is not vectors and _differ(vectors, fresh):
-        raise RuntimeError(
-            f"{', '.join(names)} was cached beside other weights, and embed gives other vectors without it: "
-            "clear it whenever the weights change"
-        )
+    except Exception as error:
+        raise refusal from error
+    if _differ(vectors, fresh):
+        raise refusal
     # The second call may have filled the same array again. Otherwise a frame must keep its labels.
     return output if np.array_equal(as_array(output), vectors) else vectors
