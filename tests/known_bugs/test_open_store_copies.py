@@ -3,11 +3,14 @@
 import base64
 import hashlib
 import json
+import shutil
 import subprocess
+from contextlib import suppress
 
 import pytest
 from arms import model
 from open_bug import shows
+from pyarrow import fs
 from test_control_faults import etcdctl
 from test_store_copies import copy_store, id_of
 from test_stored_formats import STORED, unpack
@@ -74,3 +77,30 @@ def test_a_change_of_owner_during_the_upgrade_does_not_make_the_store_a_copy(sta
     cluster.restart(*cluster.nodes("controller"))
     with pytest.raises(TimeoutError):
         wait_until(lambda: "this store is a copy" in str(cluster.status()), "a controller's objection", 90)
+
+
+@shows("B2462: without etcd, `backup begin` takes a copy that has no roster for the store")
+def test_no_backup_is_held_in_a_copy_without_a_roster(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(model(tmp_path, 0))
+    etcd = ",".join(member.grpc for member in cluster.nodes("etcd"))
+    cluster.kill(*cluster.nodes("controller"), *cluster.nodes("etcd"))
+    copy = copy_store(cluster, tmp_path / "copy")
+    shutil.rmtree(copy / "default/rosters", ignore_errors=True)
+    assert genpin("backup", "begin", "--etcd", etcd, "--store", copy, check=False).returncode == 1
+
+
+@shows("B2593: after `recover` has mended a bucket's settings, `status` calls it a copy", race=True)
+def test_a_bucket_whose_settings_are_mended_is_no_copy(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--store", "s3")
+    cluster.publish(model(tmp_path, 0))
+    cluster.run("keep", 1)  # It calls for a clean-up, which stores the spare.
+    prefix, _, endpoint = cluster.description()["store"].removeprefix("s3://").partition("?endpoint=")
+    s3 = fs.S3FileSystem(anonymous=True, region="us-east-1", endpoint_override=endpoint.partition("&")[0])
+    sound = json.loads(s3.open_input_stream(key := f"{prefix}/default/cluster.json").read())
+    with s3.open_output_stream(key) as config:
+        config.write(json.dumps(sound | {"replicas": 7}).encode())
+    wait_until(lambda: cluster.run("recover", check=False).returncode == 0, "the recovery")
+    with suppress(TimeoutError):
+        wait_until(lambda: "is a copy" in str(cluster.status()["problems"]), "the false alarm", 30)
+    wait_until(lambda: "is a copy" not in str(cluster.status()["problems"]), "the alarm's end", 45)
