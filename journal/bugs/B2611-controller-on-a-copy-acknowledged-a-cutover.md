@@ -10,4 +10,4 @@
 
 **Test.** `test_a_controller_on_a_copy_commits_nothing` fails without the fix.
 
-**Cost.** One more listing every 2 s on each controller. While only such a controller runs, no canary retreats either. Where the real store is taken for a copy, rollouts that are under way now wait for `recover --adopt-store`, as commands did already.
+**Cost.** One more listing every 2 s on each controller. While only such a controller runs, no canary retreats either. Where the real store is taken for a copy, all rollouts now wait too ([B2613](B2613-a-false-copy-stops-rollouts.md)).

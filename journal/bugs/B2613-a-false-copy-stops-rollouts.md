@@ -1,0 +1,11 @@
+# B2613: where the real store is taken for a copy, no rollout goes through (open)
+
+**Found by** a model testing the fix of B2611, which caused it.
+
+**How it showed.** `rollback` and `publish` failed after B2592's `chown` during the upgrade. So they did on S3, after `recover` had stored `cluster.json` again while one gateway was denied the store.
+
+**Cause.** In both, the store's stamp has changed, and the nodes do not bear the new one out. Such a false alarm used to stop only changes of items. We wrongly took it to stop the commands too.
+
+**Why it stays.** It was found after the last change to the product, so no fix was tried. To undo B2611 would bring back answers from a retired generation, which is worse than a wait that names its cause. In both cases a rollback passed after `recover --adopt-store`.
+
+**Test.** `test_a_change_of_owner_during_the_upgrade_stops_no_rollout` is expected to fail. It showed the bug in two runs of five, for a cause that we did not find, so it is not strict.
