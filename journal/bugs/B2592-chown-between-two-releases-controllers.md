@@ -8,4 +8,4 @@
 
 **Why it stays**. A true copy differs from what 0.6.0 noted in just the same way, and a controller on one confirmed additions that were then lost (B2364). No change was tried. The upgrade's steps say to avoid it.
 
-**Test**. `tests/known_bugs/test_open_store_copies.py`, with a record and nodes that have no stamp.
+**Test**. `tests/known_bugs/test_open_store_copies.py`, with a record and nodes that have no stamp. It missed the bug in one run of five on crowded cores, so it is not strict.

@@ -60,7 +60,10 @@ def test_a_gateway_on_an_old_copy_leaves_the_originals_replicas_alone(start_clus
         wait_until(gateway.ready, "its readiness", 90)
 
 
-@shows("B2592: after a `chown`, new controllers take the store of 0.6.0 for a copy until a node is upgraded")
+@shows(
+    "B2592: after a `chown`, new controllers take the store of 0.6.0 for a copy until a node is upgraded",
+    race=True,
+)
 def test_a_change_of_owner_during_the_upgrade_does_not_make_the_store_a_copy(start_cluster, tmp_path):
     cluster, key = start_cluster(1, 1), "/genpin/default/record"
     cluster.publish(model(tmp_path, 0))
