@@ -6,6 +6,6 @@
 
 **Cause**. The last fix of B2454 holds a refresh for rolled-back names and types of attributes, whatever its values.
 
-**Why that fix stays**. Without it, a rolled-back refresh that drops or retypes an attribute goes live again, which is worse than a hold. Asking also that the sampled values are alike should mend this, and has not been tried.
+**Why that fix stays**. Without it, a rolled-back refresh that drops or retypes an attribute goes live again, which is worse than a hold. Asking also that the sampled values are alike would mend this, but then a change of any other attribute would let those through. It was not built.
 
 **Test**. `tests/known_bugs/test_open_retention.py`.

@@ -1,14 +1,9 @@
 """Open bugs in what the store and etcd keep."""
 
-import os
-import time
-
 from arms import model
 from open_bug import shows
 from small_jobs import VIDEOS, Jobs
 from test_fresh_gap import NEW, OLD, trim
-
-from harness.program import wait_until
 
 
 @shows("B241: four later runs that served as long push out a good model that nobody has kept")
@@ -45,21 +40,3 @@ def test_a_mended_new_attribute_is_not_held(start_cluster, tmp_path):
     jobs.go_live(*jobs.export("a", ages=0 * VIDEOS))
     jobs.cluster.run("rollback", "--to", 1)
     assert not jobs.publish(*jobs.export("a", ages=1 + VIDEOS % 18), "--dry-run").get("holds")
-
-
-# A publish that takes 40 s makes up for what is cut off.
-@shows("B2595: each refresh's time of service is cut to whole minutes before they are added", race=True)
-def test_three_refreshes_of_200_seconds_count_as_ten_minutes(start_cluster, tmp_path):
-    jobs = Jobs(start_cluster(1, 1), tmp_path)
-    store = jobs.cluster.directory / "store/default"
-    for number in 1, 2, 3:
-        jobs.go_live(*jobs.export("a", ages=number + 0 * VIDEOS))
-        if number > 1:
-            entry = f"past/{number - 1:010}-brief-*"
-            wait_until(lambda entry=entry: list(store.glob(entry)), "the last to be logged")
-        for marker in store.glob(f"floors/{number:010}-*"):
-            os.utime(marker, (time.time() - 200,) * 2)
-    for run in "bcdef":
-        last = jobs.go_live(*jobs.export(run), "--accept-cost")
-    jobs.cluster.run("keep", last)  # It returns after a clean-up.
-    assert 3 in jobs.cluster.status()["rollback_targets"]

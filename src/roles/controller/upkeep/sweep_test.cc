@@ -600,6 +600,20 @@ TEST_F(Sweep, RefreshesDoNotInterruptARunsService) {
   }
 }
 
+TEST_F(Sweep, ARunsServiceHasTheOddSecondsOfItsRefreshes) {
+  run = "good";
+  for (int refresh = 0; refresh < 4; ++refresh) {
+    Serve(refresh % 2);
+    time += absl::Seconds(50);  // and two minutes for the next claim
+    WholeAfterSweep();
+  }
+  for (uint64_t later = 0; later < 7; ++later) {
+    run = absl::StrCat("run-", later);
+    Serve(2 + later);
+    ASSERT_THAT(WholeAfterSweep(), testing::Contains(1)) << later;
+  }
+}
+
 TEST_F(Sweep, ACanaryKeepsItsFilesWithoutItsClaim) {
   Serve(0);
   const GenerationKey canary = Claim(1);

@@ -24,7 +24,7 @@ using Service = PastGeneration::Service;
 using Past = std::map<uint64_t, PastGeneration>;
 
 constexpr std::array<std::string_view, 3> kServices = {"never", "brief", "long"};
-constexpr std::string_view kMinutes = "-minutes-";
+constexpr std::string_view kSeconds = "-seconds-";
 constexpr std::string_view kVariant = "-variant-";
 // A claim's file that is this much younger than the claim has been copied since.
 constexpr absl::Duration kCopiedAfter = absl::Hours(1);
@@ -126,7 +126,7 @@ class Commits {
 
 // For how long the manifest of `from.front()` had served at `end`. A canary's retreat gives it a new id and
 // no break, so the generations just before it may count too.
-absl::StatusOr<std::chrono::minutes> TimeServed(std::span<const PastGeneration> from, absl::Time end,
+absl::StatusOr<std::chrono::seconds> TimeServed(std::span<const PastGeneration> from, absl::Time end,
                                                 const Commits& commits) {
   const std::string manifest = from.front().marked.value_or(GenerationKey()).manifest;
   absl::Time began = end;
@@ -139,7 +139,7 @@ absl::StatusOr<std::chrono::minutes> TimeServed(std::span<const PastGeneration> 
     retired = *committed;
     began = std::min(began, retired);
   }
-  return absl::ToChronoMinutes(end - began);
+  return absl::ToChronoSeconds(end - began);
 }
 
 // The clean-up follows each acknowledgement, so this is asked once of a generation, just after it has
@@ -272,8 +272,9 @@ absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
     if (one == past.end()) continue;
     if (absl::ConsumePrefix(&name, kVariant)) {
       one->second.variant = name;
-    } else if (int minutes = 0; absl::ConsumePrefix(&name, kMinutes) && absl::SimpleAtoi(name, &minutes)) {
-      one->second.served = std::max(one->second.served, std::chrono::minutes(minutes));
+    } else if (int64_t seconds = 0;
+               absl::ConsumePrefix(&name, kSeconds) && absl::SimpleAtoi(name, &seconds)) {
+      one->second.served = std::max(one->second.served, std::chrono::seconds(seconds));
       one->second.logged_as_floor = true;
     }
   }
@@ -321,7 +322,7 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
   for (const PastGeneration& one : past | std::views::drop(1)) {
     if (!one.unlogged) continue;
     const std::string id = StoreLayout::NumberedKey(catalog.past(), one.id);
-    if (one.marked) RETURN_IF_ERROR(log(absl::StrCat(id, kMinutes, one.served.count()), ""));
+    if (one.marked) RETURN_IF_ERROR(log(absl::StrCat(id, kSeconds, one.served.count()), ""));
     if (!one.variant.empty()) RETURN_IF_ERROR(log(absl::StrCat(id, kVariant, one.variant), ""));
     RETURN_IF_ERROR(log(LogKey(catalog, one), *one.unlogged));
   }

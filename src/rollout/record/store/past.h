@@ -3,7 +3,7 @@
 // The clean-up logs each generation once a later one is marked, and never deletes the log. An entry's name
 // says all but the training run's name, which is its content. So one listing reads the whole log, and no copy
 // of the store changes what it says. Further entries say that it was the floor, and for how long
-// (ID-minutes-N), and what sets it apart from others of its weights
+// (ID-seconds-N), and what sets it apart from others of its weights
 // (ID-variant-ATTRIBUTES.CHOICES.SAMPLE.TYPES.FLAGS).
 #pragma once
 
@@ -33,7 +33,7 @@ struct PastGeneration {
 
   uint64_t id = 0;
   Service service = Service::kNone;
-  std::chrono::minutes served{};  // at least
+  std::chrono::seconds served{};  // at least
   bool logged_as_floor = false;   // and not only as a canary; never by releases before 0.7
   uint64_t rollback_of = 0;
   // Short digests, empty where unknown: of its run's name, of that with its catalog, and of its weights

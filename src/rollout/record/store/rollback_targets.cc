@@ -26,13 +26,13 @@ absl::Status Mark(Store& store, std::string_view key) {
 }
 
 // For how long each generation's training run had served when that generation retired.
-std::map<uint64_t, std::chrono::minutes> ServiceOfRuns(const std::vector<PastGeneration>& past) {
-  std::map<uint64_t, std::chrono::minutes> by_id;
-  std::map<std::string_view, std::chrono::minutes> by_run;
+std::map<uint64_t, std::chrono::seconds> ServiceOfRuns(const std::vector<PastGeneration>& past) {
+  std::map<uint64_t, std::chrono::seconds> by_id;
+  std::map<std::string_view, std::chrono::seconds> by_run;
   for (const PastGeneration& one : past | std::views::reverse) {
     // After a canary's retreat, `served` has the time before it too.
     const bool counts = !one.run.empty() && one.undone_by == 0 && one.rollback_of == 0;
-    std::chrono::minutes& total = by_run[one.run];
+    std::chrono::seconds& total = by_run[one.run];
     if (counts) total += one.served;
     by_id[one.id] = std::max(total, one.served);
   }
@@ -41,7 +41,7 @@ std::map<uint64_t, std::chrono::minutes> ServiceOfRuns(const std::vector<PastGen
 
 // The ids of those that are kept however many came after them.
 std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked,
-                          const std::map<uint64_t, std::chrono::minutes>& run_served) {
+                          const std::map<uint64_t, std::chrono::seconds>& run_served) {
   std::set<uint64_t> spares;
   const auto keep_last = [&](const auto& test) {
     for (size_t i = 1; i < marked.size(); ++i) {
