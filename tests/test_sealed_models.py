@@ -5,6 +5,7 @@ import json
 import logging
 import pickle
 import sys
+import threading
 from collections import Counter, defaultdict
 from contextlib import nullcontext
 from hashlib import sha256
@@ -87,6 +88,16 @@ if find_spec("torch"):
         for form in torch.nn.DataParallel(same), torch.compile(same, backend="eager"):
             assert seal.checkpoint_id(form) == seal.checkpoint_id(trainer) != seal.checkpoint_id(other)
         assert seal.checkpoint_id(other).former == id_of_0_6_0(other)
+
+    def test_the_guard_does_not_read_a_copys_memo_for_each_tensor():
+        class Memo(dict):
+            def items(self):
+                pytest.fail("the memo was read")
+
+            values = items
+
+        with _models.only_weights_of(torch.nn.Linear(2, 2)):
+            assert copy.deepcopy(torch.ones(2), Memo()).sum() == 2
 
     def test_an_unsaved_buffer_may_be_scratch_but_may_not_be_loaded_anew():
         module = torch.nn.Sequential(torch.nn.Embedding(3, 2))
@@ -428,19 +439,82 @@ def test_a_stale_cache_is_refused_if_embed_cannot_run_without_it(module_with):
         next(seal.embed_rows(model, [[0]], lambda it, ids: cached(it, ids) + features.pop(0)))
 
 
+def remember_vectors(model, ids):
+    return [model[1].vector_cache.setdefault(it, np.tanh(model[0][it % 2])) for it in ids]
+
+
 @pytest.mark.parametrize("items", [2, 5000])
 def test_a_stale_cache_that_grows_is_refused(module_with, items):
-    def remember(model, ids):
-        return [model[1].vector_cache.setdefault(it, np.tanh(model[0][it % 2])) for it in ids]
-
     model = [np.eye(2), module_with(vector_cache={})]
-    next(seal.embed_rows(model, [range(items)], remember))
+    next(seal.embed_rows(model, [range(items)], remember_vectors))
     model[0] += 1
     with pytest.raises(RuntimeError, match="vector_cache was cached"):
-        next(seal.embed_rows(model, [[0, items]], remember))
+        next(seal.embed_rows(model, [[0, items]], remember_vectors))
     model[1].vector_cache.clear()
-    rows = next(seal.embed_rows(model, [range(items + 2)], remember))
+    rows = next(seal.embed_rows(model, [range(items + 2)], remember_vectors))
     assert np.allclose(rows.vectors[:2], np.tanh(model[0]))
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_cache_stays_stale_through_a_checkpoint_that_only_adds_to_it(module_with, is_replaced):
+    model = [np.eye(2), module_with(vector_cache={})]
+    for ids in [0, 1], [2]:
+        if is_replaced:
+            model[1].vector_cache = {}
+        next(seal.embed_rows(model, [ids], remember_vectors))
+        model[0] += 1
+    with pytest.raises(RuntimeError, match="vector_cache was cached"):
+        next(seal.embed_rows(model, [[2] if is_replaced else [0, 1]], remember_vectors))
+
+
+@pytest.mark.xfail(strict=True, reason="B2652: a cache that is changed in place passes for a renewed one")
+def test_a_stale_cache_that_drops_an_entry_for_a_new_one_is_refused(module_with):
+    def keep_three(model, ids):
+        vectors = remember_vectors(model, ids)
+        if len(cache := model[1].vector_cache) > 3:
+            del cache[next(iter(cache))]
+        return vectors
+
+    model = [np.eye(2), module_with(vector_cache={})]
+    next(seal.embed_rows(model, [[0, 1, 2]], keep_three))
+    model[0] += 1
+    with pytest.raises(RuntimeError, match="vector_cache was cached"):
+        next(seal.embed_rows(model, [[1, 2, 3]], keep_three))
+
+
+def test_a_stale_cache_is_refused_if_its_module_allows_no_copy(module_with):
+    model = [np.eye(2), module_with(vector_cache={}, lock=threading.Lock())]
+    next(seal.embed_rows(model, [[0]], remember_vectors))
+    model[0] += 1
+    with pytest.raises(RuntimeError, match="vector_cache was cached"):
+        next(seal.embed_rows(model, [[0]], remember_vectors))
+    model[1].vector_cache.clear()
+    assert np.allclose(next(seal.embed_rows(model, [[0]], remember_vectors)).vectors, np.tanh(model[0][:1]))
+
+
+@pytest.mark.xfail(strict=True, reason="B2656: the copy without caches does not share them between layers")
+def test_layers_may_share_a_cache_of_masks(module_with):
+    def masked(model, ids):
+        model[1].mask_cache.setdefault(0, np.ones(2))
+        return model[0][ids] * model[2].mask_cache[0]
+
+    masks = {}
+    model = [np.eye(2), module_with(mask_cache=masks), module_with(mask_cache=masks)]
+    for _ in range(2):
+        model[0] += 1
+        next(seal.embed_rows(model, [[0]], masked))
+
+
+def test_the_first_calls_vectors_are_sealed_if_the_second_refills_their_array(module_with):
+    model, masked, out = [np.eye(2), module_with()], embed_with_cache(np.ones_like), np.empty((1, 2))
+
+    def refill(it, ids):
+        out[:] = masked(it, ids) + (0 if it is model else 1e-4)
+        return out
+
+    for _ in range(2):
+        model[0] += 1
+        assert np.array_equal(next(seal.embed_rows(model, [[0]], refill)).vectors, model[0][:1] + 1)
 
 
 def test_a_module_may_keep_a_frozen_table(module_with):

@@ -8,7 +8,7 @@
 
 **Fix.** While a module has such a tensor, `embed_rows` also embeds its first batch with a copy that lacks the caches, and refuses if the vectors differ. Refusing each such tensor would stop sound trainers, whose masks do not follow from the weights.
 
-**What remains.** A cache that was filled outside the helpers cannot be told from a constant. The check also misses one that does not touch the first batch, one inside a look-up, and any in a model that cannot be copied.
+**What remains.** A cache that was filled outside the helpers cannot be told from a constant. The check also misses one that does not touch the first batch, and one inside a look-up.
 
 **Test.** `test_only_a_cache_that_follows_from_earlier_weights_is_refused`, which failed before. `test_a_cache_that_the_trainer_filled_beside_earlier_weights_is_refused` shows the rest.
 

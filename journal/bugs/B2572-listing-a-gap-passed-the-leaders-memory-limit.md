@@ -11,4 +11,5 @@ The counting and the reply alone were not enough: the script still saw 521 MiB. 
 
 **Test.** `test_a_leader_keeps_little_more_of_a_large_gap_than_its_ids`. After 1M additions the leader keeps 34 MiB, and 287 MiB without the allocator's settings.
 
-**Cost.** A controller faults its large blocks in anew each time. As B2551 says, memory still grows with the gap: here by about 30 bytes for an id during a listing, so one of about 15M ids would reach that limit.
+**Cost.** A controller faults its large blocks in anew each time. A model testing this saw a listing of 250,000 ids take 1.8 times as long and 2.1 times the CPU, and large additions 1.4 to 1.6 times the CPU in the same time (two runs each).
+As B2551 says, memory still grows with the gap: here by about 30 bytes for an id during a listing, so one of about 15M ids would reach that limit. That stays open with [B2061](B2061-changes-of-departed-items-pile-up.md).

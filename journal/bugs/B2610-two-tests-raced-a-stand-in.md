@@ -11,4 +11,4 @@ A pause of 25 s before its publish did the same to `test_a_generation_that_answe
 
 **Test.** Both pass with those pauses. The second still fails without the fix of B63.
 
-**Cost.** None.
+**Cost.** A second reader found the assertions as strict as before, but the first test now aborts and supersedes beside a hidden shard, and no longer beside a dead one.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_stale_cache_is_refused_if_embed_cannot_run_without_it`, which failed before.
 
-**Cost.** Such an `embed` is refused beside a harmless cache too, until that is cleared. A case of `test_the_check_for_stale_caches_never_changes_the_vectors` had passed only through this bug, and is now an expected failure of B2631.
+**Cost.** Such an `embed` is refused beside a harmless cache too, until that is cleared. A case of `test_the_check_for_stale_caches_never_changes_the_vectors` had passed only through this bug, and is now an expected failure of B2631. A second reader agreed. This fix caused B2656.

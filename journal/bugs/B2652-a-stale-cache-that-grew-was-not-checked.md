@@ -1,4 +1,4 @@
-# B2652: one new video turned the check for stale caches off
+# B2652: one new video turned the check for stale caches off, fixed in part (open)
 
 **Found by** a model testing the fixes to seals.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A cache stopped being stale with any change, and the new video's entry was one.
 
-**Fix.** A list or dictionary that has only grown stays stale.
+**Fix.** A list or dictionary that has only grown stays stale. A model testing this found that the next checkpoint then took its old entries for part of the model. The first record of a cache now stands.
 
-**Test.** `test_a_stale_cache_that_grows_is_refused`, which failed before.
+**What remains.** A cache that is changed in place passes for a renewed one: a full one that drops an entry for the new one, or a table that gains a row. To call those stale would check every scratch buffer, and was not tried.
 
-**Cost.** `embed` is called twice for the first batch while such a cache is left.
+**Test.** `test_a_stale_cache_that_grows_is_refused` and `test_a_cache_stays_stale_through_a_checkpoint_that_only_adds_to_it` failed before. `test_a_stale_cache_that_drops_an_entry_for_a_new_one_is_refused` shows the rest.
+
+**Cost.** `embed` is called twice for the first batch while such a cache is left. A list that the module refills for each batch can pass for one, so B2631 applies to it. This fix caused B2657.

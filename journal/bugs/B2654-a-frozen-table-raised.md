@@ -10,4 +10,4 @@
 
 **Test.** `test_a_module_may_keep_a_frozen_table`, which failed before.
 
-**Cost.** None.
+**Cost.** It exposed B2655.

@@ -247,6 +247,18 @@ def attributes_as_loaded(layer: Any, detached: bool = False) -> dict[str, Any]:
     return {name: _with_earlier_look_ups(it, own) for name, it in own.items() if not name.startswith(_INNER)}
 
 
+def _still_expired(layer: Any) -> dict[str, _Cache]:
+    """Forgets those that have been renewed. The caller holds the lock."""
+    if expired := _expired.get(layer, {}):
+        own = _attributes(layer)
+        expired = _expired[layer] = {
+            name: it
+            for name, it in expired.items()
+            if it.is_still(own.get(name)) or it.has_grown(own.get(name))
+        }
+    return expired
+
+
 def expire_caches(layer: Any, weights: set[str], may_be_stale: Callable[[Any], bool]) -> bool:
     """What it cached beside other `weights` counts from now on. Returns whether there was any."""
     with _lock:
@@ -258,21 +270,14 @@ def expire_caches(layer: Any, weights: set[str], may_be_stale: Callable[[Any], b
         _weights[layer] = weights
         _caches[layer] = {name: it for name, it in caches.items() if not may_be_stale(own.get(name))}
         expired = {name: it for name, it in caches.items() if name not in _caches[layer]}
-        _expired[layer] = _expired.get(layer, {}) | expired
+        _expired[layer] = expired | _still_expired(layer)  # The first knows the value before any entry.
         return bool(expired)
 
 
 def stale_caches(layer: Any) -> list[str]:
     """The names of its own caches that have expired, and have since only grown, if anything."""
     with _lock:
-        if expired := _expired.get(layer, {}):
-            own = _attributes(layer)
-            expired = _expired[layer] = {
-                name: it
-                for name, it in expired.items()
-                if it.is_still(own.get(name)) or it.has_grown(own.get(name))
-            }
-        return [name for name in expired if not name.startswith(_INNER)]
+        return [name for name in _still_expired(layer) if not name.startswith(_INNER)]
 
 
 def undo_caching(layer: Any, twin: Any) -> None:

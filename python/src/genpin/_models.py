@@ -365,7 +365,9 @@ def only_weights_of(model: Any) -> AbstractContextManager[object]:
 
     class Guard(torch.overrides.TorchFunctionMode):  # type: ignore[name-defined, misc]
         def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-            for value in () if torch.compiler.is_compiling() else _members([args, kwargs]):
+            # A copy's memo has all that has been copied so far.
+            given = args[:1] if function is torch.Tensor.__deepcopy__ else [args, kwargs]
+            for value in () if torch.compiler.is_compiling() else _members(given):
                 if type(value) is torch.nn.Parameter and id(value) not in allowed:
                     admit(value)
             return function(*args, **kwargs or {})

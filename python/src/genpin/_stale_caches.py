@@ -41,20 +41,23 @@ def embed_checked(model: Any, batch: Any, embed: Callable[[Any, Any], ArrayLike]
     """
     if not _stale_names(model):
         return embed(model, batch)
+    copies: tuple[Any, Any] | Exception
     try:
-        twin, same_batch = _without_caches(model), copy.deepcopy(batch)
-    except Exception:  # A sound model need not allow a copy.
-        return embed(model, batch)
+        copies = _without_caches(model), copy.deepcopy(batch)
+    except Exception as error:  # That does no harm if the first call renews the cache.
+        copies = error
     output = embed(model, batch)
     if not (names := _stale_names(model)):
         return output
     vectors = as_array(output).copy()
     refusal = RuntimeError(
-        f"{', '.join(names)} was cached beside other weights, and a second call of embed without it does not "
-        "give the same vectors: clear it whenever the weights change"
+        f"{', '.join(names)} was cached beside other weights, and embed cannot be shown to give the same "
+        "vectors without it: clear it whenever the weights change"
     )
+    if isinstance(copies, Exception):
+        raise refusal from copies
     try:
-        fresh = as_array(embed(twin, same_batch)).astype(float)
+        fresh = as_array(embed(*copies)).astype(float)
     except Exception as error:
         raise refusal from error
     if _differ(vectors, fresh):
