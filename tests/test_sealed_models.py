@@ -1,6 +1,7 @@
 """A checkpoint id covers all of a model, and seals with only the former id still fit."""
 
 import copy
+import functools
 import json
 import logging
 import pickle
@@ -98,6 +99,21 @@ if find_spec("torch"):
 
         with _models.only_weights_of(torch.nn.Linear(2, 2)):
             assert copy.deepcopy(torch.ones(2), Memo()).sum() == 2
+
+    @pytest.mark.parametrize("compute", [torch.ones_like, torch.tanh])
+    def test_a_module_that_keeps_a_tensor_of_its_training_is_checked(compute):
+        def cached(module, ids):
+            return (module.weight + vars(module).setdefault("table", compute(module.weight)))[ids]
+
+        module = torch.nn.Linear(2, 2)
+        next(seal.embed_rows(module, [[0]], cached))
+        module.attention = module.weight.softmax(-1)
+        with torch.no_grad():
+            module.weight += 1
+        with pytest.raises(RuntimeError, match="cached") if compute is torch.tanh else nullcontext():
+            assert np.allclose(
+                next(seal.embed_rows(module, [[0]], cached)).vectors, module.weight.data[:1] + 1
+            )
 
     def test_an_unsaved_buffer_may_be_scratch_but_may_not_be_loaded_anew():
         module = torch.nn.Sequential(torch.nn.Embedding(3, 2))
@@ -480,6 +496,16 @@ def test_a_stale_cache_that_drops_an_entry_for_a_new_one_is_refused(module_with)
     model[0] += 1
     with pytest.raises(RuntimeError, match="vector_cache was cached"):
         next(seal.embed_rows(model, [[1, 2, 3]], keep_three))
+
+
+@pytest.mark.xfail(strict=True, reason="B2512: the cache lies outside the module")
+def test_a_table_that_functools_has_cached_is_refused(module_with):
+    model = [np.eye(2), module_with()]
+    table = functools.cache(lambda: np.tanh(model[0]))
+    next(seal.embed_rows(model, [[0]], lambda _, ids: table()[ids]))
+    model[0] += 1
+    with pytest.raises(RuntimeError, match="cached"):
+        next(seal.embed_rows(model, [[0]], lambda _, ids: table()[ids]))
 
 
 def test_a_stale_cache_is_refused_if_its_module_allows_no_copy(module_with):

@@ -8,8 +8,8 @@
 
 **Fix.** While a module has such a tensor, `embed_rows` also embeds its first batch with a copy that lacks the caches, and refuses if the vectors differ. Refusing each such tensor would stop sound trainers, whose masks do not follow from the weights.
 
-**What remains.** A cache that was filled outside the helpers cannot be told from a constant. The check also misses one that does not touch the first batch, and one inside a look-up.
+**What remains.** A cache that was filled outside the helpers cannot be told from a constant. The check also misses one that does not touch the first batch, and one inside a look-up. So it does one that `functools` keeps, and one behind a method that was replaced by its compiled form, since the copy then runs the original.
 
-**Test.** `test_only_a_cache_that_follows_from_earlier_weights_is_refused`, which failed before. `test_a_cache_that_the_trainer_filled_beside_earlier_weights_is_refused` shows the rest.
+**Test.** `test_only_a_cache_that_follows_from_earlier_weights_is_refused`, which failed before. `test_a_cache_that_the_trainer_filled_beside_earlier_weights_is_refused` and `test_a_table_that_functools_has_cached_is_refused` show the rest.
 
 **Cost.** Only with a cache left over: a copy of the model without its parameters, and one more call of `embed`. An `embed` that draws random numbers is then refused until the cache is cleared. So is one that uses up its input: see [B2631](B2631-embed-was-called-twice.md).

@@ -2,7 +2,7 @@
 
 **Found by** a model testing the operator's tools.
 
-**How it showed**. The controllers of 0.6.0 stopped, and the store got a `chown -R` or a snapshot by `cp -al`. The new controllers called it a copy, and `items add` failed until the first replica was upgraded. Takedowns still worked, and nothing was lost.
+**How it showed**. The controllers of 0.6.0 stopped, and the store got a `chown -R` or a snapshot by `cp -al`. The new controllers called it a copy, and `items add` failed until the first replica was upgraded. Nothing was lost. Since B2611, rollouts and takedowns wait too (B2613).
 
 **Cause**. 0.6.0 noted only the `ctime` of the store's settings, which both commands move. Its nodes report no stamp that could speak for the store.
 

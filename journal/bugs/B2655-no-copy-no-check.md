@@ -10,4 +10,4 @@
 
 **Test.** `test_a_stale_cache_is_refused_if_its_module_allows_no_copy`, which failed before.
 
-**Cost.** Such a module must clear a harmless cache too (B2656).
+**Cost.** Such a module must clear a harmless cache too (B2656). This fix caused B2658.

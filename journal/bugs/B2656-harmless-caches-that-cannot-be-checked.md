@@ -4,7 +4,7 @@
 
 **How it showed.** A second export was refused where two layers shared a dictionary of masks, or where a buffer of over a million values had been filled once. The refusal names the cache, and clearing that ends it.
 
-**Cause.** The copy gives each layer a dictionary of its own, and lacks so large a buffer. So it raises. Since B2655, a module that allows no copy is refused too.
+**Cause.** The copy gives each layer a dictionary of its own, and lacks so large a buffer. So it raises. Since B2655, a module or a batch that allows no copy, such as an open `.npz` file, is refused too.
 
 **Not fixed.** To pass what cannot be checked brings back B2651 and B2655, which are wrong answers. A more faithful copy was not tried.
 

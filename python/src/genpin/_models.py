@@ -365,6 +365,8 @@ def only_weights_of(model: Any) -> AbstractContextManager[object]:
 
     class Guard(torch.overrides.TorchFunctionMode):  # type: ignore[name-defined, misc]
         def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+            if function is torch.Tensor.__deepcopy__ and not args[0].is_leaf:  # which PyTorch would refuse
+                return args[0].detach().clone()
             # A copy's memo has all that has been copied so far.
             given = args[:1] if function is torch.Tensor.__deepcopy__ else [args, kwargs]
             for value in () if torch.compiler.is_compiling() else _members(given):
