@@ -4,6 +4,16 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 0.4.0 (0a48b83). Those from 201 were found while these were being fixed, and many from 290 on were caused by a fix.
 Those from 801 were known at 0.5.0 (769a8c3), and those from 851 were found after it. Those from 2001 were known at 0.6.0 (490e264), and those from 2201 were found after it.
 
+## The count at 0.7.0
+
+| Bugs | All | Fixed | Open, in whole or part |
+|---|---|---|---|
+| Known at 0.6.0, from B2001 | 111 | 103 | 8 |
+| Found since, from B2201 | 187 | 150 | 37 |
+| Older | 454 | 435 | 19 |
+
+By a reading of their files, about 40 of the 187 were caused by a fix, and about 20 more were gaps in one. The last testers still found new bugs, most of them in seals of PyTorch modules.
+
 ## What the fixes of 0.7.0 cost
 
 `bench/run --items 300000 --hosts 4 --rate 10000 --seed 5519027 --seconds 20 --sample 2000`, three runs of each commit in turn, on one virtual
@@ -20,6 +30,17 @@ So those fixes show no cost. The later ones were timed in the same way, on anoth
 They took 1,004 to 1,112 µs a request (aa618a2), against 927 to 1,104 (eaf737c). They cost more in each pair, and 4% more in the one from which the host stole no time.
 
 With seed 6630417, 8dcdb7f took 1,060 to 1,077 µs against 1,017 to 1,060 for 0.6.0, or 4% more by the medians. Its p99 was 9.1 to 11.5 ms, against 8.1, 8.7 and, in a run from which the host stole 9%, 23.9. All six passed.
+
+The main job was timed last, with all fixes to the servers: `bench/run --hosts 4 --rate 10000 --seed 8127403 --seconds 30 --sample 2000`, which has 2M items.
+The checker passed all six runs, and no request was refused or answered in part.
+
+| Pair | CPU µs a request, 490e264 | f512713 | p99 in ms, 490e264 | f512713 | Stolen by the host |
+|---|---|---|---|---|---|
+| 1 | 2,310 | 1,971 | 19.3 | 35.3 | 0.2% and 9.5% |
+| 2 | 2,183 | 2,196 | 20.1 | 18.7 | 2.0% and 1.4% |
+| 3 | 2,302 | 2,256 | 17.0 | 16.2 | 0.1% and 0.3% |
+
+The run that lost 9.5% did not sustain the rate: its worst window's p99 was 42.5 ms. The other pairs show no cost. The controller took 7.5 µs a request against 6.9.
 
 The fixes were timed together, and not at the peak. Filters, JSON, writes and the Python client were not timed.
 
@@ -87,24 +108,44 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2051](B2051-damaged-attribute-files.md) | Damaged or cut attribute files pass (open) |
 | [B2061](B2061-changes-of-departed-items-pile-up.md) | Changes of attributes were never trimmed, and those of departed items stayed in memory (open) |
 | [B2078](B2078-a-bake-ignored-a-gateway-without-etcd.md) | A bake took the silence of a gateway without etcd for health, fixed in part (open) |
-| [B2233](B2233-lost-manifest-holds-its-replacement.md) | With the serving manifest lost, another model's additions hold its replacement, fixed in part (open) |
+| [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller, fixed in part (open) |
+| [B2233](B2233-lost-manifest-holds-its-replacement.md) | With the serving manifest lost, another model's additions hold its replacement (open) |
 | [B2274](B2274-clean-up-spoils-a-backup.md) | The clean-up deleted what a backup under way still needed, fixed for the manual's steps (open) |
 | [B2340](B2340-stand-ins-block-a-rollout.md) | Stand-ins for a dead replica took the memory that a rollout needed, fixed in part (open) |
 | [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout, fixed in part (open) |
+| [B2422](B2422-a-forgotten-run-served-without-additions.md) | An old index of a forgotten run went live without its additions, fixed in part (open) |
 | [B2427](B2427-a-seal-ignored-common-vocabularies.md) | A seal ignored vocabularies that a module keeps in other forms, fixed in part (open) |
 | [B2433](B2433-serial-dates-pass-an-embargo.md) | A spreadsheet's serial dates passed an embargo, fixed in part (open) |
 | [B2441](B2441-seals-misread-containers-and-odd-values.md) | Seals missed encoders in containers, and failed on odd values, fixed in part (open) |
 | [B2448](B2448-a-python-process-aborted-at-its-exit.md) | A Python process that had used the clients aborted at its exit (open) |
 | [B2454](B2454-an-upload-let-a-rolled-back-refresh-return.md) | After one upload, a job brought back what was rolled back, fixed in part (open) |
 | [B2460](B2460-pending-takedowns-were-dropped.md) | A takedown that was called pending could be dropped, fixed in part (open) |
+| [B2462](B2462-backup-held-in-a-copy.md) | `backup begin` and `items repair` took a copy for the store, fixed in part (open) |
 | [B2465](B2465-a-lost-record-cost-a-generations-files.md) | After the loss of one claim or marker, the clean-up deleted a generation's files, fixed in part (open) |
+| [B2466](B2466-a-wrong-digit-reached-the-spare.md) | A wrong digit in a live store's `cluster.json` was copied over its spare, fixed in part (open) |
 | [B2481](B2481-replicas-kept-the-additions-of-shards-that-had-left.md) | Replicas went on taking the additions of shards that had left, fixed in part (open) |
 | [B2483](B2483-a-tight-fleet-leaves-a-canary-short-of-copies.md) | A tight fleet that loses half of its replicas leaves a canary short of copies (open) |
 | [B2486](B2486-changes-are-kept-once-for-each-arrival.md) | A replica keeps all changed attributes once for each arrival of shards, fixed in part (open) |
+| [B2500](B2500-others-ids-taken-down.md) | A takedown list headed `sound_id` or `uid` was taken for videos, fixed in part (open) |
+| [B2501](B2501-json-decimal-bound-and-null-list.md) | JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null, fixed in part (open) |
+| [B2511](B2511-a-look-up-that-counts-changed-the-id.md) | A module's mapper that counts or remembers changed the checkpoint id, fixed in part (open) |
 | [B2512](B2512-a-stale-cache-in-both-halves.md) | A stale cached item table was sealed if one process exported both halves (open) |
+| [B2514](B2514-empty-lists-as-text.md) | `index build` took sets, and lists of at most one member, as text for strings, fixed in part (open) |
 | [B2515](B2515-sound-text-in-brackets-was-refused.md) | Sound tags, titles and versions were refused (open) |
 | [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch (open) |
 | [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name (open) |
+| [B2554](B2554-rollback-without-its-additions.md) | `keep` and `rollback` took a generation whose additions had been trimmed (open) |
+| [B2591](B2591-undoing-route-changes-of-0.6.0.md) | Undoing two changes of a route that 0.6.0 made can give an arm other users (open) |
+| [B2592](B2592-chown-between-two-releases-controllers.md) | After a `chown` between the controllers of two releases, the store passes for a copy (open) |
+| [B2593](B2593-a-mended-bucket-is-called-a-copy.md) | After `recover` has mended a bucket's settings, `status` calls the store a copy (open) |
+| [B2594](B2594-a-mended-new-attribute-is-held.md) | An attribute that came with a rolled-back refresh is held even with other values (open) |
+| [B2613](B2613-a-false-copy-stops-rollouts.md) | Where the real store is taken for a copy, no rollout or takedown is confirmed (open) |
+| [B2631](B2631-embed-was-called-twice.md) | `embed_rows` sealed the vectors of a second call of `embed`, fixed in part (open) |
+| [B2632](B2632-stale-vectors-in-lists.md) | Stale vectors were sealed if a module remembered them as lists, fixed in part (open) |
+| [B2650](B2650-a-reader-overtaken-by-packs-starts-over.md) | A replica that is six hours behind drops its additions while it catches up (open) |
+| [B2652](B2652-a-stale-cache-that-grew-was-not-checked.md) | One new video turned the check for stale caches off, fixed in part (open) |
+| [B2653](B2653-remembered-features-go-stale.md) | Features that a module remembers as lists of floats go stale with its weights (open) |
+| [B2656](B2656-harmless-caches-that-cannot-be-checked.md) | A harmless cache is refused if the model's copy cannot run without it (open) |
 
 ## Fixed
 
@@ -633,7 +674,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2092](B2092-a-silent-store-delayed-a-tower.md) | A silent store in a rollout kept a gateway from replacing its tower |
 | [B2093](B2093-a-stored-index-keeps-a-damaged-tower.md) | After `index build --store`, publishing again does not replace a damaged tower |
 | [B2094](B2094-a-returning-region-never-reaches-its-lease.md) | A returning region's queue never reached its lease |
-| [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller |
 | [B2096](B2096-lost-gateway-hid-the-reason.md) | One lost gateway hid the `reason` of every refusal |
 | [B2097](B2097-second-gateway-halved-the-deadline.md) | A second gateway halved the Python client's deadline |
 | [B2098](B2098-bad-string-failed-its-neighbours.md) | One bad string in the C++ client failed other users' requests |
@@ -729,7 +769,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2405](B2405-few-item-vectors-were-underpriced.md) | `return_item_vectors` with a small `count` was priced far too low |
 | [B2420](B2420-a-second-upload-was-taken-for-a-copy.md) | A publish dropped a video that had been added twice |
 | [B2421](B2421-a-trim-hid-the-gap-of-a-deep-rollback.md) | After a rollback past a retired run, `items missing` listed none of its videos |
-| [B2422](B2422-a-forgotten-run-served-without-additions.md) | An old index of a forgotten run went live without its additions |
 | [B2423](B2423-a-bare-position-undid-a-respelt-change.md) | A bare `--position` undid a change of an attribute that the export spells another way |
 | [B2424](B2424-a-repeated-publish-ignored-above.md) | `publish --above N --if-serving M` exited 0 with an id below N |
 | [B2425](B2425-a-lost-segment-turned-the-size-hold-off.md) | One lost segment made `publish` ignore all added videos |
@@ -761,16 +800,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2456](B2456-a-paused-command-blamed-etcd.md) | A command that had stood still failed with "etcd is away" |
 | [B2457](B2457-keyless-requests-moved-past-a-filter.md) | `route set` moved the requests without a key to an arm that lacked their filter |
 | [B2461](B2461-import-moved-keys-past-filters.md) | `route import` moved keys to an arm without their filters |
-| [B2462](B2462-backup-held-in-a-copy.md) | `backup begin` and `items repair` took a copy for the store |
 | [B2463](B2463-a-dead-backups-hold-never-ended.md) | A dead backup's hold never ended if no leader lasted a day |
 | [B2464](B2464-refreshes-reset-a-runs-service.md) | Refreshes of its catalog reset a good model's time of service |
-| [B2466](B2466-a-wrong-digit-reached-the-spare.md) | A wrong digit in a live store's `cluster.json` was copied over its spare |
 | [B2480](B2480-a-rollout-waited-for-an-accept-that-nothing-asked-for.md) | A rollout waited for an `accept` that nothing asked for |
 | [B2482](B2482-a-gateway-hung-in-a-named-models-retreat.md) | A gateway that started in a named model's retreat never became ready |
 | [B2484](B2484-a-drain-waited-for-a-first-generation.md) | A drain waited for another model's first generation that nobody could load |
 | [B2485](B2485-a-filled-gap-did-not-end-an-unloaded-hold.md) | Filling a gap did not end the hold of a generation that had lost its memory |
-| [B2500](B2500-others-ids-taken-down.md) | A takedown list headed `sound_id` or `uid` was taken for videos |
-| [B2501](B2501-json-decimal-bound-and-null-list.md) | JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null |
 | [B2502](B2502-choices-ignored-attribute-types.md) | An index with other types of attributes passed for a retry |
 | [B2503](B2503-lists-as-text-still-passed.md) | The text of a list still passed for one string |
 | [B2504](B2504-rows-of-one-frame-in-two-orders.md) | The rows of one frame were paired by place, though their labels had another order |
@@ -779,15 +814,29 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2507](B2507-a-new-id-was-a-former-one.md) | Two different checkpoints of 0.7.0 passed as a sealed pair |
 | [B2508](B2508-a-float-for-a-string-of-digits.md) | A CSV's `4.81516E+11` was taken for a string of digits |
 | [B2510](B2510-an-empty-any-of-beside-null-lists.md) | An empty `any_of` passed everything if the unused lists were null |
-| [B2511](B2511-a-look-up-that-counts-changed-the-id.md) | A module's mapper that counts or remembers changed the checkpoint id |
 | [B2513](B2513-words-after-the-ids-of-others.md) | A takedown list headed `creator_id_x` or `creatorIdsToBan` was taken for videos |
-| [B2514](B2514-empty-lists-as-text.md) | `index build` took sets, and lists of at most one member, as text for strings |
 | [B2530](B2530-record-excused-missed-plants.md) | CI's record excused every planted error that its checker missed |
 | [B2531](B2531-record-ignored-about-ranks.md) | The record did not check ranks that were `ABOUT` |
 | [B2532](B2532-four-releases-had-no-stored-fixture.md) | CI did not open a whole store of every release |
 | [B2550](B2550-pack-mixed-alike-attributes.md) | Packing gave an attribute the value of another with an alike name |
 | [B2551](B2551-gap-check-exhausted-controllers.md) | The check for `fresh-gap` took one controller after another past its memory limit |
 | [B2553](B2553-staged-refresh-hid-a-gap.md) | A staged refresh hid the serving generation's gap from `items missing` |
-| [B2554](B2554-rollback-without-its-additions.md) | `keep` and `rollback` took a generation whose additions had been trimmed |
 | [B2555](B2555-pack-dropped-a-value-that-was-not-replaced.md) | A pack dropped a value that a later write had not replaced |
 | [B2556](B2556-a-files-column-took-another-models-spelling.md) | A file's column took another model's spelling, and changed the wrong attribute |
+| [B2570](B2570-lost-manifest-let-an-export-drop-an-addition.md) | With the serving manifest lost, a slow export dropped another model's addition unheld |
+| [B2571](B2571-another-models-canary-hid-a-gap.md) | Another model's staged generation hid the serving one's gap from `items missing` |
+| [B2572](B2572-listing-a-gap-passed-the-leaders-memory-limit.md) | Listing a large gap took one leader after another past its memory limit |
+| [B2573](B2573-a-gap-brought-back-a-dropped-video.md) | With one run staged in two models, `items missing` brought back a dropped video |
+| [B2590](B2590-an-empty-mount-point-kept-a-canary-open.md) | While the store was not mounted, `rollback` could not end a canary |
+| [B2595](B2595-times-of-service-are-cut-to-minutes.md) | A run's time of service lost up to a minute with each refresh |
+| [B2610](B2610-two-tests-raced-a-stand-in.md) | Two tests failed on a crowded machine, as a stand-in ended the wait that they relied on |
+| [B2611](B2611-controller-on-a-copy-acknowledged-a-cutover.md) | A controller on a level copy of the store acknowledged a cutover |
+| [B2612](B2612-advice-without-its-model.md) | The advice for a hold without memory did not name its model |
+| [B2630](B2630-an-unknown-word-in-a-large-defaultdict.md) | An unknown word in a module's large `defaultdict` changed the checkpoint id |
+| [B2633](B2633-threads-changed-a-table-that-was-being-hashed.md) | Threads that shared a module changed a table while another hashed it |
+| [B2634](B2634-ids-joined-to-other-words.md) | A takedown list headed `userid_str` or `CreatorIDList` was taken for videos |
+| [B2651](B2651-a-failed-check-passed-a-stale-cache.md) | A stale cache was sealed if the check for it failed |
+| [B2654](B2654-a-frozen-table-raised.md) | The helpers raised on a module that keeps a frozen dictionary |
+| [B2655](B2655-no-copy-no-check.md) | A stale cache was sealed if its module allowed no copy |
+| [B2657](B2657-the-check-for-stale-caches-was-quadratic.md) | Each upload took seconds beside a growing cache of tensors |
+| [B2658](B2658-weight-norm-allowed-no-copy.md) | A module with `weight_norm`, pruning or kept attention weights was refused at its second checkpoint |
