@@ -115,6 +115,14 @@ if find_spec("torch"):
                 next(seal.embed_rows(module, [[0]], cached)).vectors, module.weight.data[:1] + 1
             )
 
+    @pytest.mark.xfail(strict=True, reason="B2659: a trainer's last loss has a grad_fn too")
+    def test_a_table_that_was_derived_from_earlier_weights_is_refused():
+        module = torch.nn.Linear(2, 2)
+        module.table = module.weight.tanh()
+        module.load_state_dict(torch.nn.Linear(2, 2).state_dict())
+        with pytest.raises((RuntimeError, ValueError)):
+            next(seal.embed_rows(module, [[0]], lambda it, ids: it.table[ids]))
+
     def test_an_unsaved_buffer_may_be_scratch_but_may_not_be_loaded_anew():
         module = torch.nn.Sequential(torch.nn.Embedding(3, 2))
         for name in "scratch", "features":

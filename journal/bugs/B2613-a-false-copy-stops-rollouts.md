@@ -3,7 +3,7 @@
 **Found by** a model testing the fix of B2611, which caused it.
 
 **How it showed.** `rollback` and `publish` failed after B2592's `chown` during the upgrade. So they did on S3, after `recover` had stored `cluster.json` again while one gateway was denied the store.
-After the `chown`, `takedown add` also fails, and says that it cannot tell whether the change is in force.
+After the `chown`, `takedown add` also fails, and says that it cannot tell whether the change is in force. In one run the item was no longer served.
 
 **Cause.** In both, the store's stamp has changed, and the nodes do not bear the new one out. Such a false alarm used to stop only changes of items. We wrongly took it to stop the commands too.
 

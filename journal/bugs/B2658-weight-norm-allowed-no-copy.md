@@ -6,8 +6,8 @@
 
 **Cause.** PyTorch refuses to copy a tensor that has a `grad_fn`, so the check of B2512 had no copy. Before B2655 it was skipped for all such modules, and sealed their stale tables.
 
-**Fix.** Within the helpers, such a tensor is copied without its history.
+**Fix.** Within `embed_rows`, such a tensor is copied without its history. `write_tower` still needs a model that `deepcopy` takes, as the manual says.
 
 **Test.** `test_a_module_that_keeps_a_tensor_of_its_training_is_checked`, which failed before. It needs PyTorch, which CI lacks.
 
-**Cost.** None.
+**Cost.** The refusal had caught some jobs of B2659 by accident.

@@ -9,10 +9,10 @@ Those from 801 were known at 0.5.0 (769a8c3), and those from 851 were found afte
 | Bugs | All | Fixed | Open, in whole or part |
 |---|---|---|---|
 | Known at 0.6.0, from B2001 | 111 | 103 | 8 |
-| Found since, from B2201 | 187 | 150 | 37 |
+| Found since, from B2201 | 188 | 150 | 38 |
 | Older | 454 | 435 | 19 |
 
-By a reading of their files, about 40 of the 187 were caused by a fix, and about 20 more were gaps in one. The last testers still found new bugs, most of them in seals of PyTorch modules.
+By a reading of their files, about 40 of the 188 were caused by a fix, and about 20 more were gaps in one. The last testers still found new bugs, most of them in seals of PyTorch modules.
 
 ## What the fixes of 0.7.0 cost
 
@@ -146,6 +146,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2652](B2652-a-stale-cache-that-grew-was-not-checked.md) | One new video turned the check for stale caches off, fixed in part (open) |
 | [B2653](B2653-remembered-features-go-stale.md) | Features that a module remembers as lists of floats go stale with its weights (open) |
 | [B2656](B2656-harmless-caches-that-cannot-be-checked.md) | A harmless cache is refused if the model's copy cannot run without it (open) |
+| [B2659](B2659-tensors-with-a-history-are-in-no-seal.md) | A stale tensor that was computed from the weights is in no seal (open) |
 
 ## Fixed
 
