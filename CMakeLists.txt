@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.28)
-project(genpin VERSION 0.7.0 LANGUAGES C CXX)
+project(genpin VERSION 0.8.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -1,5 +1,5 @@
 # Build from the unpacked tarball's top directory:
-#   docker build -f deploy/Dockerfile -t genpin:0.7.0 .
+#   docker build -f deploy/Dockerfile -t genpin:0.8.0 .
 FROM debian:12-slim
 # The S3 store's HTTPS needs the public certificate authorities.
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \

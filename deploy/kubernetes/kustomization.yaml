@@ -5,7 +5,7 @@ resources: [account.yaml, etcd.yaml, controller.yaml, gateway.yaml, replica.yaml
 images:
   - name: genpin
     newName: registry.example.com/genpin
-    newTag: 0.7.0
+    newTag: 0.8.0
   # The etcd project's own image, where your cluster can pull it.
   - name: etcd
     newName: registry.example.com/etcd
