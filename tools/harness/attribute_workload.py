@@ -1,10 +1,10 @@
 """The reference workload's attributes, and the filters that its users send.
 
 Creators, languages, regions, ratings and tags follow the topics, so a filter on them may leave nothing near a
-user. `uploaded`, `seconds` and `quality` are independent of the vectors.
+user. `withheld_in`, `uploaded`, `seconds` and `quality` are independent of the vectors.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -78,12 +78,13 @@ REGIONS = [
 ]
 RATINGS = np.array([0, 7, 12, 16, 18], np.int8)
 _ITEMS_PER_CREATOR = 40
+_PIECE = 2_000_000  # items
 _RAREST = 1e-5  # share of the catalog
 
 Fields = dict[str, Any]
 
 
-def _skewed(rng: np.random.Generator, limit: np.ndarray | int, size: int) -> np.ndarray:
+def skewed(rng: np.random.Generator, limit: np.ndarray | int, size: int) -> np.ndarray:
     """Numbers below `limit`, of which each is about as likely as 1 / (number + 1)."""
     return np.asarray((np.add(limit, 1.0) ** rng.random(size)).astype(np.int64) - 1)
 
@@ -94,10 +95,26 @@ def _lists(values: pa.Array, kept: np.ndarray) -> pa.Array:
     return pa.ListArray.from_arrays(starts, values.filter(kept.ravel()))
 
 
-def draw_attributes(ids: np.ndarray, topic: np.ndarray, seed: int, generation: int) -> pa.Table:
-    """Only `quality` differs between generations."""
-    rng = np.random.default_rng([seed, 5])
-    items, sizes = len(ids), np.bincount(topic)
+def draw_attributes(ids: np.ndarray, topic: np.ndarray, seed: int, generation: int) -> Iterator[pa.Table]:
+    """In pieces, each an even sample of the catalog. Only `quality` differs between generations."""
+    rng, pieces, sizes = np.random.default_rng([seed, 5]), -(-len(ids) // _PIECE), np.bincount(topic)
+    qualities, first_draws = np.random.default_rng([seed, 6, generation]), dict[str, np.ndarray]()
+    for piece in range(pieces):
+        table = _draw_piece(rng, ids[piece::pieces], topic[piece::pieces], sizes, first_draws.setdefault)
+        table = table.append_column("quality", pa.array(qualities.random(len(table))))
+        countries = pa.array(REGIONS).take(skewed(rng, len(REGIONS), 3 * len(table)))
+        yield table.append_column("withheld_in", _lists(countries, rng.random((len(table), 3)) < 0.1))
+
+
+def _draw_piece(
+    rng: np.random.Generator,
+    ids: np.ndarray,
+    topic: np.ndarray,
+    sizes: np.ndarray,
+    shared: Callable[[str, np.ndarray], np.ndarray],
+) -> pa.Table:
+    """`shared` gives the first piece's draw of that name."""
+    items = len(ids)
 
     def mostly(own: np.ndarray, share: float) -> np.ndarray:
         return np.where(rng.random(items) < share, own, rng.permutation(own))
@@ -106,14 +123,15 @@ def draw_attributes(ids: np.ndarray, topic: np.ndarray, seed: int, generation: i
         return np.asarray(rng.random(items) < share)
 
     creators = 1 + sizes // _ITEMS_PER_CREATOR
-    creator = mostly((np.cumsum(creators) - creators)[topic] + _skewed(rng, creators[topic], items), 0.9)
-    language = mostly(_skewed(rng, len(LANGUAGES), len(sizes))[topic], 0.85)
-    regions = np.column_stack([language, *(_skewed(rng, len(REGIONS), items) for _ in range(4))])
-    rating = mostly(rng.choice(RATINGS, len(sizes), p=[0.45, 0.2, 0.2, 0.1, 0.05])[topic], 0.7)
-    tags = np.column_stack([100 + topic * 8 + _skewed(rng, 8, items), _skewed(rng, 100, items)])
+    creator = mostly((np.cumsum(creators) - creators)[topic] + skewed(rng, creators[topic], items), 0.9)
+    language = mostly(shared("language", skewed(rng, len(LANGUAGES), len(sizes)))[topic], 0.85)
+    regions = np.column_stack([language, *(skewed(rng, len(REGIONS), items) for _ in range(4))])
+    usual_rating = shared("rating", rng.choice(RATINGS, len(sizes), p=[0.45, 0.2, 0.2, 0.1, 0.05]))
+    rating = mostly(usual_rating[topic], 0.7)
+    tags = np.column_stack([100 + topic * 8 + skewed(rng, 8, items), skewed(rng, 100, items)])
     columns = {
         "item_id": ids,
-        "creator": rng.integers(-(2**63), 2**63, creators.sum())[creator],
+        "creator": shared("creator", rng.integers(-(2**63), 2**63, creators.sum()))[creator],
         "topic": topic.astype(np.int32),
         "language": pa.array(LANGUAGES).take(pa.array(language, mask=absent(0.02))),
         "regions": _lists(
@@ -123,7 +141,6 @@ def draw_attributes(ids: np.ndarray, topic: np.ndarray, seed: int, generation: i
         "tags": _lists(pa.array(tags.ravel()), rng.random(tags.shape) < 0.6),
         "uploaded": NOW - rng.exponential(30 * DAY, items).astype(np.int64),
         "seconds": pa.array(rng.lognormal(3.2, 0.8, items).astype(np.float32), mask=absent(0.01)),
-        "quality": np.random.default_rng([seed, 6, generation]).random(items),
     }
     return pa.table(columns)
 
@@ -150,7 +167,7 @@ class Filters:
         """Any kind, at selectivities from 0.001% to 100%. A third have a cap, and some have only that."""
         fields = self.kinds[self._pick(list(self.kinds))]()
         if self._rng.random() < 1 / 3:
-            attribute, most = [("creator", 3), ("creator", 1), ("language", 40)][_skewed(self._rng, 3, 1)[0]]
+            attribute, most = [("creator", 3), ("creator", 1), ("language", 40)][skewed(self._rng, 3, 1)[0]]
             fields = (fields if self._rng.random() < 0.8 else {}) | cap(attribute, most)
         return fields
 
@@ -170,7 +187,7 @@ class Filters:
         return float(_RAREST ** max(0, self._rng.uniform(-0.05, 1)))
 
     def _pick(self, values: list[str]) -> str:
-        return values[int(_skewed(self._rng, len(values), 1)[0])]
+        return values[int(skewed(self._rng, len(values), 1)[0])]
 
     def _some(self, creators: int) -> list[int]:
         return list(np.unique(self._rng.choice(self._creators, creators)).tolist())
@@ -190,7 +207,7 @@ class Filters:
     def _tags(self) -> Fields:
         return {
             "attribute": "tags",
-            "none_of_ints": _skewed(self._rng, 100, 5).tolist(),
+            "none_of_ints": skewed(self._rng, 100, 5).tolist(),
             "allow_missing": True,
         }
 
