@@ -31,8 +31,10 @@ Column Gathered(size_t size, const auto& of) {
   return std::move(gathered).Build();
 }
 
+}  // namespace
+
 Column ConvertedColumn(const Column& column, const pb::Attribute& from, const pb::Attribute& to) {
-  if (Alike(from, to)) return column;
+  if (from.type() == to.type() && from.list() == to.list()) return column;
   ColumnBuilder converted;
   std::vector<Value> values;
   for (size_t item = 0; item < column.size(); ++item, values.clear()) {
@@ -44,8 +46,6 @@ Column ConvertedColumn(const Column& column, const pb::Attribute& from, const pb
   }
   return std::move(converted).Build();
 }
-
-}  // namespace
 
 Value StringValue(std::string_view text) {
   SHA256_CTX context;
@@ -89,6 +89,7 @@ bool Alike(const pb::Attribute& one, const pb::Attribute& other) {
 std::string_view TypeName(const pb::Attribute& attribute) {
   if (attribute.type() == pb::Attribute::STRING) return attribute.list() ? "a list of strings" : "a string";
   if (attribute.type() == pb::Attribute::INT64) return attribute.list() ? "a list of int64s" : "an int64";
+  if (attribute.time()) return attribute.list() ? "a list of times" : "a time";
   return attribute.list() ? "a list of floats" : "a float";
 }
 
@@ -108,9 +109,10 @@ absl::Status CheckSchema(const Schema& schema) {
     if (FindAttribute(schema, name) != number++)
       return absl::InvalidArgumentError(absl::StrFormat("two attributes are named \"%s\"", name));
     if (!pb::Attribute::Type_IsValid(attribute.type()) ||
-        (attribute.list() && attribute.type() == pb::Attribute::FLOAT)) {
+        (attribute.type() == pb::Attribute::FLOAT ? attribute.list() : attribute.time())) {
       return absl::InvalidArgumentError(absl::StrFormat(
-          "the attribute \"%s\" must be a string, an int64, a float, or a list of strings or int64s", name));
+          "the attribute \"%s\" must be a string, an int64, a float, a time, or a list of strings or int64s",
+          name));
     }
   }
   return absl::OkStatus();

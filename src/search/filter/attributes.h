@@ -33,7 +33,7 @@ std::optional<Value> Converted(Value value, pb::Attribute::Type from, pb::Attrib
 using Schema = google::protobuf::RepeatedPtrField<pb::Attribute>;
 
 std::optional<uint32_t> FindAttribute(const Schema& schema, std::string_view name);
-// Whether they have the same name and type.
+// Whether they have the same name and kind of values. `time` and `text` only say how files are read.
 bool Alike(const pb::Attribute& one, const pb::Attribute& other);
 // Whether a condition on it may have a min or a max, and whether it may list values.
 inline bool TakesRanges(const pb::Attribute& attribute) {
@@ -109,6 +109,10 @@ class ColumnBuilder {
   bool one_each_ = true;
 };
 
+// A value stays wherever the other type holds it exactly: an int64 as a float, a whole float as an int64, and
+// one value as a list or the reverse. Others become kUnreadable.
+Column ConvertedColumn(const Column& column, const pb::Attribute& from, const pb::Attribute& to);
+
 // The attributes of some items: a catalog, a shard, the sample, or a batch that is added or changed.
 struct Attributes {
   // In place of an item's number: one without any value.
@@ -118,8 +122,7 @@ struct Attributes {
   Attributes Select(std::span<const uint32_t> items) const;
   // All of them, in memory that keeps nothing else alive.
   Attributes Copied() const;
-  // These `size` items under another schema. A value stays wherever the other type holds it exactly: an int64
-  // as a float, a whole float as an int64, and one value as a list or the reverse. Others become kUnreadable.
+  // These `size` items under another schema, by FindColumn and ConvertedColumn.
   Attributes Under(const Schema& other, size_t size) const;
 
   // The schema, with each attribute's counts.

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15genpin/v1/items.proto\x12\tgenpin.v1\"\xbf\x01\n\x0f\x41\x64\x64ItemsRequest\x12\x14\n\x0ctraining_run\x18\x01 \x01(\t\x12\x10\n\x08item_ids\x18\x02 \x03(\x10\x12\x0f\n\x07vectors\x18\x03 \x03(\x02\x12\x0c\n\x04tags\x18\x04 \x03(\x10\x12\x10\n\x08unsealed\x18\x05 \x01(\x08\x12.\n\nattributes\x18\x06 \x03(\x0b\x32\x1a.genpin.v1.AttributeColumn\x12#\n\x07\x61ttempt\x18\x07 \x01(\x0b\x32\x12.genpin.v1.Attempt\"}\n\x14SetAttributesRequest\x12\x10\n\x08item_ids\x18\x01 \x03(\x10\x12.\n\nattributes\x18\x02 \x03(\x0b\x32\x1a.genpin.v1.AttributeColumn\x12#\n\x07\x61ttempt\x18\x03 \x01(\x0b\x32\x12.genpin.v1.Attempt\"0\n\x07\x41ttempt\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x13\n\x0bunix_micros\x18\x02 \x01(\x04\"J\n\x0f\x41ttributeColumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12)\n\x06values\x18\x02 \x03(\x0b\x32\x19.genpin.v1.AttributeValue\"S\n\x0e\x41ttributeValue\x12\x0f\n\x07strings\x18\x01 \x03(\t\x12\x0c\n\x04ints\x18\x02 \x03(\x10\x12\x0e\n\x06\x66loats\x18\x03 \x03(\x01\x12\x12\n\nfixed_type\x18\x04 \x01(\x08\"\x11\n\x0fGetStateRequest\"\x98\x01\n\x0cItemLogState\x12\x10\n\x08position\x18\x01 \x01(\x04\x12$\n\x04runs\x18\x02 \x03(\x0b\x32\x16.genpin.v1.TrainingRun\x12\x12\n\ncluster_id\x18\x03 \x01(\t\x12\x13\n\x0bignored_ids\x18\x04 \x03(\x10\x12\x15\n\runchecked_ids\x18\x05 \x03(\x10\x12\x10\n\x08warnings\x18\x06 \x03(\t\"l\n\x0bTrainingRun\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07serving\x18\x02 \x01(\x08\x12\x0e\n\x06staged\x18\x03 \x01(\x08\x12\x0b\n\x03\x64im\x18\x04 \x01(\r\x12\x12\n\ncheckpoint\x18\x05 \x01(\t\x12\r\n\x05steps\x18\x06 \x03(\t\"<\n\x12ListMissingRequest\x12\x14\n\x0ctraining_run\x18\x01 \x01(\t\x12\x10\n\x08\x66rom_run\x18\x02 \x01(\t\"\x1b\n\x07ItemIds\x12\x10\n\x08item_ids\x18\x01 \x03(\x10\x32\x98\x02\n\x05Items\x12?\n\x08\x41\x64\x64Items\x12\x1a.genpin.v1.AddItemsRequest\x1a\x17.genpin.v1.ItemLogState\x12I\n\rSetAttributes\x12\x1f.genpin.v1.SetAttributesRequest\x1a\x17.genpin.v1.ItemLogState\x12?\n\x08GetState\x12\x1a.genpin.v1.GetStateRequest\x1a\x17.genpin.v1.ItemLogState\x12\x42\n\x0bListMissing\x12\x1d.genpin.v1.ListMissingRequest\x1a\x12.genpin.v1.ItemIds0\x01\x42-\n\tgenpin.v1B\nItemsProtoP\x01Z\x12genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15genpin/v1/items.proto\x12\tgenpin.v1\"\xbf\x01\n\x0f\x41\x64\x64ItemsRequest\x12\x14\n\x0ctraining_run\x18\x01 \x01(\t\x12\x10\n\x08item_ids\x18\x02 \x03(\x10\x12\x0f\n\x07vectors\x18\x03 \x03(\x02\x12\x0c\n\x04tags\x18\x04 \x03(\x10\x12\x10\n\x08unsealed\x18\x05 \x01(\x08\x12.\n\nattributes\x18\x06 \x03(\x0b\x32\x1a.genpin.v1.AttributeColumn\x12#\n\x07\x61ttempt\x18\x07 \x01(\x0b\x32\x12.genpin.v1.Attempt\"}\n\x14SetAttributesRequest\x12\x10\n\x08item_ids\x18\x01 \x03(\x10\x12.\n\nattributes\x18\x02 \x03(\x0b\x32\x1a.genpin.v1.AttributeColumn\x12#\n\x07\x61ttempt\x18\x03 \x01(\x0b\x32\x12.genpin.v1.Attempt\"0\n\x07\x41ttempt\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x13\n\x0bunix_micros\x18\x02 \x01(\x04\"J\n\x0f\x41ttributeColumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12)\n\x06values\x18\x02 \x03(\x0b\x32\x19.genpin.v1.AttributeValue\"a\n\x0e\x41ttributeValue\x12\x0f\n\x07strings\x18\x01 \x03(\t\x12\x0c\n\x04ints\x18\x02 \x03(\x10\x12\x0e\n\x06\x66loats\x18\x03 \x03(\x01\x12\x12\n\nfixed_type\x18\x04 \x01(\x08\x12\x0c\n\x04list\x18\x05 \x01(\x08\"\x11\n\x0fGetStateRequest\"\x98\x01\n\x0cItemLogState\x12\x10\n\x08position\x18\x01 \x01(\x04\x12$\n\x04runs\x18\x02 \x03(\x0b\x32\x16.genpin.v1.TrainingRun\x12\x12\n\ncluster_id\x18\x03 \x01(\t\x12\x13\n\x0bignored_ids\x18\x04 \x03(\x10\x12\x15\n\runchecked_ids\x18\x05 \x03(\x10\x12\x10\n\x08warnings\x18\x06 \x03(\t\"l\n\x0bTrainingRun\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07serving\x18\x02 \x01(\x08\x12\x0e\n\x06staged\x18\x03 \x01(\x08\x12\x0b\n\x03\x64im\x18\x04 \x01(\r\x12\x12\n\ncheckpoint\x18\x05 \x01(\t\x12\r\n\x05steps\x18\x06 \x03(\t\"<\n\x12ListMissingRequest\x12\x14\n\x0ctraining_run\x18\x01 \x01(\t\x12\x10\n\x08\x66rom_run\x18\x02 \x01(\t\"\x1b\n\x07ItemIds\x12\x10\n\x08item_ids\x18\x01 \x03(\x10\x32\x98\x02\n\x05Items\x12?\n\x08\x41\x64\x64Items\x12\x1a.genpin.v1.AddItemsRequest\x1a\x17.genpin.v1.ItemLogState\x12I\n\rSetAttributes\x12\x1f.genpin.v1.SetAttributesRequest\x1a\x17.genpin.v1.ItemLogState\x12?\n\x08GetState\x12\x1a.genpin.v1.GetStateRequest\x1a\x17.genpin.v1.ItemLogState\x12\x42\n\x0bListMissing\x12\x1d.genpin.v1.ListMissingRequest\x1a\x12.genpin.v1.ItemIds0\x01\x42-\n\tgenpin.v1B\nItemsProtoP\x01Z\x12genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,17 +32,17 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_ATTRIBUTECOLUMN']._serialized_start=407
   _globals['_ATTRIBUTECOLUMN']._serialized_end=481
   _globals['_ATTRIBUTEVALUE']._serialized_start=483
-  _globals['_ATTRIBUTEVALUE']._serialized_end=566
-  _globals['_GETSTATEREQUEST']._serialized_start=568
-  _globals['_GETSTATEREQUEST']._serialized_end=585
-  _globals['_ITEMLOGSTATE']._serialized_start=588
-  _globals['_ITEMLOGSTATE']._serialized_end=740
-  _globals['_TRAININGRUN']._serialized_start=742
-  _globals['_TRAININGRUN']._serialized_end=850
-  _globals['_LISTMISSINGREQUEST']._serialized_start=852
-  _globals['_LISTMISSINGREQUEST']._serialized_end=912
-  _globals['_ITEMIDS']._serialized_start=914
-  _globals['_ITEMIDS']._serialized_end=941
-  _globals['_ITEMS']._serialized_start=944
-  _globals['_ITEMS']._serialized_end=1224
+  _globals['_ATTRIBUTEVALUE']._serialized_end=580
+  _globals['_GETSTATEREQUEST']._serialized_start=582
+  _globals['_GETSTATEREQUEST']._serialized_end=599
+  _globals['_ITEMLOGSTATE']._serialized_start=602
+  _globals['_ITEMLOGSTATE']._serialized_end=754
+  _globals['_TRAININGRUN']._serialized_start=756
+  _globals['_TRAININGRUN']._serialized_end=864
+  _globals['_LISTMISSINGREQUEST']._serialized_start=866
+  _globals['_LISTMISSINGREQUEST']._serialized_end=926
+  _globals['_ITEMIDS']._serialized_start=928
+  _globals['_ITEMIDS']._serialized_end=955
+  _globals['_ITEMS']._serialized_start=958
+  _globals['_ITEMS']._serialized_end=1238
 # @@protoc_insertion_point(module_scope)
