@@ -50,9 +50,9 @@ absl::Status CheckDigest(const std::string& prefix, const SegmentName& name,
   return LostUnder(prefix, name.position);
 }
 
-// The first few of `names`, up to one that fails.
-absl::StatusOr<std::vector<pb::ItemSegment>> FetchSome(std::span<const SegmentName> names,
-                                                       ItemLog::Fetcher fetch) {
+// Gives `segments` the first few of `names`, up to one that fails.
+absl::Status FetchSome(std::span<const SegmentName> names, ItemLog::Fetcher fetch,
+                       std::vector<pb::ItemSegment>& segments) {
   size_t count = 1;
   for (uint64_t bytes = names[0].bytes; count < std::min(names.size(), ItemLog::kSegmentsAtOnce); ++count) {
     bytes += names[count].bytes;
@@ -64,14 +64,12 @@ absl::StatusOr<std::vector<pb::ItemSegment>> FetchSome(std::span<const SegmentNa
     ASSIGN_OR_RETURN(fetched[i], fetch(names[i]));
     return absl::OkStatus();
   };
-  const absl::Status status = ParallelTry(count, fetch_one, count);
-  std::vector<pb::ItemSegment> segments;
+  absl::Status status = ParallelTry(count, fetch_one, count);
   for (std::optional<pb::ItemSegment>& segment : fetched) {
     if (!segment) break;
     segments.push_back(*std::move(segment));
   }
-  if (segments.empty() || !absl::IsDataLoss(status)) RETURN_IF_ERROR(status);
-  return segments;
+  return status;
 }
 
 void DropBatchesThrough(uint64_t position, pb::ItemSegment& segment) {
@@ -278,21 +276,22 @@ absl::Status ItemLog::FetchSegments(const pb::ItemStream& stream, std::span<cons
   std::vector<SegmentName> lost;
   std::vector<SegmentName> detour;
   while (!names.empty()) {
-    absl::StatusOr<std::vector<pb::ItemSegment>> segments = FetchSome(names, fetch);
-    if (absl::IsDataLoss(segments.status())) {
+    std::vector<pb::ItemSegment> segments;
+    const absl::Status fetched = FetchSome(names, fetch, segments);
+    if (segments.empty() && absl::IsDataLoss(fetched)) {
       lost.push_back(names.front());
       ASSIGN_OR_RETURN(detour, ListSegments(stream, visited, {.at_hand = list_at_hand(), .without = lost}));
       std::erase_if(detour, [&](const SegmentName& name) { return name.previous_position >= through; });
       names = detour;
       continue;
     }
-    RETURN_IF_ERROR(segments.status());
-    for (pb::ItemSegment& segment : *segments) {
+    for (pb::ItemSegment& segment : segments) {
       if (names.front().previous_position < visited) DropBatchesThrough(visited, segment);
       RETURN_IF_ERROR(visit(names.front(), segment));
       visited = names.front().position;
       names = names.subspan(1);
     }
+    if (!absl::IsDataLoss(fetched)) RETURN_IF_ERROR(fetched);
   }
   return absl::OkStatus();
 }

@@ -67,6 +67,14 @@ bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread
   return unread.empty() ? LastSegmentOf(stream).Mark() == last.Mark() : unread.front().Follows(last);
 }
 
+// Up to where a reader has all of a stream, once it has come as far as `read` in `chain`. That was listed
+// under a head at `end`.
+uint64_t WholeThrough(std::span<const SegmentName> chain, uint64_t read, uint64_t end) {
+  const auto lacking = std::ranges::upper_bound(chain, read, {}, &SegmentName::position);
+  if (lacking == chain.end()) return end;
+  return lacking->is_pack() ? std::max(read, lacking->previous_position) : lacking->position - 1;
+}
+
 }  // namespace
 
 AddedPart::AddedPart(std::shared_ptr<const Shard> data, std::vector<uint32_t> shards, uint32_t shard_count,
@@ -172,13 +180,27 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   const absl::MutexLock lock(advancing_);
   // What an error has left over would miss the next changes.
   if (taken_.size() > 0) RETURN_IF_ERROR(Show(view()->position, takedowns));
-  if (!index().attributes().empty()) RETURN_IF_ERROR(ReadChanges(StreamOf(head, ""), allowance));
-  changes_read_ = head.position();
+  absl::Status status = ReadChanges(head, allowance);
+  if (!absl::IsResourceExhausted(status)) status.Update(ReadAdditions(head, takedowns, allowance));
+  return status;
+}
+
+absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Takedowns& takedowns,
+                                        const Allowance& allowance) {
   const pb::ItemStream& stream = StreamOf(head, index().training_run());
-  ASSIGN_OR_RETURN(const std::vector<SegmentName> unread, ListUnread(stream));
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, ListUnread(stream));
+  const auto show = [&] {
+    advancing_.AssertHeld();
+    const uint64_t whole = std::max(WholeThrough(chain, last_.position, head.position()), view()->position);
+    return Show(std::min(whole, changes_read_.load()), takedowns);
+  };
+  // An item must not come before a change that its addition does not undo.
+  const std::span unread(
+      chain.begin(), changes_read_ == head.position()
+                         ? chain.end()
+                         : std::ranges::upper_bound(chain, changes_read_.load(), {}, &SegmentName::position));
   if (!unread.empty() && stream.dim() != index().dim())
     return absl::DataLossError("the item log has vectors of another size for this training run");
-  if (!unread.empty()) RETURN_IF_ERROR(ReadCatalog());
   const uint64_t before = growth().bytes();
   uint64_t held = before;
   const auto spare = [&] { return Less(allowance.spare, Less(held, before)); };
@@ -194,14 +216,16 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
       // Rows are copied several times on their way into a part.
       if (taken_.size() < kItemsAtOnce && unshown < std::max(spare() / 16, kLeastStepBytes)) continue;
       unshown = 0;
-      RETURN_IF_ERROR(Show(std::max(last_.position, view()->position), takedowns));
+      RETURN_IF_ERROR(show());
       held = growth().bytes();
     }
     last_ = name;
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(Fetch(stream, unread, spare, take));
-  return Show(head.position(), takedowns);
+  absl::Status status = unread.empty() ? absl::OkStatus() : ReadCatalog();
+  if (status.ok()) status = Fetch(stream, unread, spare, take);
+  if (!absl::IsResourceExhausted(status)) status.Update(show());
+  return status;
 }
 
 std::optional<VectorSketch> AddedShards::FindSketch(const View& now, int64_t id) const {
@@ -337,7 +361,10 @@ void AddedShards::Park(std::span<const int64_t> ids, const Attributes& changes) 
   }
 }
 
-absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream, const Allowance& allowance) {
+absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowance& allowance) {
+  changes_read_ = std::min(changes_read_.load(), head.position());
+  const pb::ItemStream& stream =
+      index().attributes().empty() ? pb::ItemStream::default_instance() : StreamOf(head, "");
   if (HasRegained(stream)) {
     last_change_ = {};
     parked_through_ = 0;
@@ -350,7 +377,10 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream, const Allowa
   if (last_change_.position == 0 || !Continues(stream, unread, last_change_)) {
     ASSIGN_OR_RETURN(unread, ListAllChanges(stream));
   }
-  if (unread.empty()) return absl::OkStatus();
+  if (unread.empty()) {
+    changes_read_ = head.position();
+    return absl::OkStatus();
+  }
   if (last_change_.position == 0 && index().position() > 0) {
     const StoreDeadline deadline(kPatienceWithStore);
     ReadCatalog().IgnoreError();  // here it only saves disk
@@ -358,10 +388,9 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream, const Allowa
   AttributeChanges later(index().attributes());
   std::vector<SegmentName> read;
   const auto spare = [&] { return Less(allowance.spare, later.bytes()); };
-  RETURN_IF_ERROR(Fetch(
+  const absl::Status status = Fetch(
       stream, unread, spare, [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
         advancing_.AssertHeld();
-        read.push_back(name);
         for (const pb::ItemBatch& batch : segment.batches()) {
           ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
           const uint64_t position = PositionOf(segment, batch);
@@ -375,8 +404,16 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream, const Allowa
           later.Note(position, batch.ids(), attributes);
         }
         parked_through_ = std::max(parked_through_, name.position);
+        read.push_back(name);
         return absl::OkStatus();
-      }));
+      });
+  const SegmentName reached = read.empty() ? last_change_ : read.back();
+  const uint64_t whole = WholeThrough(unread, reached.position, head.position());
+  // Part of a reading counts unless it would set values back. But a pack lacks the values that later ones
+  // have replaced, so it must have come as far as the segments that are never packed.
+  if (!status.ok() && (!absl::IsUnavailable(status) || whole < changes_read_ ||
+                       whole + 1 < RecentSegmentsOf(stream).front().position))
+    return status;
   std::vector<std::shared_ptr<const LoadedShard>> held;
   std::vector<ShardAttributes*> shards;
   for (const auto& one : attached_) {
@@ -389,9 +426,10 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream, const Allowa
   later.ApplyTo(shards, 0);
   changes_.Absorb(std::move(later));
   changed_bytes_ = changes_.bytes() + parked_.bytes();
-  last_change_ = unread.back();
+  last_change_ = status.ok() ? unread.back() : reached;
+  changes_read_ = status.ok() ? head.position() : whole;
   if (std::ranges::any_of(read, &SegmentName::is_pack)) changes_shelf_.DropPacked(read);
-  return absl::OkStatus();
+  return status;
 }
 
 absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemStream& stream) {

@@ -101,7 +101,8 @@ class AddedShards {
   // Takes no more items for the shards that were attached and are gone, nor for those that never were and are
   // no longer `assigned`. Merge frees their items. The last shards go only with the object.
   void LetGo(absl::FunctionRef<bool(uint32_t shard_count, uint32_t shard)> assigned);
-  // Reads the log up to `head`. After an error it has what it could read, and goes on from there.
+  // Reads the log up to `head`, which must be one that was committed. After an error it has what it could
+  // read, its positions say how much that is, and it goes on from there.
   absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
                        const Allowance& allowance = {});
   // Fills in `repeats` for the ids that belong here, unless it is advancing or has yet to read the addition.
@@ -134,8 +135,11 @@ class AddedShards {
   // Whether a repair has brought back a part of the stream since the last call.
   bool HasRegained(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListAllChanges(const pb::ItemStream& stream) const;
-  absl::Status ReadChanges(const pb::ItemStream& stream, const Allowance& allowance)
+  absl::Status ReadChanges(const pb::ItemLogHead& head, const Allowance& allowance)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  // As far as the changes have been read.
+  absl::Status ReadAdditions(const pb::ItemLogHead& head, const Takedowns& takedowns,
+                             const Allowance& allowance) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListUnread(const pb::ItemStream& stream)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::Status Take(const pb::ItemBatch& batch, const Attributes& given, uint64_t position)

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <numeric>
+#include <random>
 #include <thread>
 
 #include "absl/log/check.h"
@@ -19,6 +20,7 @@
 #include "rollout/items/item_packer.h"
 #include "rollout/items/item_writer.h"
 #include "rollout/items/lost_values.h"
+#include "rollout/items/segment_chain.h"
 #include "search/build/build.h"
 #include "search/filter/unreadable.h"
 #include "search/format/description.h"
@@ -96,6 +98,16 @@ class AddedShardsTest : public testing::Test, public Environment {
     return ItemClient(etcd, log.catalog(), *this).Append(change, Instant::max()).value();
   }
   absl::Status Advance(AddedShards& added) { return added.Advance(log.ReadHead(etcd).value(), {}); }
+  void DeleteWhatIsPacked() {
+    for (const pb::ItemLogHead head = log.ReadHead(etcd).value();
+         const auto& stream : head.entry().streams()) {
+      const std::vector<SegmentName> chain = log.ListSegments(stream, 0).value();
+      for (const auto stored = log.ListStored(stream.training_run()); const SegmentName& name : *stored) {
+        if (Superseding(chain, name) != nullptr)
+          CHECK_OK(store.Delete(ItemLog::SegmentPrefix(stream.training_run()) + name.ToString()));
+      }
+    }
+  }
   void Pack() {
     for (const pb::ItemLogHead head = log.ReadHead(etcd).value(); const auto& stream : head.entry().streams())
       CHECK_OK(PackStream(log, stream));
@@ -447,6 +459,108 @@ TEST_F(AddedShardsTest, ARestartNeedsNoStoreUnlessItsDiskLacksMoreThanTheNewestE
   EXPECT_EQ(Held(*start(store).value()), Due(Ids(kCatalog, 900), 79, own));
   EXPECT_EQ(start(*away).value()->view()->position, newest + 1);
 }
+
+// Another store's content, but for the segments from some position on, and perhaps its listings.
+class FailingStore final : public MemoryStore {
+ public:
+  explicit FailingStore(Store& sound) : MemoryStore(absl::UnixEpoch), sound_(sound) {}
+
+  absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    const auto name = SegmentName::Parse(key.substr(key.rfind('/') + 1));
+    return name && name->position >= fails_from ? absl::UnavailableError(key)
+                                                : sound_.Read(key, offset, sink);
+  }
+  absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
+    return lists ? sound_.List(prefix) : absl::UnavailableError(prefix);
+  }
+
+  uint64_t fails_from = UINT64_MAX;
+  bool lists = true;
+
+ private:
+  Store& sound_;
+};
+
+// A replica never claims a position whose writes it lacks.
+class ClaimedPositions : public AddedShardsTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  struct Written {
+    uint64_t position = 0;
+    int64_t id = 0;
+    Value rating = 0;  // 0 in an addition; changes raise it
+  };
+
+  uint64_t Draw(uint64_t below) { return random_() % below; }
+  uint64_t End() { return log.ReadHead(etcd).value().position(); }
+
+  void WriteOne() {
+    const int64_t id = kCatalog + static_cast<int64_t>(Draw(60));
+    const Value rating = Draw(2) == 0 ? 0 : ++highest_rating_;
+    written_.push_back({Write(rating == 0 ? "run" : "", {id}, rating), id, rating});
+  }
+
+  // As in a backup that took the segments later, or after a leader that died before its entry.
+  void LoseEtcdAndTheLastEntries() {
+    for (uint64_t position = End(), left = 1 + Draw(3); position > 1 && left > 0; --position, --left)
+      CHECK_OK(store.Delete(StoreLayout::NumberedKey(ItemLog::kEntries, position)));
+    etcd.Restore(0);
+    for (int step = 0; step < 4; ++step) Sleep({});
+  }
+
+  void ExpectTrue(const AddedShards& added) {
+    const Rated held = Held(added);
+    for (const Written& one : written_) {
+      const auto item = held.find(one.id);
+      if (one.rating == 0 && one.position <= added.view()->position) {
+        EXPECT_TRUE(item != held.end()) << "it lacks " << one.position << " at " << added.view()->position;
+      }
+      // An item that is shown early still has every change that a gateway may ask for.
+      if (item != held.end() && one.position <= std::max(added.view()->position, added.changes_read())) {
+        EXPECT_GE(item->second, one.rating) << "it lacks " << one.position << " at " << added.changes_read();
+      }
+    }
+  }
+
+ private:
+  std::mt19937 random_{GetParam()};
+  std::vector<Written> written_;
+  Value highest_rating_ = 0;
+};
+
+TEST_P(ClaimedPositions, AreTrueWhateverTheStoreWithholds) {
+  const std::vector<uint32_t> all = {0, 1, 2, 3};
+  const Path disk = directory / "disk";
+  std::filesystem::create_directories(disk);
+  FailingStore failing(store);
+  AddedShards running(std::make_shared<SegmentReader>(ItemLog{StoreLayout(failing)}, nullptr), manifest, all);
+  for (int turn = 0; turn < 25 && !HasFailure(); ++turn) {
+    for (uint64_t count = 1 + Draw(Draw(8) == 0 ? 70 : 3); count > 0; --count) WriteOne();
+    if (Draw(3) == 0) LoseEtcdAndTheLastEntries();
+    if (Draw(4) == 0) Pack();
+    if (Draw(8) == 0) DeleteWhatIsPacked();
+    failing.fails_from = Draw(2) == 0 ? End() + 1 - std::min(Draw(3), End()) : Draw(End());
+    failing.lists = Draw(4) > 0;
+    Advance(running).IgnoreError();
+    ExpectTrue(running);
+
+    prometheus::Registry registry;
+    const auto loaded = ItemFollower(
+                            etcd, StoreLayout(failing), Draw(2) == 0 ? disk : Path(), nullptr,
+                            [] { return Takedowns(); }, registry)
+                            .Join({.manifest = manifest, .shard = 0, .shards = all});
+    if (!loaded.ok()) continue;
+    EXPECT_GE((*loaded)->view()->position + 1, End());
+    ExpectTrue(**loaded);
+  }
+  failing.fails_from = UINT64_MAX;
+  failing.lists = true;
+  Advance(running).IgnoreError();
+  EXPECT_EQ(Advance(running), absl::OkStatus());
+  EXPECT_EQ(running.view()->position, End());
+  ExpectTrue(running);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClaimedPositions, testing::Range(0U, 6U));
 
 TEST_F(AddedShardsTest, WithoutEtcdAReplicaWaitsForASlowStore) {
   class SlowStore final : public MemoryStore {

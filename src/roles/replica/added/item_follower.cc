@@ -29,14 +29,6 @@ constexpr Duration kPatienceWithEtcd = 45s;
 constexpr Duration kCleaningInterval = 10min;
 constexpr int kSecondsBetweenWarnings = 10;
 
-pb::ItemLogHead WithoutNewestEntry(pb::ItemLogHead head) {
-  for (pb::ItemStream& stream : *head.mutable_entry()->mutable_streams()) {
-    if (LastSegmentOf(stream).position == head.position()) stream.mutable_recent()->RemoveLast();
-  }
-  head.set_position(head.position() - 1);
-  return head;
-}
-
 }  // namespace
 
 ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
@@ -75,7 +67,7 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
   std::shared_ptr<AddedShards> added;
-  const auto read = [&](const pb::ItemLogHead& end) -> absl::Status {
+  const auto read = [&]() -> absl::Status {
     const std::vector<uint32_t> shelved =
         SegmentShelf::Find(data_dir_, LabelOfAdditions(files.manifest->index(), shards), files.shard)
             .shards();
@@ -83,16 +75,16 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
     std::ranges::set_intersection(shards, shelved, std::back_inserter(together));
     added = std::make_shared<AddedShards>(reader_, files.manifest, together, data_dir_, shelved);
     ASSIGN_OR_RETURN(const Allowance allowance, AllowanceFor(files, together));
-    return Blame(added->Advance(end, takedowns_(), allowance));
+    return Blame(added->Advance(head, takedowns_(), allowance));
   };
   // A silent store would take minutes to fail, in which the node fetches no other shard.
   std::optional<StoreDeadline> deadline;
   if (head.position() > 0 && !StoreAnswers() && CopyFromPeer(files)) deadline.emplace(kStoreTimeout);
-  absl::Status level = read(head);
-  if (absl::IsUnavailable(level) && CopyFromPeer(files)) level = read(head);
+  absl::Status level = read();
+  if (absl::IsUnavailable(level) && CopyFromPeer(files)) level = read();
   // The store may have gone between the newest entry's commit and its reading. Then no replica has that one.
-  if (absl::IsUnavailable(level)) level = read(WithoutNewestEntry(head));
-  RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
+  if (!absl::IsUnavailable(level) || added->view()->position + 1 < head.position())
+    RETURN_IF_ERROR(Annotate(level, "cannot catch up with the item log"));
   {
     const absl::MutexLock lock(mutex_);
     std::erase_if(followed_, [](const Followed& one) { return one.added.expired(); });
