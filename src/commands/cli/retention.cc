@@ -63,7 +63,7 @@ absl::Status CheckControllersHeedBackups(Operator& cluster) {
     RETURN_IF_ERROR(CheckWasLedHere(cluster.catalog()));
   }
   for (const auto& [key, controller] : state.controllers) {
-    if (controller.record_format() >= kNewestRecordFormat) continue;
+    if (controller.record_format() >= kRecordFormatOf07) continue;
     return absl::FailedPreconditionError(
         absl::StrCat(controller.name(),
                      " runs a release before 0.7.0, whose clean-up waits for no backup; upgrade it first"));

@@ -128,9 +128,8 @@ class RunningController final : public Controller {
         !usable.ok())
       report.add_problems(absl::StrCat(options_.name, ": ", usable.message()));
     for (const std::string& problem : etcd_check_.Problems()) report.add_problems(problem);
-    for (const std::string& problem : {takedowns_.Problem(), sweep_.Problem()}) {
-      if (!problem.empty()) report.add_problems(problem);
-    }
+    if (const std::string problem = takedowns_.Problem(); !problem.empty()) report.add_problems(problem);
+    for (const std::string& problem : sweep_.Problems()) report.add_problems(problem);
     if (leadership_.term() != nullptr) *report.mutable_placement() = plans_.Report();
     for (const std::string& problem : items_.Problems())
       report.add_problems(absl::StrCat(options_.name, ": ", problem));

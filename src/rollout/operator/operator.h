@@ -175,7 +175,7 @@ class Operator {
   absl::Status CheckNoOtherCluster();
   // After an upgrade or a recovery, the leader takes some seconds to make sure that no earlier release runs.
   // Refuses `what` at once if one does.
-  absl::Status AwaitUpgrade(std::string_view what);
+  absl::Status AwaitUpgrade(std::string_view what, uint32_t format = kRecordFormat);
   // Before a staged generation is withdrawn. A verdict in a copy would not outlast a restore of etcd. And
   // an id that is claimed in a copy might be claimed again for another model.
   absl::Status CheckNoCopy();

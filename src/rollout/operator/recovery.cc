@@ -160,17 +160,17 @@ absl::Status Operator::AwaitCatchUp(const Fence& stored) {
   }
 }
 
-absl::Status Operator::AwaitUpgrade(std::string_view what) {
+absl::Status Operator::AwaitUpgrade(std::string_view what, uint32_t format) {
   for (const Instant began = environment_->Now(); environment_->Now() - began < kPatienceWithUpgrade;
        environment_->Sleep(kPollInterval)) {
     ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-    if (record.format() >= kRecordFormat) return absl::OkStatus();
+    if (record.format() >= format) return absl::OkStatus();
     ASSIGN_OR_RETURN(const ClusterState state, ReadState());
-    if (!AllAreUpgraded(state)) return CheckUpgraded(record, what);
+    if (!AllAreUpgraded(state, format)) return CheckUpgraded(record, what, format);
   }
   return absl::UnavailableError(absl::StrCat(
       what,
-      " must wait until a controller has made sure that no node runs a release before 0.6.0. That takes "
+      " must wait until a controller has made sure that no node runs an earlier release. That takes "
       "ten minutes while a node is away; see `genpin status`, and try again"));
 }
 

@@ -155,7 +155,7 @@ absl::StatusOr<pb::Record> ParseRecord(std::string_view value) {
   if (!record.ParseFromString(value)) {
     return absl::DataLossError("the record in etcd is damaged; run `genpin recover`");
   }
-  if (record.format() != kControlFormat && record.format() != kRecordFormat)
+  if (record.format() < kControlFormat || record.format() > kNewestRecordFormat)
     RETURN_IF_ERROR(CheckFormat("the record in etcd", record.format(), kNewestRecordFormat));
   // A command from before 0.3.0 does not know these two, and leaves them to the next generation that it
   // stages.
@@ -187,12 +187,12 @@ absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig&
                    config.cluster_id(), "; check --etcd and --store. Each cluster needs an etcd of its own"));
 }
 
-absl::Status CheckUpgraded(const pb::Record& record, std::string_view what) {
-  if (record.format() >= kRecordFormat) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrCat(what,
-                   " needs every node and controller to run 0.6.0 or later; finish the upgrade, which "
-                   "`genpin status` shows, and try again a minute later"));
+absl::Status CheckUpgraded(const pb::Record& record, std::string_view what, uint32_t format) {
+  if (record.format() >= format) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(what, " needs every node and controller to run ",
+                                                    format == kRecordFormat ? "0.6.0" : "0.8.0",
+                                                    " or later; finish the upgrade, which "
+                                                    "`genpin status` shows, and try again a minute later"));
 }
 
 bool IsAcknowledged(const pb::Record& record, const Fence& fence) {

@@ -18,8 +18,10 @@ inline constexpr uint32_t kControlFormat = 1;
 // The version of a record that 0.6 may still have to read. Its fields are the same, but those releases refuse
 // it, and so cannot append to the takedown log behind the leader's back.
 inline constexpr uint32_t kRecordFormat = 2;
-// That of `default`'s record once no node runs 0.6, whose `items repair` and `publish` can lose additions.
-inline constexpr uint32_t kNewestRecordFormat = 3;
+// That once no node runs 0.6, whose `items repair` and `publish` can lose additions.
+inline constexpr uint32_t kRecordFormatOf07 = 3;
+// That once no node runs 0.7, which knows nothing of what rollout/conversion/ makes of a store.
+inline constexpr uint32_t kNewestRecordFormat = 4;
 inline constexpr int kHistoryLength = 16;
 
 struct CanaryShare {
@@ -92,8 +94,8 @@ const std::string& PublicId(const pb::Record& record);
 // `config` is the store's.
 absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config);
 
-// Refuses `what` while a release before 0.6 may be running.
-absl::Status CheckUpgraded(const pb::Record& record, std::string_view what);
+// Refuses `what` while a release that cannot read `format` may be running.
+absl::Status CheckUpgraded(const pb::Record& record, std::string_view what, uint32_t format = kRecordFormat);
 
 bool IsAcknowledged(const pb::Record& record, const Fence& fence);
 

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "roles/controller/upkeep/mend_history.h"
 #include "roles/controller/upkeep/model_records.h"
+#include "rollout/conversion/conversion.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/stored_history.h"
@@ -29,7 +30,10 @@ void SweepDuty::Step(const ClusterState& state) {
     MendHistory(context_.etcd, StoreLayout(context_.store, model), record).IgnoreError();
     next_mending_ = context_.Now() + DutyContext::kMendingInterval;
   }
-  if (std::exchange(swept_after_, occasion) == occasion && context_.Now() < due_) return;
+  const bool called_for = std::exchange(swept_after_, occasion) != occasion || context_.Now() >= due_;
+  // A command of 0.7.0 calls for a clean-up after it has written in its own way.
+  const bool just_converted = (called_for || context_.Now() >= next_conversion_) && Convert(state);
+  if (!called_for && !just_converted) return;
   absl::Status status = CheckCurrentStore(catalog_, state);
   for (const ModelName& model : state.Models()) {
     if (status.ok()) status = RestoreLostRecords(StoreLayout(context_.store, model), state.Of(model));
@@ -46,15 +50,27 @@ void SweepDuty::Step(const ClusterState& state) {
   }
   // An outage, or any fault of etcd, shows in other ways, and may be over long before the next attempt.
   const bool lasting = !status.ok() && !absl::IsUnavailable(status);
-  SetProblem(lasting ? absl::StrCat("the store's clean-up: ", status.message()) : "");
+  SetProblem(Kind::kSweep, lasting ? absl::StrCat("the store's clean-up: ", status.message()) : "");
   status.Update(announced);
   due_ = context_.Now() + (status.ok() ? kSweepInterval : kSweepRetry);
   LOG_IF(WARNING, !status.ok()) << "the store's clean-up will be tried again: " << status.message();
 }
 
+bool SweepDuty::Convert(const ClusterState& state) {
+  const absl::StatusOr<bool> done = ConvertStore(context_.etcd, catalog_, state, context_.environment);
+  LOG_IF_EVERY_N_SEC(WARNING, !done.ok(), DutyContext::kSecondsBetweenWarnings) << done.status().message();
+  // The clean-up names a store that is the wrong one.
+  const bool lasting = !done.ok() && !absl::IsUnavailable(done.status());
+  SetProblem(Kind::kConversion,
+             lasting && CheckCurrentStore(catalog_, state).ok() ? done.status().message() : "");
+  const Instant next = done.value_or(false) ? Instant::max() : context_.Now() + DutyContext::kMendingInterval;
+  return std::exchange(next_conversion_, next) != Instant::max() && done.value_or(false);
+}
+
 void SweepDuty::StandBy() {
-  SetProblem("");
   due_ = {};
+  const absl::MutexLock lock(mutex_);
+  problems_.clear();
 }
 
 absl::Status SweepDuty::ListRollbackTargets(const StoreLayout& catalog) const {
@@ -62,14 +78,18 @@ absl::Status SweepDuty::ListRollbackTargets(const StoreLayout& catalog) const {
   return context_.WriteAsLeader({{keys::RollbackTargets(catalog.model()), ids.SerializeAsString()}});
 }
 
-void SweepDuty::SetProblem(std::string problem) {
+void SweepDuty::SetProblem(Kind kind, std::string_view problem) {
   const absl::MutexLock lock(mutex_);
-  problem_ = std::move(problem);
+  problems_[kind] = problem;
 }
 
-std::string SweepDuty::Problem() const {
+std::vector<std::string> SweepDuty::Problems() const {
   const absl::MutexLock lock(mutex_);
-  return problem_;
+  std::vector<std::string> problems;
+  for (const auto& [kind, problem] : problems_) {
+    if (!problem.empty()) problems.push_back(problem);
+  }
+  return problems;
 }
 
 }  // namespace genpin

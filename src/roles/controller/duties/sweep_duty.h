@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
@@ -11,7 +13,8 @@
 
 namespace genpin {
 
-// The leader cleans the store up: after each cutover, when a command calls for it, and now and then.
+// The leader cleans the store up: after each cutover, when a command calls for it, and now and then. Before
+// that, it converts what earlier releases have stored.
 class SweepDuty {
  public:
   explicit SweepDuty(const DutyContext& context) : context_(context) {}
@@ -19,22 +22,27 @@ class SweepDuty {
   void Step(const ClusterState& state);
   // In place of Step, while this controller has no view that a leader may act on.
   void StandBy();
-  // For `status`. Empty if there is none.
-  std::string Problem() const;
+  // For `status`.
+  std::vector<std::string> Problems() const;
 
  private:
+  enum class Kind : uint8_t { kConversion, kSweep };
+
+  // Returns whether this pass has ended the conversion.
+  bool Convert(const ClusterState& state);
   // For `status`, which needs etcd alone.
   absl::Status ListRollbackTargets(const StoreLayout& catalog) const;
-  void SetProblem(std::string problem);
+  void SetProblem(Kind kind, std::string_view problem);
 
   const DutyContext& context_;
   const StoreLayout catalog_{context_.store};
   std::vector<uint64_t> swept_after_;
   SweepMemory memory_;
   Instant next_mending_;
+  Instant next_conversion_;
   Instant due_;
   mutable absl::Mutex mutex_;
-  std::string problem_ ABSL_GUARDED_BY(mutex_);
+  std::map<Kind, std::string> problems_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin

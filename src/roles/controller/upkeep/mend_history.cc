@@ -100,10 +100,7 @@ absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record
   ASSIGN_OR_RETURN(const uint32_t stored, catalog.ReadRecordFormat());
   if (stored == seen.format()) return absl::OkStatus();
   RETURN_IF_ERROR(CheckCurrentStore(catalog, seen));
-  if (stored < seen.format()) {
-    if (seen.format() == kNewestRecordFormat) RETURN_IF_ERROR(catalog.Note(Milestone::kUpgradedAgain));
-    return catalog.Note(Milestone::kUpgraded);
-  }
+  if (stored < seen.format()) return catalog.NoteRecordFormat(seen.format());
   return Amend(etcd, keys::kRecord, seen, [&](pb::Record& record) {
     record.set_format(std::max(record.format(), stored));
     return true;

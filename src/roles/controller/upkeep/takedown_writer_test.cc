@@ -523,8 +523,10 @@ TEST_F(TakedownTest, EarlierReleasesAreLockedOutOnceNoneOfThemRuns) {
   ASSERT_TRUE(etcd->Run({.writes = {{keys::Plan("absent")}}}).ok());
   EXPECT_EQ(format_after_a_minute(), 2);
   EXPECT_EQ(format_after_a_minute(), 2);
-  FinishUpgrade(kNewestRecordFormat);
+  FinishUpgrade(kRecordFormatOf07);
   EXPECT_EQ(format_after_a_minute(), 3);
+  FinishUpgrade(kNewestRecordFormat);
+  EXPECT_EQ(format_after_a_minute(), 4);
 }
 
 TEST_F(TakedownTest, WhatAnEarlierCommandLeftNeverTakesEffect) {

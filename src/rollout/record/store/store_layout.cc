@@ -1,6 +1,7 @@
 #include "rollout/record/store/store_layout.h"
 
 #include <algorithm>
+#include <array>
 #include <format>
 #include <ranges>
 
@@ -34,9 +35,15 @@ constexpr int kMostAppendAttempts = 100;
 std::string_view NameOf(std::string_view key) { return key.substr(key.rfind('/') + 1); }
 
 std::string_view KeyOf(Milestone milestone) {
-  if (milestone == Milestone::kUpgradedAgain) return "default/upgraded-0.7";
-  return milestone == Milestone::kUpgraded ? "default/upgraded" : "default/leased";
+  constexpr std::array kKeys = {"default/upgraded", "default/upgraded-0.7", "default/upgraded-0.8",
+                                "default/converted-0.8", "default/leased"};
+  return kKeys.at(static_cast<size_t>(milestone));
 }
+
+constexpr std::array<std::pair<Milestone, uint32_t>, 3> kRecordFormats = {
+    {{Milestone::kUpgraded, kRecordFormat},
+     {Milestone::kUpgradedTo07, kRecordFormatOf07},
+     {Milestone::kUpgradedTo08, kNewestRecordFormat}}};
 
 absl::Status IgnoreExisting(const absl::Status& status) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
@@ -271,10 +278,20 @@ absl::StatusOr<bool> StoreLayout::HasReached(Milestone milestone) const {
 }
 
 absl::StatusOr<uint32_t> StoreLayout::ReadRecordFormat() const {
-  ASSIGN_OR_RETURN(const bool upgraded, HasReached(Milestone::kUpgraded));
-  if (!upgraded) return kControlFormat;
-  ASSIGN_OR_RETURN(const bool again, HasReached(Milestone::kUpgradedAgain));
-  return again ? kNewestRecordFormat : kRecordFormat;
+  uint32_t reached = kControlFormat;
+  for (const auto& [milestone, format] : kRecordFormats) {
+    ASSIGN_OR_RETURN(const bool noted, HasReached(milestone));
+    if (!noted) break;
+    reached = format;
+  }
+  return reached;
+}
+
+absl::Status StoreLayout::NoteRecordFormat(uint32_t format) const {
+  for (const auto& [milestone, least] : kRecordFormats | std::views::reverse) {
+    if (format >= least) RETURN_IF_ERROR(Note(milestone));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {

@@ -10,7 +10,7 @@
 // All models share these, under "default/":
 //
 //   cluster.json, cluster-spare.json    the ClusterConfig, twice
-//   upgraded, upgraded-0.7, leased      empty; see Milestone
+//   upgraded*, converted-0.8, leased    empty; see Milestone
 //   models/NAME                         one for each model but `default`
 //   lineups/VERSION                     a sealed Lineup; see lineup.h
 //   files/SHA256, manifests/SHA256      artifacts, never changed
@@ -47,9 +47,11 @@ enum class Verdict : uint8_t { kCleared, kDead };
 
 // What has once been true of a cluster. The store keeps it, since it must outlast etcd and the takedown list.
 enum class Milestone : uint8_t {
-  kUpgraded,       // releases before 0.6 have been locked out
-  kUpgradedAgain,  // and so has 0.6
-  kLeased,         // the takedown list has been given a lease
+  kUpgraded,      // releases before 0.6 have been locked out
+  kUpgradedTo07,  // and so has 0.6
+  kUpgradedTo08,  // and 0.7
+  kConverted,     // all that those have stored is converted; see rollout/conversion/conversion.h
+  kLeased,        // the takedown list has been given a lease
 };
 
 // Whether a stored object is missing or damaged, where the store itself answers.
@@ -131,6 +133,7 @@ class StoreLayout {
   absl::StatusOr<bool> HasReached(Milestone milestone) const;
   // The record's format, by the milestones.
   absl::StatusOr<uint32_t> ReadRecordFormat() const;
+  absl::Status NoteRecordFormat(uint32_t format) const;
 
   // Replaces a stored copy, so publishing again repairs a damaged one. Refuses a `source` that has changed.
   absl::Status PutFile(const pb::FileRef& file, const Path& source) const;

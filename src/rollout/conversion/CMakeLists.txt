@@ -1,0 +1,1 @@
+genpin_library(conversion genpin_items)
