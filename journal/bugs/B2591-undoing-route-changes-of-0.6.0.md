@@ -1,4 +1,4 @@
-# B2591: undoing two changes of a route that 0.6.0 made can give an arm other users (open)
+# B2591: undoing two changes of a route that 0.6.0 made can give an arm other users
 
 **Found by** a model testing the operator's tools.
 
@@ -11,4 +11,6 @@ In a random walk with two to four arms, 8 of 24 routes failed at the second or t
 
 **What was weighed**. The links could be found among the stored lineups. But `route export` would have to carry them, or a copy would change differently from its original, and nothing bounds the lineups between two changes of one route. That has not been tried.
 
-**Test**. `tests/known_bugs/test_open_routes.py`, with the routes that 0.6.0 made.
+**Fix**. A route now holds its own [versions](../route-versions.md), and the conversion finds those of an older route among the stored lineups. `route export` carries them.
+
+**Tests**. `test_two_changes_of_0_6_0_can_be_undone`, with the routes that 0.6.0 made, and `conversion/routes_test.cc`.

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "absl/time/clock.h"
@@ -13,8 +14,8 @@
 #include "roles/controller/cutover/shared_nodes.h"
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/lineup.h"
+#include "rollout/record/route_versions.h"
 #include "rollout/record/status/status_view.h"
-#include "rollout/record/stored_routes.h"
 
 namespace genpin {
 namespace {
@@ -32,25 +33,46 @@ absl::Status List(Operator& cluster) {
   return absl::OkStatus();
 }
 
-using Change = std::function<absl::Status(const StoreLayout&, pb::Lineup&, std::string_view name)>;
+using Change = std::function<absl::Status(pb::Lineup&, std::string_view name)>;
 using Check = std::function<absl::Status(Operator&, std::string_view name)>;
+
+// `before` and `after` are null for a model, and for a route that is made or deleted.
+void SayWhatChanged(const pb::Route* before, const pb::Route* after) {
+  if (before == nullptr || after == nullptr) return;
+  const bool same = KeysDigest(*before) == KeysDigest(*after);
+  std::cerr << absl::StrFormat("The route %s is at version %d%s.\n", after->name(), after->version(),
+                               same ? ", and no key has moved" : "");
+  if (after->last_change() != 0)
+    std::cerr << "It has had each --change up to " << after->last_change() << ".\n";
+  if (!MovesFewestKeys(*before, *after))
+    std::cerr << "Some arms have both lost and gained users, to have those of that version.\n";
+}
 
 void DefineChange(CLI::App& command, const Change& change, const Check& check = nullptr) {
   const auto name = std::make_shared<std::string>();
   command.add_option("name", *name, "Small letters, digits, - and _")->required();
   OnCluster(command, [name, change, check](Operator& cluster) -> absl::Status {
     if (check) RETURN_IF_ERROR(check(cluster, *name));
-    RETURN_IF_ERROR(
-        cluster.ChangeLineup([&](pb::Lineup& lineup) { return change(cluster.catalog(), lineup, *name); }));
+    pb::Lineup before;
+    pb::Lineup after;
+    RETURN_IF_ERROR(cluster.ChangeLineup([&](pb::Lineup& lineup) {
+      before = lineup;
+      const absl::Status status = change(lineup, *name);
+      after = lineup;
+      return status;
+    }));
+    SayWhatChanged(FindRoute(before, *name), FindRoute(after, *name));
     List(cluster).IgnoreError();  // The change has succeeded, whatever becomes of this.
     return absl::OkStatus();
   });
 }
 
-void DefineChange(CLI::App& command, absl::Status (*change)(pb::Lineup&, std::string_view name)) {
-  DefineChange(command, [change](const StoreLayout&, pb::Lineup& lineup, std::string_view name) {
-    return change(lineup, name);
-  });
+// With the versions, unless the store has lost the newest lineup.
+absl::StatusOr<pb::Lineup> ReadLineup(Operator& cluster) {
+  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  ASSIGN_OR_RETURN(const pb::Lineup stored, cluster.catalog().ReadLineup());
+  return stored.version() < record.lineup().version() ? record.lineup() : stored;
 }
 
 absl::Status CheckGrowingArmsServe(const ClusterState& state, const pb::Route& route) {
@@ -120,8 +142,8 @@ struct Accepted {
 absl::Status CheckRoute(Operator& cluster, std::string_view name, const Change& change, Accepted accepted) {
   ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
   RETURN_IF_ERROR(state.record.status());
-  pb::Lineup next = state.record->lineup();
-  RETURN_IF_ERROR(change(cluster.catalog(), next, name));
+  ASSIGN_OR_RETURN(pb::Lineup next, ReadLineup(cluster));
+  RETURN_IF_ERROR(change(next, name));
   const pb::Route& route = *FindRoute(next, name);
   RETURN_IF_ERROR(CheckGrowingArmsServe(state, route));
   if (!accepted.filters) RETURN_IF_ERROR(CheckMovedKeysCanFilter(cluster.catalog(), state, route));
@@ -148,27 +170,50 @@ void DefineRouteChange(CLI::App& command, const Change& change) {
   });
 }
 
-absl::Status Export(Operator& cluster, const std::string& name) {
-  RETURN_IF_ERROR(cluster.ReadConfig().status());
-  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
-  ASSIGN_OR_RETURN(const pb::Lineup stored, cluster.catalog().ReadLineup());
-  const pb::Route* const found =
-      FindRoute(stored.version() < record.lineup().version() ? record.lineup() : stored, name);
-  if (found == nullptr)
-    return absl::NotFoundError(absl::StrCat("there is no route ", name, "; see `genpin model list`"));
-  ASSIGN_OR_RETURN(const pb::Lineup copy, ExportRoute(cluster.catalog(), *found));
-  std::cout << ToJson(copy);
-  return absl::OkStatus();
+void DefineReading(CLI::App& command, void (*print)(const pb::Route&)) {
+  const auto name = std::make_shared<std::string>();
+  command.add_option("name", *name, "The route")->required();
+  OnCluster(command, [name, print](Operator& cluster) -> absl::Status {
+    ASSIGN_OR_RETURN(const pb::Lineup lineup, ReadLineup(cluster));
+    ASSIGN_OR_RETURN(const pb::Route route, GetRoute(lineup, *name));
+    print(route);
+    return absl::OkStatus();
+  });
 }
 
-absl::Status Import(const StoreLayout& catalog, std::string_view text, pb::Lineup& lineup,
-                    std::string_view name) {
+void PrintVersions(const pb::Route& route) {
+  const auto print = [&](const pb::Route& version) {
+    std::cout << absl::StrFormat("%-7d  %s ", version.version(), KeysDigest(version));
+    for (const auto& [model, places] : PlacesOf(version))
+      std::cout << ' ' << model << '=' << 100.0 * places / kRoutePlaces;
+    std::cout << (version.version() == route.version() ? "  (in force)\n" : "\n");
+  };
+  std::cout << "VERSION  KEYS          SHARES\n";
+  if (FindVersion(route, route.version()) == nullptr) print(route);
+  std::ranges::for_each(route.versions(), print);
+  if (route.last_change() != 0) std::cout << "The last --change was " << route.last_change() << ".\n";
+}
+
+void Export(const pb::Route& route) {
   pb::Lineup copy;
-  if (!FromJson(text, copy).ok() || copy.routes().empty() || !std::ranges::all_of(copy.routes(), IsWhole))
+  *copy.add_routes() = route;
+  std::cout << ToJson(copy);
+}
+
+absl::Status Import(std::string_view text, pb::Lineup& lineup, std::string_view name) {
+  pb::Lineup copy;
+  if (!FromJson(text, copy).ok() || copy.routes().empty() || !IsWhole(copy.routes(0)))
     return absl::InvalidArgumentError("the file holds no whole route; make it with `genpin route export`");
-  RETURN_IF_ERROR(catalog.ReadConfig().status());
-  ASSIGN_OR_RETURN(pb::Route route, ImportRoute(catalog, std::move(copy)));
-  return CopyRoute(lineup, name, std::move(route));
+  return CopyRoute(lineup, name, copy.routes(0));
+}
+
+std::shared_ptr<uint64_t> AddChangeNumber(CLI::App& command) {
+  const auto number = std::make_shared<uint64_t>();
+  command
+      .add_option("--change", *number,
+                  "Your own count of this route's changes, so that each is made once, and in order")
+      ->check(CLI::PositiveNumber);
+  return number;
 }
 
 absl::StatusOr<std::vector<RouteArm>> ParseArms(const std::vector<std::string>& words) {
@@ -196,32 +241,38 @@ const Command kRoute(36, [](CLI::App& app) {
   CLI::App& route = *app.add_subcommand("route", "Divide routing keys among models")->require_subcommand(1);
   CLI::App& set = *route.add_subcommand("set", "Create a route, or change its shares");
   const auto words = std::make_shared<std::vector<std::string>>();
-  const Change change = [words](const StoreLayout& catalog, pb::Lineup& lineup,
-                                std::string_view name) -> absl::Status {
-    ASSIGN_OR_RETURN(const std::vector<RouteArm> arms, ParseArms(*words));
-    return SetRoute(lineup, name, arms, [&](uint64_t version) { return ReadRoute(catalog, version, name); });
-  };
-  DefineRouteChange(set, change);
+  DefineRouteChange(
+      set, [words, number = AddChangeNumber(set)](pb::Lineup& lineup, std::string_view name) -> absl::Status {
+        ASSIGN_OR_RETURN(const std::vector<RouteArm> arms, ParseArms(*words));
+        return SetRoute(lineup, name, arms, *number);
+      });
   set.add_option("arms", *words, "Shares that add up to 100, as default=95 exp=5")->required();
 
-  CLI::App& printing = *route.add_subcommand("export", "Print which keys each arm has, for `route import`");
-  const auto exported = std::make_shared<std::string>();
-  printing.add_option("name", *exported, "The route")->required();
-  OnCluster(printing, [exported](Operator& cluster) { return Export(cluster, *exported); });
+  DefineReading(*route.add_subcommand("history", "Print a route's versions, for `route revert`"),
+                PrintVersions);
+
+  CLI::App& revert =
+      *route.add_subcommand("revert", "Give every key the arm that it had in an earlier version");
+  const auto version = std::make_shared<uint32_t>();
+  revert.add_option("--to", *version, "The version, as `route history` lists it")->required();
+  DefineRouteChange(revert,
+                    [version, number = AddChangeNumber(revert)](pb::Lineup& lineup, std::string_view name) {
+                      return RevertRoute(lineup, name, *version, *number);
+                    });
+
+  DefineReading(*route.add_subcommand("export", "Print which keys each arm has, for `route import`"), Export);
 
   CLI::App& copying =
       *route.add_subcommand("import", "Give every key the arm that it has in another cluster");
   const auto file = std::make_shared<std::string>();
   // It may be a pipe, so it is read once.
   const auto text = std::make_shared<std::string>();
-  DefineRouteChange(
-      copying,
-      [file, text](const StoreLayout& catalog, pb::Lineup& lineup, std::string_view name) -> absl::Status {
-        if (text->empty()) {
-          ASSIGN_OR_RETURN(*text, ReadFile(*file));
-        }
-        return Import(catalog, *text, lineup, name);
-      });
+  DefineRouteChange(copying, [file, text](pb::Lineup& lineup, std::string_view name) -> absl::Status {
+    if (text->empty()) {
+      ASSIGN_OR_RETURN(*text, ReadFile(*file));
+    }
+    return Import(*text, lineup, name);
+  });
   copying.add_option("file", *file, "What `route export` printed")->required();
 
   DefineChange(*route.add_subcommand("delete", "Delete a route; requests that name it are then refused"),

@@ -9,6 +9,7 @@
 #include "absl/strings/str_join.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "rollout/record/route_versions.h"
 
 namespace genpin {
 namespace {
@@ -34,6 +35,7 @@ absl::StatusOr<Shares> PlacesFor(const pb::Lineup& lineup, std::span<const Route
       return absl::InvalidArgumentError(absl::StrCat(arm.model, " is named twice"));
     total += std::round(count);
   }
+  std::erase_if(places, [](const auto& arm) { return arm.second == 0; });
   if (total == kRoutePlaces) return places;
   return absl::InvalidArgumentError(
       absl::StrCat("the shares add up to ", 100 * total / kRoutePlaces, " percent, and not to 100"));
@@ -49,10 +51,53 @@ absl::Status CheckMayBeRoute(const pb::Lineup& lineup, std::string_view name) {
 }
 
 absl::Status PutRoute(pb::Lineup& lineup, std::string_view name, pb::Route route) {
+  for (const auto& [model, places] : PlacesOf(route)) RETURN_IF_ERROR(CheckHasModel(lineup, model));
   RETURN_IF_ERROR(DeleteRoute(lineup, name));
-  route.set_name(name);
   *lineup.add_routes() = std::move(route);
   std::ranges::sort(*lineup.mutable_routes(), {}, &pb::Route::name);
+  return absl::OkStatus();
+}
+
+// Empty for a new one. One that was stored again from etcd's copy has lost its versions, and starts with the
+// present one.
+pb::Route RouteToChange(const pb::Lineup& lineup, std::string_view name) {
+  pb::Route route = GetRoute(lineup, name).value_or(pb::Route());
+  if (!route.stretches().empty() && route.versions().empty()) AddVersion(route, route);
+  route.set_name(name);
+  return route;
+}
+
+// Returns whether the change is still to be made. `order` is what it asks for.
+absl::StatusOr<bool> CountChange(pb::Route& route, uint64_t change, std::string_view order) {
+  if (change == 0) return true;
+  const uint64_t last = route.last_change();
+  const std::string digest = Sha256Of(order).substr(0, 12);
+  if (change == last && digest != route.last_order()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the route %s has had another change %d; the next is `--change %d`", route.name(), change, last + 1));
+  }
+  if (change <= last) return false;
+  if (change - last > 1) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("this is change %d, and the route %s has not had change %d. Deliver that first, or "
+                        "copy the route from "
+                        "a region that has it, with `genpin route export` and `genpin route import`",
+                        change, route.name(), last + 1));
+  }
+  route.set_last_change(change);
+  route.set_last_order(digest);
+  return true;
+}
+
+absl::Status ReturnToShares(pb::Route& route, const pb::Route& version) {
+  if (!KeysFollowShares(route, version)) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "nothing was changed: version %d had these shares, but going back to it would take users from an arm "
+        "that grows, or give some to one that shrinks. To go back all the same, as for a change that was "
+        "delivered again, run `genpin route revert %s --to %d`. For a new change, add `--change %d`",
+        version.version(), route.name(), version.version(), route.last_change() + 1));
+  }
+  ReturnTo(route, version);
   return absl::OkStatus();
 }
 
@@ -78,6 +123,11 @@ const pb::Route* FindRoute(const pb::Lineup& lineup, std::string_view name) {
   return found == lineup.routes().end() ? nullptr : &*found;
 }
 
+absl::StatusOr<pb::Route> GetRoute(const pb::Lineup& lineup, std::string_view name) {
+  if (const pb::Route* const route = FindRoute(lineup, name)) return *route;
+  return absl::NotFoundError(absl::StrCat("there is no route ", name, "; see `genpin model list`"));
+}
+
 const std::string& ModelAt(const pb::Route& route, uint32_t place) {
   const auto stretch = std::ranges::upper_bound(route.stretches(), place, {}, &pb::Route::Stretch::end);
   return stretch == route.stretches().end() ? route.largest() : stretch->model();
@@ -101,7 +151,7 @@ bool IsWhole(const pb::Route& route) {
     return std::max(one.first(), one.last()) < kRoutePlaces;
   };
   return end == kRoutePlaces && PlacesOf(route).contains(route.largest()) &&
-         std::ranges::all_of(route.handovers(), in_range);
+         std::ranges::all_of(route.handovers(), in_range) && std::ranges::all_of(route.versions(), IsWhole);
 }
 
 std::string KeysDigest(const pb::Route& route) {
@@ -112,6 +162,7 @@ std::string KeysDigest(const pb::Route& route) {
 }
 
 pb::Lineup ForRecord(pb::Lineup lineup) {
+  for (pb::Route& route : *lineup.mutable_routes()) route.clear_versions();
   if (lineup.ByteSizeLong() <= kRoomyLineupBytes) return lineup;
   for (pb::Route& route : *lineup.mutable_routes()) route.clear_handovers();
   return lineup;
@@ -158,18 +209,40 @@ absl::Status DeleteModel(pb::Lineup& lineup, std::string_view name) {
 }
 
 absl::Status SetRoute(pb::Lineup& lineup, std::string_view name, std::span<const RouteArm> arms,
-                      EarlierRoute earlier) {
+                      uint64_t change) {
   RETURN_IF_ERROR(CheckMayBeRoute(lineup, name));
+  pb::Route route = RouteToChange(lineup, name);
+  std::string order;
+  for (const RouteArm& arm : arms) absl::StrAppend(&order, arm.model, "=", arm.percent, " ");
+  ASSIGN_OR_RETURN(const bool due, CountChange(route, change, order));
+  if (!due) return absl::OkStatus();
   ASSIGN_OR_RETURN(const Shares shares, PlacesFor(lineup, arms));
-  const pb::Route* const before = FindRoute(lineup, name);
-  pb::Route route = DealKeys(before, shares);
-  if (before != nullptr && PlacesOf(route) == PlacesOf(*before)) {
-    route = *before;
-  } else if (before != nullptr) {
-    route.set_undo_to(lineup.version());
-    RETURN_IF_ERROR(RestoreKeys(*before, lineup.version(), earlier, route));
+  const std::string largest = std::ranges::max(arms, {}, &RouteArm::percent).model;
+  if (shares != PlacesOf(route)) {
+    if (const pb::Route* const earlier = change == 0 ? LastVersionWith(route, shares) : nullptr) {
+      RETURN_IF_ERROR(ReturnToShares(route, *earlier));
+    } else {
+      pb::Route dealing = DealKeys(route, shares);
+      dealing.set_largest(largest);
+      AddVersion(route, dealing);
+    }
   }
-  route.set_largest(std::ranges::max(arms, {}, &RouteArm::percent).model);
+  route.set_largest(largest);
+  return PutRoute(lineup, name, std::move(route));
+}
+
+absl::Status RevertRoute(pb::Lineup& lineup, std::string_view name, uint32_t version, uint64_t change) {
+  RETURN_IF_ERROR(GetRoute(lineup, name).status());
+  pb::Route route = RouteToChange(lineup, name);
+  ASSIGN_OR_RETURN(const bool due, CountChange(route, change, absl::StrCat(version)));
+  if (!due) return absl::OkStatus();
+  const pb::Route* const earlier = FindVersion(route, version);
+  if (earlier == nullptr) {
+    return absl::NotFoundError(absl::StrFormat(
+        "the route %s keeps no version %d; `genpin route history %s` lists those that it does", name, version,
+        name));
+  }
+  ReturnTo(route, *earlier);
   return PutRoute(lineup, name, std::move(route));
 }
 
@@ -180,9 +253,11 @@ absl::Status CopyRoute(pb::Lineup& lineup, std::string_view name, pb::Route rout
   if (route.name() != name)
     return absl::InvalidArgumentError(
         absl::StrCat("the file holds the route ", route.name(), ", and not ", name));
-  for (const pb::Route::Stretch& stretch : route.stretches())
-    RETURN_IF_ERROR(CheckHasModel(lineup, stretch.model()));
-  return PutRoute(lineup, name, std::move(route));
+  if (route.last_version() != 0) return PutRoute(lineup, name, std::move(route));
+  // The file brings no versions, so ours go on.
+  pb::Route own = RouteToChange(lineup, name);
+  AddVersion(own, route);
+  return PutRoute(lineup, name, std::move(own));
 }
 
 absl::Status DeleteRoute(pb::Lineup& lineup, std::string_view name) {

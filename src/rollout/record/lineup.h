@@ -36,6 +36,8 @@ std::vector<ModelName> OtherModels(const pb::Lineup& lineup);
 absl::Status CheckHasModel(const pb::Lineup& lineup, std::string_view name);
 // Null if there is none.
 const pb::Route* FindRoute(const pb::Lineup& lineup, std::string_view name);
+// NOT_FOUND if there is none.
+absl::StatusOr<pb::Route> GetRoute(const pb::Lineup& lineup, std::string_view name);
 // `place` is under kRoutePlaces.
 const std::string& ModelAt(const pb::Route& route, uint32_t place);
 Shares PlacesOf(const pb::Route& route);
@@ -44,7 +46,8 @@ bool IsWhole(const pb::Route& route);
 // Equal for routes that give each place the same arm.
 std::string KeysDigest(const pb::Route& route);
 
-// A large lineup leaves its handovers in the store, since only changes need them.
+// Only changes need the versions and the handovers. So the first stay in the store, and in a large lineup
+// both.
 pb::Lineup ForRecord(pb::Lineup lineup);
 // Copies a newer lineup into the record, unless the record could then not be swapped.
 absl::Status RecordLineup(const pb::Lineup& stored, pb::Record& record);
@@ -53,11 +56,17 @@ absl::Status RecordLineup(const pb::Lineup& stored, pb::Record& record);
 // store keeps its floor.
 absl::Status AddModel(pb::Lineup& lineup, std::string_view name);
 absl::Status DeleteModel(pb::Lineup& lineup, std::string_view name);
-// Only arms that shrink lose keys. Undoing changes, the last first, gives every key its arm back.
-absl::Status SetRoute(
-    pb::Lineup& lineup, std::string_view name, std::span<const RouteArm> arms,
-    EarlierRoute earlier = [](uint64_t) { return pb::Route(); });
-// Gives every key the arm that it has in `route`, which is another cluster's.
+// New shares make a new version, in which only the arms that shrink have lost keys. Shares that a version has
+// return to that version, so that changes which are delivered again end where they did. That fails if an arm
+// that grows would lose keys, or one that shrinks would gain some.
+//
+// A `change` other than 0 is the caller's number for it, and settles whether it is new. One that the route
+// has had changes nothing, the next one deals its keys as new shares do, and a later one fails.
+absl::Status SetRoute(pb::Lineup& lineup, std::string_view name, std::span<const RouteArm> arms,
+                      uint64_t change = 0);
+// Gives every key the arm that it had in that version.
+absl::Status RevertRoute(pb::Lineup& lineup, std::string_view name, uint32_t version, uint64_t change = 0);
+// Gives every key the arm that it has in `route`, which is another cluster's, and takes over its versions.
 absl::Status CopyRoute(pb::Lineup& lineup, std::string_view name, pb::Route route);
 absl::Status DeleteRoute(pb::Lineup& lineup, std::string_view name);
 

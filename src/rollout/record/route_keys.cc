@@ -6,14 +6,10 @@
 #include <utility>
 #include <vector>
 
-#include "base/status.h"
 #include "rollout/record/lineup.h"
 
 namespace genpin {
 namespace {
-
-// How many changes can be undone in one step. Each costs a reading of the store.
-constexpr int kMostUndoneAtOnce = 16;
 
 struct Place {
   uint32_t number = 0;
@@ -89,14 +85,15 @@ pb::Route PlainDealing(const Shares& shares) {
   return Described(std::move(places));
 }
 
-// Whether keys move only from arms that shrink, and to arms that grow.
-bool MayFollow(const pb::Route& before, const pb::Route& next) {
-  Shares had = PlacesOf(before);
-  Shares gets = PlacesOf(next);
+// Whether `allowed` holds for each key that moves, given by how much its giver and its taker grow.
+bool AllMoves(const pb::Route& before, const pb::Route& next, bool (*allowed)(int64_t giver, int64_t taker)) {
+  std::map<std::string, int64_t> growth;
+  for (const auto& [model, places] : PlacesOf(next)) growth[model] += places;
+  for (const auto& [model, places] : PlacesOf(before)) growth[model] -= places;
   return std::ranges::all_of(std::views::iota(0U, kRoutePlaces), [&](uint32_t place) {
     const std::string& giver = ModelAt(before, place);
     const std::string& taker = ModelAt(next, place);
-    return giver == taker || (gets[giver] < had[giver] && gets[taker] > had[taker]);
+    return giver == taker || allowed(growth[giver], growth[taker]);
   });
 }
 
@@ -104,7 +101,7 @@ bool MayFollow(const pb::Route& before, const pb::Route& next) {
 // plain dealing if some such choice turns `redealt` into that, and else `redealt`.
 pb::Route MadePlain(const pb::Route& before, const pb::Route& redealt) {
   const pb::Route plain = PlainDealing(PlacesOf(redealt));
-  if (!MayFollow(before, plain)) return redealt;
+  if (!MovesFewestKeys(before, plain)) return redealt;
   std::vector<Place> places;
   std::vector<Place> moved;
   for (const Place& place : BySeniority(&before)) {
@@ -126,38 +123,22 @@ pb::Route MadePlain(const pb::Route& before, const pb::Route& redealt) {
 
 }  // namespace
 
-pb::Route DealKeys(const pb::Route* before, const Shares& shares) {
-  // A route with one arm starts afresh, unless only its handovers say how to undo its last change.
-  if (before == nullptr || (before->stretches_size() == 1 && before->undo_to() != 0))
-    return PlainDealing(shares);
-  std::vector<Place> places = BySeniority(before);
+pb::Route DealKeys(const pb::Route& before, const Shares& shares) {
+  // A route with one arm starts afresh.
+  if (before.stretches_size() <= 1) return PlainDealing(shares);
+  std::vector<Place> places = BySeniority(&before);
   Redeal(places, shares);
-  return MadePlain(*before, Described(std::move(places)));
+  return MadePlain(before, Described(std::move(places)));
 }
 
-bool IsDealtPlainly(const pb::Route& route) { return MayFollow(route, PlainDealing(PlacesOf(route))); }
+bool IsDealtPlainly(const pb::Route& route) { return MovesFewestKeys(route, PlainDealing(PlacesOf(route))); }
 
-absl::Status RestoreKeys(const pb::Route& before, uint64_t version, EarlierRoute earlier, pb::Route& next) {
-  const auto restore = [&](const pb::Route& old, uint64_t undo_to, uint64_t redo_to) {
-    if (PlacesOf(old) != PlacesOf(next) || !MayFollow(before, old)) return false;
-    *next.mutable_stretches() = old.stretches();
-    *next.mutable_handovers() = old.handovers();
-    next.set_undo_to(undo_to);
-    next.set_redo_to(redo_to);
-    return true;
-  };
-  if (before.redo_to() != 0) {
-    ASSIGN_OR_RETURN(const pb::Route undone, earlier(before.redo_to()));
-    if (restore(undone, version, undone.redo_to())) return absl::OkStatus();
-  }
-  uint64_t older = before.undo_to();
-  for (int changes = 1; older != 0 && changes <= kMostUndoneAtOnce; ++changes) {
-    ASSIGN_OR_RETURN(const pb::Route old, earlier(older));
-    // A leap over several changes is a change itself, which can be undone in turn.
-    if (changes == 1 ? restore(old, old.undo_to(), version) : restore(old, version, 0)) break;
-    older = old.undo_to();
-  }
-  return absl::OkStatus();
+bool KeysFollowShares(const pb::Route& before, const pb::Route& next) {
+  return AllMoves(before, next, [](int64_t giver, int64_t taker) { return giver <= 0 && taker >= 0; });
+}
+
+bool MovesFewestKeys(const pb::Route& before, const pb::Route& next) {
+  return AllMoves(before, next, [](int64_t giver, int64_t taker) { return giver < 0 && taker > 0; });
 }
 
 }  // namespace genpin
