@@ -12,6 +12,7 @@
 #include "commands/local_cluster/etcd_members.h"
 #include "commands/local_cluster/local_http.h"
 #include "commands/local_cluster/process.h"
+#include "commands/local_cluster/synced_directory.h"
 #include "io/store/s3_store.h"
 #include "rollout/operator/operator.h"
 
@@ -95,6 +96,13 @@ LocalNodes AllNodes(pb::LocalCluster& cluster) {
 
 absl::Status Launcher::Start(const LocalNodes& nodes) {
   const LocalNodes store = WithRole(nodes, kStoreRole);
+  // SeaweedFS 4.18 syncs no S3 write, and has no setting that would. See journal/bugs/B2710.
+  for (const pb::LocalNode* node : store) {
+    if (const absl::Status synced = SyncEveryWrite(node->data_dir()); !synced.ok()) {
+      std::cerr << "This S3 store can lose confirmed changes when the power fails (" << synced.message()
+                << "). To prevent that, put --dir on ext4 or XFS, or leave out --store.\n";
+    }
+  }
   RETURN_IF_ERROR(SpawnAll(store));
   RETURN_IF_ERROR(StartEtcd(WithRole(nodes, kEtcdRole)));
   if (!store.empty())
