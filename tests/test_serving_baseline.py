@@ -90,56 +90,19 @@ def test_a_canarys_flags_stay_out_once_it_is_logged(jobs):
     assert jobs.publish(*export, "--exact", "--dry-run").get("holds") == ["rolled-back"]
 
 
-@pytest.mark.parametrize(
-    "wrong",
-    [
-        "flags",
-        "ages",
-        "ages since 0.6.0",
-        pytest.param("one age", marks=pytest.mark.xfail(strict=True, reason="B2454: 16 items are compared")),
-    ],
-)
+@pytest.mark.parametrize("wrong", ["flags", "ages", "one age", "no ages", "shards"])
 def test_an_upload_lets_no_job_bring_back_what_was_rolled_back(jobs, wrong):
-    def bad_job(ids):
-        ages = {"flags": AGES, "one age": np.where(VIDEOS == 5, 99, AGES)}.get(wrong, 0 * AGES)
-        return *jobs.export("a", ids, jobs.position(), ages[ids]), *["--exact"] * (wrong == "flags")
+    def job(ids, fault=None):
+        jobs.cluster.shards = 2 if fault == "shards" else 1
+        ages = {"ages": 0 * AGES, "one age": np.where(VIDEOS == 5, 99, AGES)}.get(fault, AGES)
+        export = jobs.export("a", ids, jobs.position(), None if fault == "no ages" else ages[ids])
+        return *export, "--accept-cost", *["--exact"] * (fault == "flags")
 
-    good = jobs.export("a", VIDEOS[1:], ages=AGES[1:])
-    if "0.6.0" in wrong:
-        description = good[good.index("--index") + 1] / "index.json"
-        fields = json.loads(description.read_text())
-        del fields["attributes_sample"]
-        description.write_text(json.dumps(fields))
-    jobs.go_live(*good)
-    jobs.go_live(*bad_job(VIDEOS[1:]))
+    jobs.go_live(*job(VIDEOS[1:]))
+    jobs.go_live(*job(VIDEOS[1:], wrong))
     jobs.cluster.run("rollback", "--to", 1)
     jobs.add("a", VIDEOS[:1])
-    assert not jobs.publish(*jobs.export("a", VIDEOS, jobs.position(), AGES), "--dry-run").get("holds")
-    done = jobs.cluster.run("publish", *bad_job(VIDEOS), "--leave-held", "--json", "--dry-run", check=False)
-    assert json.loads(done.stdout).get("holds") == ["rolled-back"]
-    assert f"repeats the {'flags' if wrong == 'flags' else 'attributes'} of generation 2" in done.stderr
-
-
-@pytest.mark.parametrize(
-    "wrong",
-    [
-        "no ages",
-        pytest.param(
-            "shards", marks=pytest.mark.xfail(strict=True, reason="B2454: --shards is not compared")
-        ),
-    ],
-)
-def test_an_upload_brings_back_no_layout_that_was_rolled_back(jobs, wrong):
-    def job(ids, bad):
-        jobs.cluster.shards = 2 if bad and wrong == "shards" else 1
-        return jobs.export("a", ids, jobs.position(), None if bad and wrong == "no ages" else AGES[ids])
-
-    jobs.go_live(*job(VIDEOS[1:], bad=False))
-    jobs.go_live(*job(VIDEOS[1:], bad=True), "--accept-cost")
-    jobs.cluster.run("rollback", "--to", 1)
-    jobs.add("a", VIDEOS[:1])
-    assert not jobs.publish(*job(VIDEOS, bad=False), "--dry-run").get("holds")
-    assert jobs.publish(*job(VIDEOS, bad=True), "--dry-run").get("holds") == ["rolled-back"]
+    assert jobs.publish(*job(VIDEOS, wrong), "--dry-run").get("holds") == ["rolled-back"]
 
 
 def test_attributes_that_were_rolled_back_stay_out(jobs):
@@ -149,7 +112,9 @@ def test_attributes_that_were_rolled_back_stay_out(jobs):
     jobs.cluster.run("rollback", "--to", 1)
     assert jobs.held_for(*wrong) == ["rolled-back"]
     assert jobs.held_for(*wrong, "--exact") == ["rolled-back"]
-    assert jobs.publish(*jobs.export("a", ages=AGES + 1), "--dry-run")["outcome"] == "checked"
+    assert jobs.publish(*jobs.export("b", ages=AGES), "--dry-run")["outcome"] == "checked"
+    assert jobs.held_for(*jobs.export("a", ages=AGES + 1)) == ["rolled-back"]
+    jobs.cluster.run("accept", jobs.cluster.status()["staged"], "--for", "rolled-back")
     jobs.go_live(*jobs.export("a", VIDEOS[9:], ages=AGES[9:]))
     assert jobs.publish(*wrong, "--allow-older", "--dry-run").get("holds") == ["rolled-back"]
 

@@ -1,4 +1,4 @@
-# B2454: after one upload, a job brought back what was rolled back, fixed in part (open)
+# B2454: after one upload, a job brought back what was rolled back, fixed in part
 
 **Found by** a model testing the clients.
 
@@ -6,14 +6,16 @@
 
 **Cause.** The log knew a generation by digests of its whole catalog, with its position.
 
-**Fix.** It also keeps a digest of the flags alone, and the attributes' digests of 16 items that overlapping catalogs choose alike. An export of the serving run is held if it repeats the flags or the sampled changes of a generation that was rolled back, and no later good one had them. The hold says which of the two it repeats, and of which generation.
+**The fix of 0.7.0.** It also keeps a digest of the flags alone, and the attributes' digests of 16 items that overlapping catalogs choose alike. An export of the serving run is held if it repeats the flags or the sampled changes of a generation that was rolled back, and no later good one had them. The hold says which of the two it repeats, and of which generation.
 
 **What failed.** A model testing the first fix showed that it held nothing if 0.6.0 had built the good index, which then has no sample.
 Another showed that it missed a refresh that had dropped its attributes, or made one a list. So the log now has a digest of the attributes' names and types too.
 
-**What is left.** Wrong values in a few items escape the sample, as do wrong values beside an attribute that changes in every export. An exact comparison needs the rolled-back files, which the clean-up deletes.
+**What that left.** Wrong values in a few items escape the sample, as do wrong values beside an attribute that changes in every export. An exact comparison needs the rolled-back files, which the clean-up deletes.
 Nor is a `--shards` held that was rolled back, if the catalog has changed. It changes no answer.
 
-**Test.** `test_an_upload_lets_no_job_bring_back_what_was_rolled_back`, which failed before. So did `test_an_upload_brings_back_no_layout_that_was_rolled_back`. The last case of each is expected to fail.
+**Fix.** The sample and the digests of flags and types are gone. A rollback [marks the run](../rollback-marks.md), and its next export is held whatever it contains.
 
-**Cost.** An optional field in the index, and longer names in the log of generations. Flags or attributes that were new in a rolled-back refresh need `accept` once, even if they were not at fault.
+**Tests.** All five cases of `test_an_upload_lets_no_job_bring_back_what_was_rolled_back`, of which 0.7.0 failed two, and `rollback_marks_test.cc`.
+
+**Cost.** One `accept` after each rolled-back refresh.

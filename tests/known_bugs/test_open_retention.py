@@ -2,7 +2,7 @@
 
 from arms import model
 from open_bug import shows
-from small_jobs import VIDEOS, Jobs
+from small_jobs import Jobs
 from test_fresh_gap import NEW, OLD, trim
 
 
@@ -31,12 +31,3 @@ def test_an_old_index_of_a_run_that_0_6_0_forgot_is_refused(start_cluster, tmp_p
         or jobs.cluster.query({"model": "wide", "like_item_ids": [int(NEW[0])], "timeout_ms": 10_000})[0]
         == 200
     )
-
-
-@shows("B2594: an attribute that came with a rolled-back refresh is held even with other values")
-def test_a_mended_new_attribute_is_not_held(start_cluster, tmp_path):
-    jobs = Jobs(start_cluster(1, 1), tmp_path)
-    jobs.go_live(*jobs.export("a"))
-    jobs.go_live(*jobs.export("a", ages=0 * VIDEOS))
-    jobs.cluster.run("rollback", "--to", 1)
-    assert not jobs.publish(*jobs.export("a", ages=1 + VIDEOS % 18), "--dry-run").get("holds")

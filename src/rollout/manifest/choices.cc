@@ -8,10 +8,7 @@
 #include "base/sha256.h"
 
 namespace genpin {
-
-bool HaveSameChoices(const pb::Manifest& one, const pb::Manifest& other) {
-  return ChoicesDigest(one) == ChoicesDigest(other);
-}
+namespace {
 
 std::string FlagsDigest(const pb::Manifest& manifest) {
   const pb::SearchSettings& settings = manifest.calibration().settings();
@@ -20,11 +17,18 @@ std::string FlagsDigest(const pb::Manifest& manifest) {
   return Sha256Of(absl::StrJoin(flags, "\n"));
 }
 
+// The index's own digest has only their values.
 std::string AttributeTypes(const pb::IndexDescription& index) {
   std::set<std::string> types;
   for (const pb::Attribute& one : index.attributes())
     types.insert(absl::StrCat(one.name(), ":", one.type(), one.list() ? "[]" : ""));
   return absl::StrJoin(types, ",");
+}
+
+}  // namespace
+
+bool HaveSameChoices(const pb::Manifest& one, const pb::Manifest& other) {
+  return ChoicesDigest(one) == ChoicesDigest(other);
 }
 
 std::string ChoicesDigest(const pb::Manifest& manifest) {

@@ -11,9 +11,5 @@ namespace genpin {
 bool HaveSameChoices(const pb::Manifest& one, const pb::Manifest& other);
 // Equal for those that have.
 std::string ChoicesDigest(const pb::Manifest& manifest);
-// The part of that which the next run of a job repeats, whatever has become of the catalog.
-std::string FlagsDigest(const pb::Manifest& manifest);
-// The names and types of its attributes. The index's own digest has only their values.
-std::string AttributeTypes(const pb::IndexDescription& index);
 
 }  // namespace genpin

@@ -56,7 +56,7 @@ absl::StatusOr<std::optional<pb::Claim>> Operator::RetreatFor(uint64_t to, uint6
   std::optional<pb::Claim> retreat;
   const auto done = [&](const pb::Record& record) -> absl::StatusOr<bool> {
     if (record.canary().generation().id() == id && record.canary().course() != pb::Canary::RETREAT) {
-      RETURN_IF_ERROR(Retreat(id, "an operator rolled back").status());
+      RETURN_IF_ERROR(Retreat(id, kOperatorsRetreat).status());
       return false;
     }
     const pb::GenerationRef& next = StagedIsRetreat(record) ? record.staged() : record.floor();

@@ -16,7 +16,7 @@
 #include "rollout/record/lineup.h"
 #include "rollout/record/status/status_view.h"
 #include "rollout/record/store/own_store.h"
-#include "rollout/record/store/past.h"
+#include "rollout/record/store/precedent.h"
 #include "rollout/record/store/rollback_targets.h"
 
 namespace genpin {

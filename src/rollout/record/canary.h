@@ -21,6 +21,13 @@ namespace genpin {
 inline constexpr int kLateMs = 40;
 inline constexpr int kLateBounds = 5;
 
+// The reason of a retreat that `genpin rollback` has ordered. Claims store it, so it must not change.
+inline constexpr std::string_view kOperatorsRetreat = "an operator rolled back";
+
+inline bool IsAutomaticRetreat(std::string_view reason) {
+  return !reason.empty() && reason != kOperatorsRetreat;
+}
+
 bool StagedIsCanary(const pb::Record& record);
 bool StagedIsRetreat(const pb::Record& record);
 // What gateways are to give the canary now.

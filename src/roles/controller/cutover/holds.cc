@@ -238,11 +238,7 @@ std::string AnswersWorse(const Profiles& profiles) {
 std::string WasRolledBack(const Profiles& profiles) {
   const Precedent& precedent = profiles.staged.precedent;
   if (precedent.undone_by == 0) return "";
-  if (!precedent.repeats.empty()) {
-    return absl::StrFormat("repeats the %s of generation %d, from which generation %d rolled back",
-                           precedent.repeats, precedent.generation, precedent.undone_by);
-  }
-  return absl::StrFormat("is the model of training run \"%s\", from which generation %d rolled back",
+  return absl::StrFormat("is an export of training run \"%s\", from which generation %d rolled back",
                          precedent.training_run, precedent.undone_by);
 }
 

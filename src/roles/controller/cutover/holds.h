@@ -9,7 +9,7 @@
 
 #include "genpin/internal/manifest.pb.h"
 #include "rollout/record/cluster_state.h"
-#include "rollout/record/store/past.h"
+#include "rollout/record/store/precedent.h"
 
 namespace genpin {
 

@@ -10,6 +10,7 @@
 #include "rollout/operator/spares.h"
 #include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/past.h"
+#include "rollout/record/store/precedent.h"
 #include "rollout/record/takedowns/test_log.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"

@@ -4,7 +4,6 @@
 #include <array>
 #include <map>
 #include <ranges>
-#include <set>
 #include <span>
 #include <tuple>
 #include <utility>
@@ -16,6 +15,7 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/manifest/choices.h"
+#include "rollout/record/canary.h"
 
 namespace genpin {
 namespace {
@@ -28,25 +28,6 @@ constexpr std::string_view kSeconds = "-seconds-";
 constexpr std::string_view kVariant = "-variant-";
 // A claim's file that is this much younger than the claim has been copied since.
 constexpr absl::Duration kCopiedAfter = absl::Hours(1);
-
-std::string Tag(std::string_view text) { return text.empty() ? "" : Sha256Of(text).substr(0, 16); }
-
-std::string VariantOf(const pb::Manifest& manifest) {
-  if (!manifest.has_index()) return "";
-  return absl::StrCat(manifest.index().attributes_digest(), ".", Tag(ChoicesDigest(manifest)), ".",
-                      manifest.index().attributes_sample(), ".",
-                      Sha256Of(AttributeTypes(manifest.index())).substr(0, 8), ".",
-                      Tag(FlagsDigest(manifest)));
-}
-
-std::string_view AttributesIn(std::string_view variant) { return variant.substr(0, variant.find('.')); }
-std::string_view FlagsIn(std::string_view variant) { return variant.substr(variant.rfind('.') + 1); }
-
-// Empty if it is not known.
-std::string_view TypesIn(std::string_view variant) {
-  const std::vector<std::string_view> parts = absl::StrSplit(variant, '.');
-  return parts.size() > 4 ? parts[3] : "";
-}
 
 std::string LogKey(const StoreLayout& catalog, const PastGeneration& one) {
   return absl::StrFormat("%s-%s-%d-%s-%s-%s", StoreLayout::NumberedKey(catalog.past(), one.id),
@@ -77,15 +58,21 @@ absl::StatusOr<Value> UnlessLost(absl::StatusOr<Value> read) {
 absl::StatusOr<PastGeneration> Describe(const StoreLayout& catalog, uint64_t id, pb::Claim claim,
                                         const std::optional<GenerationKey>& marked) {
   if (marked && KeyOf(claim.generation()) != *marked) claim.Clear();
-  PastGeneration one{.id = id, .rollback_of = claim.rollback_of(), .unlogged = claim.training_run()};
+  PastGeneration one{.id = id,
+                     .rollback_of = claim.rollback_of(),
+                     .automatic = IsAutomaticRetreat(claim.retreat_reason()),
+                     .unlogged = claim.training_run()};
   if (marked) {
     ASSIGN_OR_RETURN(const pb::Manifest manifest, UnlessLost(catalog.ReadManifest(marked->manifest)));
     if (one.unlogged->empty()) one.unlogged = manifest.training_run();
-    one.pair = Tag(manifest.pair_digest());
-    one.model = Tag(manifest.model_digest());
-    one.variant = VariantOf(manifest);
+    one.pair = ShortDigest(manifest.pair_digest());
+    one.model = ShortDigest(manifest.model_digest());
+    if (manifest.has_index()) {
+      one.choices = ShortDigest(ChoicesDigest(manifest));
+      one.attributes = absl::StrCat(manifest.index().attributes_digest());
+    }
   }
-  one.run = Tag(*one.unlogged);
+  one.run = ShortDigest(*one.unlogged);
   return one;
 }
 
@@ -171,88 +158,9 @@ void FindUndone(std::vector<PastGeneration>& past) {
   }
 }
 
-// Empty if it is not known.
-absl::StatusOr<std::string> ReadVariant(const StoreLayout& catalog, const PastGeneration& one) {
-  if (!one.variant.empty() || !one.marked) return one.variant;
-  ASSIGN_OR_RETURN(const pb::Manifest manifest, UnlessLost(catalog.ReadManifest(one.marked->manifest)));
-  return VariantOf(manifest);
-}
-
-// Whether `changed` differs from `base` in some sampled items, and `next` has the same in all of those.
-bool RepeatsChanges(std::string_view base, std::string_view changed, std::string_view next) {
-  using Sample = std::map<std::string_view, std::string_view>;
-  const auto sample_in = [](std::string_view variant) -> Sample {
-    const std::vector<std::string_view> parts = absl::StrSplit(variant, '.');
-    return absl::StrSplit(parts.size() > 3 ? parts[2] : "", '_', absl::SkipEmpty());
-  };
-  const Sample before = sample_in(base);
-  const Sample after = sample_in(next);
-  bool any = false;
-  for (const auto& [item, values] : sample_in(changed)) {
-    // An index from before 0.7 has no sample, so any item may be one that differs.
-    const bool differs = before.empty() ? AttributesIn(base) != AttributesIn(changed)
-                                        : before.contains(item) && before.at(item) != values;
-    if (!differs || !after.contains(item)) continue;
-    if (after.at(item) != values) return false;
-    any = true;
-  }
-  return any;
-}
-
-struct UndoneRefresh {
-  const PastGeneration* generation = nullptr;
-  std::string_view repeated;
-};
-
-// A generation of its run that was rolled back, and whose flags or changes of attributes `manifest` repeats,
-// as the same job does with a later catalog. Empty if there is none.
-absl::StatusOr<UndoneRefresh> FindUndoneRefresh(const StoreLayout& catalog,
-                                                const std::vector<PastGeneration>& past,
-                                                const pb::Manifest& manifest) {
-  const std::string run = Tag(manifest.training_run());
-  const std::string wanted = VariantOf(manifest);
-  std::vector<std::string> good;  // the variants of later ones
-  for (const PastGeneration& one : past) {
-    if (one.service == Service::kNone || one.run != run) continue;
-    ASSIGN_OR_RETURN(const std::string variant, ReadVariant(catalog, one));
-    const auto other_flags = [&](const std::string& later) {
-      return !later.empty() && FlagsIn(later) != FlagsIn(wanted) && FlagsIn(variant) == FlagsIn(wanted);
-    };
-    const auto other_values = [&](const std::string& later) {
-      const bool other_types = !TypesIn(later).empty() && TypesIn(later) != TypesIn(wanted);
-      return (other_types && TypesIn(variant) == TypesIn(wanted)) || RepeatsChanges(later, variant, wanted);
-    };
-    if (one.undone_by == 0) {
-      good.push_back(variant);
-    } else if (!good.empty()) {
-      if (std::ranges::all_of(good, other_flags)) return UndoneRefresh{&one, "flags"};
-      if (std::ranges::all_of(good, other_values)) return UndoneRefresh{&one, "attributes"};
-    }
-  }
-  return UndoneRefresh();
-}
-
-// Generations of the same weights may differ in their attributes, their positions or their flags. This
-// finds the one that `manifest` would bring back: one whose attributes or choices were rolled back, or one
-// that it repeats in full, as a retried job does, after other attributes have replaced it. Null if there is
-// none.
-absl::StatusOr<const PastGeneration*> FindFormerVariant(const StoreLayout& catalog,
-                                                        const std::vector<PastGeneration>& past,
-                                                        const pb::Manifest& manifest) {
-  const std::string wanted = VariantOf(manifest);
-  const PastGeneration* last = nullptr;  // with these attributes
-  for (const PastGeneration& one : past) {
-    if (one.model.empty() || one.model != Tag(manifest.model_digest())) continue;
-    ASSIGN_OR_RETURN(const std::string variant, ReadVariant(catalog, one));
-    if (variant.empty() || AttributesIn(variant) != AttributesIn(wanted)) continue;
-    if (last == nullptr) last = &one;
-    if (last->undone_by != 0) return last;
-    if (variant == wanted) return one.undone_by == 0 && last == &past.front() ? nullptr : &one;
-  }
-  return nullptr;
-}
-
 }  // namespace
+
+std::string ShortDigest(std::string_view text) { return text.empty() ? "" : Sha256Of(text).substr(0, 16); }
 
 absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(catalog.past()));
@@ -271,7 +179,10 @@ absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
     const auto one = past.find(StoreLayout::NumberOf(id));
     if (one == past.end()) continue;
     if (absl::ConsumePrefix(&name, kVariant)) {
-      one->second.variant = name;
+      std::vector<std::string> parts = absl::StrSplit(name, '.');
+      parts.resize(2);
+      one->second.attributes = parts[0];
+      one->second.choices = parts[1];
     } else if (int64_t seconds = 0;
                absl::ConsumePrefix(&name, kSeconds) && absl::SimpleAtoi(name, &seconds)) {
       one->second.served = std::max(one->second.served, std::chrono::seconds(seconds));
@@ -323,81 +234,25 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
     if (!one.unlogged) continue;
     const std::string id = StoreLayout::NumberedKey(catalog.past(), one.id);
     if (one.marked) RETURN_IF_ERROR(log(absl::StrCat(id, kSeconds, one.served.count()), ""));
-    if (!one.variant.empty()) RETURN_IF_ERROR(log(absl::StrCat(id, kVariant, one.variant), ""));
+    if (!one.choices.empty())
+      RETURN_IF_ERROR(log(absl::StrCat(id, kVariant, one.attributes, ".", one.choices), ""));
     RETURN_IF_ERROR(log(LogKey(catalog, one), *one.unlogged));
   }
   return absl::OkStatus();
 }
 
-bool HadPair(const PastGeneration& one, std::string_view pair_digest) { return one.pair == Tag(pair_digest); }
+bool HadPair(const PastGeneration& one, std::string_view pair_digest) {
+  return one.pair == ShortDigest(pair_digest);
+}
 
 std::optional<uint64_t> FirstOfRun(const std::vector<PastGeneration>& past, std::string_view training_run) {
-  const auto first = std::ranges::find(past.rbegin(), past.rend(), Tag(training_run), &PastGeneration::run);
+  const auto first =
+      std::ranges::find(past.rbegin(), past.rend(), ShortDigest(training_run), &PastGeneration::run);
   return first == past.rend() ? std::nullopt : std::optional(first->id);
 }
 
 absl::StatusOr<std::string> RunOf(const StoreLayout& catalog, const PastGeneration& one) {
   return one.unlogged ? *one.unlogged : UnlessLost(catalog.store().Get(LogKey(catalog, one)));
-}
-
-absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Manifest& manifest) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
-  if (past.empty()) return Precedent();
-  const auto is = [](const std::string& tag, const std::string& wanted) {
-    return !tag.empty() && tag == wanted;
-  };
-  const auto same_run = [&, run = Tag(manifest.training_run()), other = Tag(manifest.same_as())](
-                            const PastGeneration& one) { return is(one.run, run) || is(one.run, other); };
-  const auto same_catalog = [&, pair = Tag(manifest.pair_digest()),
-                             model = Tag(manifest.model_digest())](const PastGeneration& one) {
-    return is(one.pair, pair) || is(one.model, model);
-  };
-  const auto last = [&](auto test) {
-    const auto found = std::ranges::find_if(past, test);
-    return found == past.end() ? nullptr : &*found;
-  };
-
-  const PastGeneration& serving = past.front();
-  const PastGeneration* speaker = last(same_catalog);
-  ASSIGN_OR_RETURN(const PastGeneration* const variant, FindFormerVariant(catalog, past, manifest));
-  ASSIGN_OR_RETURN(const UndoneRefresh undone, FindUndoneRefresh(catalog, past, manifest));
-  std::string_view repeats;
-  if (undone.generation != nullptr && same_run(serving)) {
-    speaker = undone.generation;
-    repeats = undone.repeated;
-  } else if (variant != nullptr && (variant->undone_by != 0 || speaker == &serving)) {
-    speaker = variant;
-  } else if (serving.pair.empty() && same_run(serving)) {
-    return Precedent();  // Its manifest may be lost, which publishing it again is to mend.
-  } else if (speaker == nullptr) {
-    speaker = last([&](const PastGeneration& one) { return one.service != Service::kNone && same_run(one); });
-    // The run that it resembles does not excuse its own: they may differ in just what was wrong with it.
-    const PastGeneration* own = last([run = Tag(manifest.training_run())](const PastGeneration& one) {
-      return one.service != Service::kNone && one.run == run;
-    });
-    if (own != nullptr && (own->undone_by != 0 || speaker == &serving)) speaker = own;
-    // Nor do other vectors of its checkpoint, to which the cluster may have gone back.
-    std::set<std::string> pairs;
-    for (const std::string& pair : manifest.same_pairs()) pairs.insert(Tag(pair));
-    const PastGeneration* twin = last([&](const PastGeneration& one) { return pairs.contains(one.pair); });
-    if (twin != nullptr && twin->undone_by != 0) speaker = twin;
-  }
-  if (speaker == nullptr) {
-    // It has never served, but may have been tried before the serving run first was.
-    uint64_t serving_since = serving.id;
-    for (const PastGeneration& one : past) {
-      if (is(one.run, serving.run) || is(one.model, serving.model)) serving_since = one.id;
-    }
-    speaker = last([&](const PastGeneration& one) { return one.id < serving_since && same_run(one); });
-  }
-  if (speaker == nullptr || speaker == &serving) return Precedent();
-  Precedent precedent{.undone_by = speaker->undone_by,
-                      .older_than = speaker->undone_by == 0 ? serving.id : 0,
-                      .generation = speaker->id,
-                      .repeats = repeats};
-  ASSIGN_OR_RETURN(precedent.training_run, RunOf(catalog, *speaker));
-  return precedent;
 }
 
 }  // namespace genpin

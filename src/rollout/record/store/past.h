@@ -4,7 +4,7 @@
 // says all but the training run's name, which is its content. So one listing reads the whole log, and no copy
 // of the store changes what it says. Further entries say that it was the floor, and for how long
 // (ID-seconds-N), and what sets it apart from others of its weights
-// (ID-variant-ATTRIBUTES.CHOICES.SAMPLE.TYPES.FLAGS).
+// (ID-variant-ATTRIBUTES.CHOICES).
 #pragma once
 
 #include <array>
@@ -41,13 +41,18 @@ struct PastGeneration {
   std::string run;
   std::string pair;
   std::string model;
-  std::string variant;  // such digests of its attributes and of its publisher's choices
+  std::string choices;     // and of its ChoicesDigest
+  std::string attributes;  // its index's `attributes_digest`, in decimal; empty where unknown
+  bool automatic = false;  // it is a canary's retreat that no operator ordered
 
   // These follow from the rest of the store.
   uint64_t undone_by = 0;               // a later rollback to an earlier generation
   std::optional<GenerationKey> marked;  // while it has a marker
   std::optional<std::string> unlogged;  // the run's name, until it is logged
 };
+
+// Empty for an empty text.
+std::string ShortDigest(std::string_view text);
 
 // What the log alone says, by id. It costs one listing.
 absl::StatusOr<std::map<uint64_t, PastGeneration>> ReadLog(const StoreLayout& catalog);
@@ -62,19 +67,5 @@ bool HadPair(const PastGeneration& one, std::string_view pair_digest);
 std::optional<uint64_t> FirstOfRun(const std::vector<PastGeneration>& past, std::string_view training_run);
 // The name of its training run. Empty if that is lost.
 absl::StatusOr<std::string> RunOf(const StoreLayout& catalog, const PastGeneration& one);
-
-// Why a model should not serve unless an operator says so. At most one id is set.
-struct Precedent {
-  uint64_t undone_by = 0;    // the rollback that took it out of service
-  uint64_t older_than = 0;   // the serving generation, whose model came after it
-  uint64_t generation = 0;   // the earlier one that had it
-  std::string training_run;  // of that one
-  std::string_view repeats;  // "flags" or "attributes", if it has only those of that one
-};
-
-// A model is known by its training run, because a job that is retried builds other index files, and by its
-// weights, because it may be exported under another name. Among its generations, the last with the same
-// catalog speaks for it.
-absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Manifest& manifest);
 
 }  // namespace genpin
