@@ -82,13 +82,14 @@ void AddLoad(CLI::App& app) {
   command
       .add_option("--routing-keys", options.users, "Give each request without a routing key one of so many")
       ->check(CLI::PositiveNumber);
+  command.add_flag("--vary", options.vary,
+                   "Also change each request's exclusions, filter and liked items a little");
   command.add_option("--model", flags->model, "Every request's model or route, in place of its own");
   CLI::Option* unary =
       command.add_flag("--unary", flags->unary, "Make unary gRPC calls instead of streaming");
   command.add_flag("--http", flags->http, "Post JSON instead of streaming")->excludes(unary);
-  CLI::Option* record =
-      command.add_option("--record", options.record,
-                         "Write a sample of the answers to this file, and every outcome to FILE.events");
+  CLI::Option* record = command.add_option(
+      "--record", options.record, "Write a sample of the answers to this file, and every outcome beside it");
   command.add_option("--sample", options.sample, "Requests in the sample")
       ->capture_default_str()
       ->needs(record);

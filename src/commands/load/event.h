@@ -17,6 +17,13 @@ struct Event {
   uint8_t gateway = 0;
 };
 
-static_assert(sizeof(Event) == 32 && std::endian::native == std::endian::little);
+// RECORD.details holds one of these for each event, in the same order.
+struct EventDetails {
+  uint64_t request = 0;   // its number in the file, from 0
+  uint64_t position = 0;  // of the item log, as the answer gave it
+};
+
+static_assert(sizeof(Event) == 32 && sizeof(EventDetails) == 16 &&
+              std::endian::native == std::endian::little);
 
 }  // namespace genpin

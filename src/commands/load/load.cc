@@ -24,13 +24,18 @@ using Interface = LoadOptions::Interface;
 
 constexpr absl::Duration kConnectTime = absl::Milliseconds(250);
 constexpr absl::Duration kCollectInterval = absl::Milliseconds(50);
+constexpr double kLaneBytes = 60e6;  // of requests, each second
 
 // A sender's rate keeps each of its threads, and its connection's at the gateway, well under a core.
-size_t SenderCount(const LoadOptions& options) {
+size_t SenderCount(const LoadOptions& options, std::span<const v1::CandidatesRequest> requests) {
   const double lane_rate = options.interface == Interface::kStream  ? 100'000
                            : options.interface == Interface::kUnary ? 30'000
                                                                     : 4'000;
-  return std::min<size_t>(std::ceil(options.rate / lane_rate), CoreCount());
+  double bytes = 0;
+  for (const v1::CandidatesRequest& request : requests) bytes += static_cast<double>(request.ByteSizeLong());
+  const double lanes_each =
+      std::max(1 / lane_rate, bytes / static_cast<double>(requests.size()) / kLaneBytes);
+  return std::min<size_t>(std::ceil(options.rate * lanes_each), CoreCount());
 }
 
 absl::StatusOr<std::unique_ptr<Client>> Connect(const LoadOptions& options) {
@@ -53,16 +58,18 @@ class Run {
     constexpr int kReplace = O_WRONLY | O_CREAT | O_TRUNC;
     ASSIGN_OR_RETURN(sample_file_, File::Open(options_.record, kReplace));
     ASSIGN_OR_RETURN(events_file_, File::Open(options_.record.string() + ".events", kReplace));
+    ASSIGN_OR_RETURN(details_file_, File::Open(options_.record.string() + ".details", kReplace));
     return absl::OkStatus();
   }
 
   absl::Status StartSenders(std::span<const v1::CandidatesRequest> requests) {
-    std::vector<std::unique_ptr<Client>> clients(SenderCount(options_));
+    std::vector<std::unique_ptr<Client>> clients(SenderCount(options_, requests));
     for (std::unique_ptr<Client>& client : clients) {
       ASSIGN_OR_RETURN(client, Connect(options_));
     }
     schedule_.rate = options_.rate / static_cast<double>(clients.size());
     schedule_.users = options_.users;
+    if (options_.vary) schedule_.variation = &variation_.emplace(requests);
     schedule_.start =
         std::max(absl::Now() + kConnectTime,
                  absl::UnixEpoch() + absl::Seconds(options_.start_at - options_.warmup_seconds));
@@ -103,10 +110,12 @@ class Run {
     for (const Event& event : harvest.events) tally.Add(event);
     first_refusal_.Update(harvest.first_refusal);
     max_lag_ = std::max(max_lag_, harvest.max_lag);
-    if (!events_file_) return absl::OkStatus();
-    const size_t bytes = harvest.events.size() * sizeof(Event);
-    return events_file_->Write(std::exchange(events_bytes_, events_bytes_ + bytes), harvest.events.data(),
-                               bytes);
+    if (!events_file_ || !details_file_) return absl::OkStatus();
+    const size_t count = harvest.events.size();
+    const size_t first = std::exchange(recorded_, recorded_ + count);
+    RETURN_IF_ERROR(events_file_->Write(first * sizeof(Event), harvest.events.data(), count * sizeof(Event)));
+    return details_file_->Write(first * sizeof(EventDetails), harvest.details.data(),
+                                count * sizeof(EventDetails));
   }
 
   const LoadOptions& options_;
@@ -114,7 +123,9 @@ class Run {
   Reservoir sample_;
   std::optional<File> sample_file_;
   std::optional<File> events_file_;
-  uint64_t events_bytes_ = 0;
+  std::optional<File> details_file_;
+  size_t recorded_ = 0;
+  std::optional<Variation> variation_;
   absl::Status first_refusal_;
   absl::Duration max_lag_;
   std::list<Sender> senders_;

@@ -27,6 +27,7 @@ struct LoadOptions {
   double start_at = 0;  // the earliest Unix time for the end of the warm-up
   Path record;          // empty means none
   uint64_t users = 0;   // a request without a routing key gets one of so many
+  bool vary = false;    // more than the weights: see Variation
   size_t sample = 10'000;
 };
 

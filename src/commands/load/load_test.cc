@@ -1,5 +1,6 @@
 #include "commands/load/load.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -77,6 +78,7 @@ class Load : public testing::TestWithParam<LoadOptions::Interface> {
   ~Load() override {
     std::filesystem::remove(options.record);
     std::filesystem::remove(options.record.string() + ".events");
+    std::filesystem::remove(options.record.string() + ".details");
   }
 
   TestGateway gateway;
@@ -121,6 +123,22 @@ TEST_P(Load, RecordsEveryOutcomeAndASampleOfChangedRequests) {
   ASSERT_EQ(times.size(), 100);
   EXPECT_GT(weights.size(), 95);
   EXPECT_GT(times.back() - times.front(), 1500 * kMs);
+}
+
+TEST_P(Load, RecordsWhichRequestEachOutcomeIsOf) {
+  requests.emplace_back().add_item_ids(7);
+  requests.back().add_item_ids(8);
+  options.seconds = 0.5;
+  const size_t sent = RunLoad(options, requests, stop).value().sent();
+  std::vector<Event> events(sent);
+  std::vector<EventDetails> details(sent);
+  const std::string record = options.record.string();
+  ASSERT_TRUE(File::Open(record + ".events", O_RDONLY)->Read(0, events.data(), sent * sizeof(Event)).ok());
+  ASSERT_TRUE(
+      File::Open(record + ".details", O_RDONLY)->Read(0, details.data(), sent * sizeof(EventDetails)).ok());
+  ASSERT_GT(sent, 30);
+  for (size_t i = 0; i < sent; ++i)
+    EXPECT_EQ(events[i].items, requests.at(details[i].request).item_ids_size());
 }
 
 TEST_P(Load, KeepsSendingWhileNothingIsAnsweredAndStopsOnRequest) {

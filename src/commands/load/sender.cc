@@ -50,7 +50,7 @@ void Sender::Run(const std::stop_token& stop) {
     }
     drawn.clear();
     for (; due <= now && due < schedule_.end && drawn.size() < kMaxBatch; due += gap()) {
-      drawn.push_back({&requests_[absl::Uniform<size_t>(random_, 0, requests_.size())], due});
+      drawn.push_back({absl::Uniform<size_t>(random_, 0, requests_.size()), due});
     }
     if (due > now) next_tick = now + kTick;
     client_->Send(QueriesFor(drawn));
@@ -60,37 +60,36 @@ void Sender::Run(const std::stop_token& stop) {
 
 std::vector<ClientQuery> Sender::QueriesFor(std::span<const Draw> drawn) {
   // A large file of requests is not in cache, and misses that are asked for together overlap.
-  for (const Draw& draw : drawn) Prefetch(std::span(draw.request, 1));
+  for (const Draw& draw : drawn) Prefetch(requests_.subspan(draw.request, 1));
   for (const Draw& draw : drawn) {
-    Prefetch(std::span(draw.request->item_ids()));
-    Prefetch(std::span(draw.request->weights()));
+    Prefetch(std::span(requests_[draw.request].item_ids()));
+    Prefetch(std::span(requests_[draw.request].weights()));
   }
   std::vector<ClientQuery> queries;
   queries.reserve(drawn.size());
-  for (const Draw& draw : drawn) queries.push_back(QueryFor(*draw.request, draw.due));
+  for (const Draw& draw : drawn) queries.push_back(QueryFor(draw));
   return queries;
 }
 
-ClientQuery Sender::QueryFor(v1::CandidatesRequest request, absl::Time due) {
-  // Real traffic does not repeat, so nothing may gain from having seen a history before.
-  if (request.weights().empty()) request.mutable_weights()->Resize(request.item_ids_size(), 1);
-  for (float& weight : *request.mutable_weights()) weight *= absl::Uniform(random_, 0.9F, 1.1F);
+ClientQuery Sender::QueryFor(const Draw& draw) {
+  v1::CandidatesRequest request = requests_[draw.request];
+  if (schedule_.variation != nullptr) schedule_.variation->Apply(request, random_);
+  VaryWeights(request, random_);
   if (schedule_.users > 0 && request.routing_key().empty())
     request.set_routing_key(std::to_string(absl::Uniform<uint64_t>(random_, 0, schedule_.users)));
-  if (due < schedule_.measure_from) return {std::move(request), [](const Outcome&) {}};
+  if (draw.due < schedule_.measure_from) return {std::move(request), [](const Outcome&) {}};
 
   ++unfinished_;
-  const int64_t sent_ns = absl::ToUnixNanos(due);
   const double ticket = absl::Uniform(random_, 0.0, 1.0);
   if (!sample_.Wants(ticket)) {
-    return {std::move(request), [this, sent_ns](const Outcome& outcome) {
-              Note(sent_ns, outcome);
+    return {std::move(request), [this, draw](const Outcome& outcome) {
+              Note(draw, outcome);
               --unfinished_;
             }};
   }
   request.set_return_user_vector(true);
-  return {request, [this, sent_ns, ticket, request](const Outcome& outcome) mutable {
-            Reservoir::Entry entry{.request = std::move(request), .event = Note(sent_ns, outcome)};
+  return {request, [this, draw, ticket, request](const Outcome& outcome) mutable {
+            Reservoir::Entry entry{.request = std::move(request), .event = Note(draw, outcome)};
             if (outcome.status.ok()) {
               entry.outcome = *outcome.response;
             } else {
@@ -101,12 +100,14 @@ ClientQuery Sender::QueryFor(v1::CandidatesRequest request, absl::Time due) {
           }};
 }
 
-Event Sender::Note(int64_t sent_ns, const Outcome& outcome) {
-  Event event{.sent_ns = sent_ns,
+Event Sender::Note(const Draw& draw, const Outcome& outcome) {
+  EventDetails details{.request = draw.request};
+  Event event{.sent_ns = absl::ToUnixNanos(draw.due),
               .received_ns = absl::ToUnixNanos(outcome.received),
               .code = static_cast<uint16_t>(outcome.status.code()),
               .gateway = static_cast<uint8_t>(outcome.gateway)};
   if (const v1::CandidatesResponse* response = outcome.response) {
+    details.position = response->position();
     event.generation = response->generation();
     event.items = response->item_ids_size();
     event.missing_shards = response->missing_shards_size();
@@ -114,6 +115,7 @@ Event Sender::Note(int64_t sent_ns, const Outcome& outcome) {
   }
   const absl::MutexLock lock(mutex_);
   harvest_.events.push_back(event);
+  harvest_.details.push_back(details);
   harvest_.first_refusal.Update(outcome.status);
   return event;
 }

@@ -12,6 +12,7 @@
 #include "client/client.h"
 #include "commands/load/event.h"
 #include "commands/load/reservoir.h"
+#include "commands/load/variation.h"
 
 namespace genpin {
 
@@ -21,6 +22,7 @@ struct Schedule {
   absl::Time measure_from;  // earlier requests are the warm-up, and leave no trace
   absl::Time end;
   uint64_t users = 0;  // as in LoadOptions
+  const Variation* variation = nullptr;
 };
 
 // One thread that sends Poisson arrivals through a client of its own, however the answers lag.
@@ -28,6 +30,7 @@ class Sender {
  public:
   struct Harvest {
     std::vector<Event> events;
+    std::vector<EventDetails> details;
     absl::Status first_refusal;
     absl::Duration max_lag;
     bool finished = false;  // there will be no more events
@@ -45,14 +48,14 @@ class Sender {
 
  private:
   struct Draw {
-    const v1::CandidatesRequest* request;
+    size_t request;
     absl::Time due;
   };
 
   void Run(const std::stop_token& stop);
   std::vector<ClientQuery> QueriesFor(std::span<const Draw> drawn);
-  ClientQuery QueryFor(v1::CandidatesRequest request, absl::Time due);
-  Event Note(int64_t sent_ns, const Outcome& outcome);
+  ClientQuery QueryFor(const Draw& draw);
+  Event Note(const Draw& draw, const Outcome& outcome);
 
   const std::span<const v1::CandidatesRequest> requests_;
   const Schedule schedule_;
