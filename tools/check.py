@@ -19,7 +19,7 @@ def main() -> int:
     parser.add_argument("--shards", type=int, required=True)
     parser.add_argument("--json", action="store_true")
     args = parser.parse_args()
-    verdict = check_record(args.record, Timeline.read(args.timeline), args.shards)
+    verdict = check_record(args.record, Timeline.read(args.timeline), args.shards, forks=True)
     print(json.dumps(verdict.to_json()) if args.json else verdict)
     return 0 if verdict.passed else 1
 

@@ -39,10 +39,10 @@ def _same_vector(given: np.ndarray, exact: np.ndarray) -> bool:
     return given.size == exact.size and bool(np.linalg.norm(given - exact.ravel()) <= limit)
 
 
-def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verdict: Verdict) -> None:
+def judge(reference: Reference, sample: list[tuple[Exchange, TakenDown]], cores: int = 0) -> Verdict:
     """Reports the first broken promise of each response. Those that break none are judged on recall."""
-    searches = []
-    for exchange in exchanges:
+    verdict, searches = Verdict(), []
+    for exchange, down in sample:
         try:
             _check_form(exchange)
             user, rows, exact = _check_generation(reference, exchange)
@@ -61,7 +61,7 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
                 bars = np.sort(reference.vectors(rows) @ user.T, axis=0)[-each]
                 queries += [Query(own[None], each, bar, queries[0].eligible) for own, bar in zip(user, bars)]
             searches.append((exchange, rows, exact, queries))
-    found = iter(reference.best([query for *_, queries in searches for query in queries]))
+    found = iter(reference.best([query for *_, queries in searches for query in queries], cores))
     for exchange, rows, exact, queries in searches:
         bests = list(islice(found, len(queries)))
         if each := exchange.request.min_per_vector:
@@ -71,6 +71,7 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         else:
             counted = _counted(rows, exact, bests[0], queries[0].cap)
         _note_recall(exchange, float(np.mean(counted)), int(np.sum(~counted)), verdict)
+    return verdict
 
 
 def _counted(rows: np.ndarray, exact: np.ndarray, best: Best, cap: RowCap | None) -> np.ndarray:

@@ -1,10 +1,12 @@
 """Judges what clients sent and got against the promises in docs/concepts/guarantees.md."""
 
+import os
 import time
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -14,23 +16,28 @@ from harness import answers, canaries, routes
 from harness.cluster import Cluster, Load
 from harness.eligibility import TakenDown
 from harness.export import Export
+from harness.forks import in_new_process, map_in_forks
 from harness.record import Exchange, Request, Response, events_of, read_events, read_exchanges
 from harness.reference import Reference
 from harness.timeline import Publication, Takedown, Timeline
 from harness.verdict import Verdict
 
 References = Callable[[str, str], Reference]
+_MOST_IN_A_FORK = 384  # responses
 
 
-def check_record(record: Path, timeline: Timeline, shards: int) -> Verdict:
-    return check(list(read_exchanges(record)), read_events(record), timeline, shards)
+def check_record(record: Path, timeline: Timeline, shards: int, forks: bool = False) -> Verdict:
+    return check(list(read_exchanges(record)), read_events(record), timeline, shards, forks)
 
 
-def check_load(cluster: Cluster, load: Load) -> Verdict:
+def check_load(cluster: Cluster, load: Load, forks: bool = False) -> Verdict:
     """Waits for the load to end. Leaves the timeline beside its record, for check.py."""
     load.summary()
-    cluster.timeline.write(load.record.with_suffix(".timeline.json"))
-    return check_record(load.record, cluster.timeline, cluster.shards)
+    timeline = cluster.timeline.snapshot()
+    timeline.write(load.record.with_suffix(".timeline.json"))
+    if forks:
+        return in_new_process(check_record, load.record, timeline, cluster.shards, True)
+    return check_record(load.record, timeline, cluster.shards)
 
 
 @contextmanager
@@ -55,8 +62,13 @@ def check_answers(cluster: Cluster, pairs: Iterable[tuple[dict[str, Any], dict[s
     return check(exchanges, events_of(exchanges), cluster.timeline, cluster.shards)
 
 
-def check(exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, shards: int) -> Verdict:
-    """`events` covers every request, and `exchanges` is a sample of the answered ones."""
+def check(
+    exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, shards: int, forks: bool = False
+) -> Verdict:
+    """`events` covers every request, and `exchanges` is a sample of the answered ones.
+
+    With `forks`, processes on all cores judge the sample. Threads are too slow for thousands with filters.
+    """
     answered = events[events["code"] == 0]
     verdict = Verdict(len(events), len(exchanges), np.unique(answered["generation"]).tolist())
     _check_cutovers(answered, timeline, verdict)
@@ -81,7 +93,8 @@ def check(exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, sha
         elif early := int(np.count_nonzero(received < source.started_ns)):
             verdict.fail("cutover", f"generation {generation} was served before its publish began", early)
         elif sample:
-            _judge(references(source.export, source.index), sample, timeline.takedowns, verdict)
+            for part in _judge(references(source.export, source.index), sample, timeline.takedowns, forks):
+                verdict.add_findings(part)
     answers.judge_mean(verdict)
     return verdict
 
@@ -115,24 +128,38 @@ def _claim(
     return None
 
 
-def _judge(reference: Reference, sample: list[Exchange], takedowns: list[Takedown], verdict: Verdict) -> None:
-    groups = defaultdict(list)
+def _judge(
+    reference: Reference, sample: list[Exchange], takedowns: list[Takedown], forks: bool
+) -> Iterable[Verdict]:
+    pairs = list(zip(sample, _taken_down(reference, sample, takedowns)))
+    if not forks:
+        return [answers.judge(reference, pairs)]
+    names = {each.attribute for exchange in sample for each in exchange.request.filter}
+    for name in names | {cap.attribute for exchange in sample if (cap := exchange.request.cap)}:
+        reference.attributes[name]  # It is read once, for all forks.
+    size = min(_MOST_IN_A_FORK, -(-len(pairs) // len(os.sched_getaffinity(0))))
+    parts = [pairs[first : first + size] for first in range(0, len(pairs), size)]
+    return map_in_forks(partial(answers.judge, reference, cores=1), parts)
+
+
+def _taken_down(
+    reference: Reference, sample: list[Exchange], takedowns: list[Takedown]
+) -> Iterator[TakenDown]:
+    """A takedown may have reached a response once it had begun, and must have once it had ended."""
+    times = sorted(time_ns for each in takedowns for time_ns in (each.started_ns, each.ended_ns))
+    states: dict[int, TakenDown] = {}
     for exchange in sample:
-        groups[tuple(_in_force(takedown, exchange) for takedown in takedowns)].append(exchange)
-    for states, exchanges in groups.items():
-        surely: set[int] = set()
-        possibly: set[int] = set()
-        for takedown, (begun, done) in zip(takedowns, states):
-            if takedown.action == "add":
-                possibly.update(takedown.ids if begun else ())
-                surely.update(takedown.ids if done else ())
-            else:
-                surely.difference_update(takedown.ids if begun else ())
-                possibly.difference_update(takedown.ids if done else ())
-        rows = (reference.known_rows(np.fromiter(ids, np.int64)) for ids in (surely, possibly))
-        answers.judge(reference, exchanges, TakenDown(*rows), verdict)
-
-
-def _in_force(takedown: Takedown, exchange: Exchange) -> tuple[bool, bool]:
-    """Whether the change may have reached this response, and whether it must have."""
-    return exchange.received_ns > takedown.started_ns, exchange.received_ns > takedown.ended_ns
+        if (passed := bisect_left(times, exchange.received_ns)) not in states:
+            surely: set[int] = set()
+            possibly: set[int] = set()
+            for each in takedowns:
+                begun, done = exchange.received_ns > each.started_ns, exchange.received_ns > each.ended_ns
+                if each.action == "add":
+                    possibly.update(each.ids if begun else ())
+                    surely.update(each.ids if done else ())
+                else:
+                    surely.difference_update(each.ids if begun else ())
+                    possibly.difference_update(each.ids if done else ())
+            rows = (reference.known_rows(np.fromiter(ids, np.int64)) for ids in (surely, possibly))
+            states[passed] = TakenDown(*rows)
+        yield states[passed]

@@ -17,14 +17,14 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from harness import bloom
-from harness.cap import NO_GROUP, RowCap
+from harness.cap import RowCap
 from harness.item_log import changes_in_force
 from harness.record import Condition, Exchange
 from harness.reference import Reference
 from harness.verdict import Promise
 
 if TYPE_CHECKING:
-    from harness.attributes import Column
+    from harness.attributes import History
 
 RowTest = Callable[[np.ndarray], np.ndarray]
 
@@ -52,12 +52,13 @@ def rules_of(reference: Reference, exchange: Exchange, down: TakenDown) -> list[
     def seen(rows: np.ndarray) -> np.ndarray:
         return bloom.may_hold(exchange.request.exclude_bloom, reference.ids[rows])
 
+    in_force = _in_force(reference, exchange)
     return [
         *(
-            _condition_rule(each, _versions(reference, exchange, each.attribute))
+            _condition_rule(each, reference.attributes[each.attribute], in_force)
             for each in exchange.request.filter
         ),
-        *_log_rules(reference, exchange),
+        *_log_rules(reference, exchange, in_force),
         *(
             [Rule("eligibility", "an item is in the Bloom filter", seen)]
             if exchange.request.exclude_bloom
@@ -73,10 +74,8 @@ def cap_of(reference: Reference, exchange: Exchange) -> RowCap | None:
     """An item whose value is being changed counts for no value, and is not owed."""
     if (cap := exchange.request.cap) is None:
         return None
-    versions = _versions(reference, exchange, cap.attribute)
-    return RowCap(
-        lambda rows: np.where(_changing(versions, rows), NO_GROUP, versions[0].groups(rows)), cap.most
-    )
+    history = reference.attributes[cap.attribute]
+    return RowCap(partial(history.groups, in_force=_in_force(reference, exchange)), cap.most)
 
 
 def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:
@@ -89,24 +88,17 @@ def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:
     return counted
 
 
-def _versions(reference: Reference, exchange: Exchange, attribute: str) -> "list[Column]":
-    counts = changes_in_force(reference.changes, exchange.received_ns, exchange.response.position)
-    return [reference.attributes[count][attribute] for count in counts]
+def _in_force(reference: Reference, exchange: Exchange) -> range:
+    return changes_in_force(reference.changes, exchange.received_ns, exchange.response.position)
 
 
-def _changing(versions: "list[Column]", rows: np.ndarray) -> np.ndarray:
-    return np.asarray(np.any([each.was_set_since(versions[0], rows) for each in versions], axis=0))
-
-
-def _condition_rule(condition: Condition, versions: "list[Column]") -> Rule:
-    def passes(rows: np.ndarray) -> np.ndarray:
-        return np.array([each.passes(condition, rows) for each in versions])
-
+def _condition_rule(condition: Condition, history: "History", in_force: range) -> Rule:
+    passes = partial(history.passes, condition, in_force=in_force)
     fault = f"an item fails the test of {condition.attribute}"
-    return Rule("eligibility", fault, lambda rows: ~passes(rows).any(0), lambda rows: ~passes(rows).all(0))
+    return Rule("eligibility", fault, lambda rows: ~passes(rows)[0], lambda rows: ~passes(rows)[1])
 
 
-def _log_rules(reference: Reference, exchange: Exchange) -> Iterator[Rule]:
+def _log_rules(reference: Reference, exchange: Exchange, in_force: range) -> Iterator[Rule]:
     def early(rows: np.ndarray) -> np.ndarray:
         return np.asarray(reference.started_ns[rows] > exchange.received_ns)
 
@@ -118,7 +110,7 @@ def _log_rules(reference: Reference, exchange: Exchange) -> Iterator[Rule]:
             "one generation", "an item was served before it was added to this run", early, beyond_position
         )
     if reference.changes and (cap := exchange.request.cap):
-        changing = partial(_changing, _versions(reference, exchange, cap.attribute))
+        changing = partial(reference.attributes[cap.attribute].changing, in_force=in_force)
         yield Rule("eligibility", "", lambda rows: np.zeros(len(rows), bool), changing)
 
 

@@ -62,12 +62,12 @@ def added_items(additions: list[Addition], catalog: np.ndarray) -> Iterator[Adde
         )
 
 
-def changes_in_force(changes: list[AttributeChange], received_ns: int, position: int) -> list[int]:
+def changes_in_force(changes: list[AttributeChange], received_ns: int, position: int) -> range:
     """How many of these, in the log's order, a response may go by. Its shards may differ."""
-    begun, done = [0], 0
+    begun = done = 0
     for count, change in enumerate(changes, 1):
         if received_ns > change.started_ns:
-            begun.append(count)
+            begun = count
         if change.position is not None and (received_ns > change.ended_ns or position >= change.position):
             done = count
-    return list(range(done, max(done, *begun) + 1))
+    return range(done, max(done, begun) + 1)

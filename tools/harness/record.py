@@ -43,6 +43,7 @@ EVENT = np.dtype(
         ("gateway", "u1"),
     ]
 )
+DETAILS = np.dtype([("request", "<i8"), ("position", "<u8")])
 
 
 @cache
@@ -216,6 +217,10 @@ def read_exchanges(record: Path) -> Iterator[Exchange]:
 
 def read_events(record: Path) -> np.ndarray:
     return np.fromfile(f"{record}.events", EVENT)
+
+
+def read_details(record: Path) -> np.ndarray:
+    return np.fromfile(f"{record}.details", DETAILS)
 
 
 def events_of(exchanges: list[Exchange]) -> np.ndarray:

@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -20,7 +20,7 @@ from harness.record import Request
 from harness.timeline import Addition, AttributeChange, Timeline
 
 if TYPE_CHECKING:
-    from harness.attributes import Column
+    from harness.attributes import Attributes, RowsOf
 
 # A block of queries against a chunk of items gives at most 4 MB of scores, which stay in cache.
 _MOST_VECTORS = 512
@@ -100,8 +100,8 @@ class Reference:
         before = np.zeros(self.catalog, np.int64)
         self.positions = np.concatenate([before, *(each.positions for each in self._added)])
         self.started_ns = np.concatenate([before, *(each.started_ns for each in self._added)])
+        self._added_vectors = np.concatenate([self._vectors[:0], *(each.vectors for each in self._added)])
         if self._added:
-            self._vectors = np.concatenate([self._vectors, *(each.vectors for each in self._added)])
             self.ids = np.concatenate([self.ids, *(each.ids for each in self._added)])
             shards = home_shards(self.ids[self.catalog :], len(self._description["shards"]))
             self.shard_of_row = np.concatenate([self.shard_of_row, shards])
@@ -126,22 +126,20 @@ class Reference:
         return position_of(write) > int(self._description.get("position", 0))
 
     @cached_property
-    def attributes(self) -> "list[dict[str, Column]]":
-        """Before any of `changes`, and after each."""
-        from harness.attributes import empty_columns, with_file  # Only filters need PyArrow.
+    def attributes(self) -> "Attributes":
+        from harness.attributes import Attributes  # Only filters need PyArrow.
 
-        def rows_among(own: np.ndarray, ids: np.ndarray) -> np.ndarray:
-            return np.where(np.isin(ids, own), self.rows(ids), -1)
+        def rows_among(first: int, count: int, ids: np.ndarray) -> np.ndarray:
+            rows = self.rows(ids)
+            return np.where((rows >= first) & (rows < first + count), rows, -1)
 
-        columns = empty_columns(self._export.attributes, len(self.ids))
-        columns = with_file(columns, self._export.attributes, partial(rows_among, self.ids[: self.catalog]))
+        files: list[tuple[Path, RowsOf]] = [(self._export.attributes, partial(rows_among, 0, self.catalog))]
+        first = self.catalog
         for added in self._added:
             if added.attributes:
-                columns = with_file(columns, added.attributes, partial(rows_among, added.ids))
-        versions = [columns]
-        for change in self.changes:
-            versions.append(with_file(versions[-1], change.attributes, self.rows))
-        return versions
+                files.append((Path(added.attributes), partial(rows_among, first, len(added.ids))))
+            first += len(added.ids)
+        return Attributes(len(self.ids), files, [Path(each.attributes) for each in self.changes], self.rows)
 
     def rows(self, ids: np.ndarray) -> np.ndarray:
         """Each id's row in the export, or -1."""
@@ -152,8 +150,17 @@ class Reference:
         rows = np.unique(self.rows(ids))
         return rows[rows >= 0]
 
-    def vectors(self, rows: np.ndarray | slice) -> np.ndarray:
-        return self._vectors[rows].astype(np.float32, copy=False)
+    def vectors(self, rows: np.ndarray) -> np.ndarray:
+        added = rows >= self.catalog
+        vectors = self._vectors[np.where(added, 0, rows)].astype(np.float32, copy=False)
+        vectors[added] = self._added_vectors[rows[added] - self.catalog]
+        return np.asarray(vectors)
+
+    def pieces(self) -> Iterator[tuple[int, np.ndarray]]:
+        """All vectors, each piece with its first row."""
+        for start, vectors in (0, self._vectors), (self.catalog, self._added_vectors):
+            for first in range(0, len(vectors), _ITEMS):
+                yield start + first, vectors[first : first + _ITEMS].astype(np.float32, copy=False)
 
     def searched_with(self, request: Request) -> np.ndarray:
         """A request's vectors in this generation, as [vectors, dim]. There may be none."""
@@ -165,8 +172,8 @@ class Reference:
             return np.array(own, np.float32).reshape(-1, self._vectors.shape[1])
         return self.tower.embed(request).reshape(-1, self._vectors.shape[1])
 
-    def best(self, queries: list[Query]) -> list[Best]:
-        cores = len(os.sched_getaffinity(0))
+    def best(self, queries: list[Query], cores: int = 0) -> list[Best]:
+        cores = cores or len(os.sched_getaffinity(0))
         vectors = sum(len(query.vectors) for query in queries)
         size = max(1, int(np.clip(vectors / cores, 64, _MOST_VECTORS)) * len(queries) // max(1, vectors))
         blocks = [queries[first : first + size] for first in range(0, len(queries), size)]
@@ -188,8 +195,8 @@ class _Scan:
         users = np.concatenate([query.vectors for query in self._queries])
         owners = np.repeat(np.arange(len(self._queries)), [len(query.vectors) for query in self._queries])
         gathered = 0
-        for first in range(0, len(self._reference.shard_of_row), _ITEMS):
-            scores = users @ self._reference.vectors(slice(first, first + _ITEMS)).T
+        for first, vectors in self._reference.pieces():
+            scores = users @ vectors.T
             places = np.flatnonzero(scores > self._bars[owners, None])
             vector, column = np.divmod(places, scores.shape[1])
             self._hits.append((owners[vector], first + column, scores.ravel()[places]))

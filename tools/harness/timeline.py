@@ -1,6 +1,7 @@
 """What the operator did to a cluster and when. The checker holds responses against it."""
 
 import json
+from copy import copy
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Literal
@@ -31,7 +32,7 @@ class Publication:
 
 @dataclass
 class Takedown:
-    """One successful run of `takedown add` or `takedown remove`."""
+    """One run of `takedown add` or `takedown remove`. Unless it succeeded, it ends at the largest int64."""
 
     action: Literal["add", "remove"]
     ids: list[int]
@@ -92,6 +93,10 @@ class Timeline:
             [AttributeChange(**entry) for entry in data.get("changes", [])],
             [Route(**entry) for entry in data.get("routes", [])],
         )
+
+    def snapshot(self) -> "Timeline":
+        """A copy that writers who are still at work leave alone."""
+        return Timeline(**{name: list(map(copy, entries.copy())) for name, entries in vars(self).items()})
 
     def of(self, model: str) -> list[Publication]:
         return [one for one in self.publications if one.model == model]

@@ -29,6 +29,13 @@ class Verdict:
         if len(examples) < _MOST_EXAMPLES:
             examples.append(example)
 
+    def add_findings(self, other: "Verdict") -> None:
+        self.broken += other.broken
+        for promise, examples in other.examples.items():
+            self.examples[promise] = (self.examples.get(promise, []) + examples)[:_MOST_EXAMPLES]
+        self.recalls += other.recalls
+        self.short_recalls += other.short_recalls
+
     @property
     def passed(self) -> bool:
         """A record without a single answer proves nothing, and does not pass."""
