@@ -7,7 +7,7 @@ from pathlib import Path
 from statistics import median
 
 from harness.attribute_workload import Fields
-from harness.benchmark import Benchmark, add_flags, say
+from harness.benchmark import OVERLOAD, Benchmark, add_flags, say
 from harness.checker import check_load
 from harness.cluster import Cluster
 from harness.program import wait_until
@@ -17,7 +17,6 @@ from harness.selection_workload import KINDS, SEEN, requests_of
 
 USERS = 500
 SETS = 8  # of replicas that hold the same shards, in a check
-OVERLOAD = 1.25  # so many times as many requests are sent as were answered
 
 
 def written(cluster: Cluster, name: str, requests: Iterable[Fields]) -> Path:
@@ -27,7 +26,7 @@ def written(cluster: Cluster, name: str, requests: Iterable[Fields]) -> Path:
 
 
 class Peak:
-    """One kind of traffic under slight overload. With less, spare time goes into shorter passes."""
+    """One kind of traffic under slight overload."""
 
     def __init__(self, benchmark: Benchmark, cluster: Cluster, kind: str, seconds: int, rate: float) -> None:
         self._benchmark, self._cluster, self._seconds = benchmark, cluster, seconds
@@ -40,15 +39,10 @@ class Peak:
     def cpu_us(self, interface: str) -> float:
         """For each answer, on all nodes."""
         flags = ["--requests", self._requests, *[f"--{interface}"] * (interface != "stream")]
-        while True:
-            offered = round(OVERLOAD * self.rate)
-            run = self._benchmark.run(self._cluster, offered, self._seconds, sample=20, flags=flags)
-            answered = float(run.summary["complete"] / run.summary["sent"])
-            self.rate = offered * answered
-            if 1 / OVERLOAD**2 < answered < 0.99:
-                check_load(self._cluster, run.load).require_pass()
-                self.gateway_us = run.cpu_us["gateway"] / answered
-                return sum(run.cpu_us.values()) / answered
+        run = self._benchmark.peak(self._cluster, self.rate, self._seconds, flags)
+        check_load(self._cluster, run.load).require_pass()
+        self.rate, self.gateway_us = run.answers_a_second, run.cpu_us["gateway"]
+        return sum(run.cpu_us.values())
 
 
 def measure(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> None:

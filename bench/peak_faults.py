@@ -2,6 +2,7 @@
 
 It finds the highest rate that the whole cluster sustains, and plays each fault at a share of that. A fault
 counts from its first moment. Every run is judged by the checker too.
+With --feed, the feed's writes go on throughout, also while the highest rate is sought.
 """
 
 import argparse
@@ -16,7 +17,7 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
-from rate import next_rate, settled
+from rate import FEED, PLAIN, next_rate, settled
 from tail import good, long_history, recovery_s, without_the_best
 
 from harness.activity import machine_seconds, standstills, stolen_share
@@ -55,7 +56,7 @@ class Stage:
 
     def check(self, load: Load) -> None:
         with pinned(EVERY_CORE):
-            check_load(self.cluster, load).require_pass()
+            check_load(self.cluster, load, forks=True).require_pass()
 
     def play(self, fault: AbstractContextManager[None], load: Load) -> "Result":
         """Entering `fault` plays it to its end, and leaving mends the cluster."""
@@ -175,7 +176,8 @@ def largest_requests(stage: Stage) -> Result:
     """They have the largest count, the longest history, their best 10,000 excluded, or all three."""
     cluster, export = stage.cluster, stage.benchmark.exports[0]
     requests = []
-    for request in export.first_requests(10):
+    for line in export.first_requests(10):
+        request = {key: line[key] for key in ("item_ids", "weights")}
         long = long_history(cluster, request)
         requests += [request | {"count": 2000}, long, without_the_best(cluster, request)]
         requests += [without_the_best(cluster, long) | {"count": 2000}]
@@ -235,7 +237,7 @@ CASES: dict[str, Callable[[Stage], Result]] = {
 def highest_rate(stage: Stage, rate: int) -> int:
     """A rate that fails gets a second trial, since one hiccup would make every fault too easy."""
     held = failed = 0
-    while not settled(held, failed):
+    while not settled(held, failed, (FEED if stage.benchmark.feed else PLAIN).lowest_rate):
         runs = (stage.benchmark.run(stage.cluster, rate, TRIAL_S, sample=1) for _ in range(2))
         holds = any(run.sustained for run in runs)
         say(f"{rate:,}/s {'held' if holds else 'failed'}")
@@ -248,12 +250,12 @@ def highest_rate(stage: Stage, rate: int) -> int:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_flags(parser)
+    add_flags(parser, feed=True)
     parser.set_defaults(replicas=6, hosts=6, gateways=3)
     parser.add_argument("--replica-cores", type=int, default=3)
     parser.add_argument("--gateway-cores", type=int, default=3)
     parser.add_argument("--highest", type=int, help="the highest sustained rate, in place of a search")
-    parser.add_argument("--first-rate", type=int, default=12_000, help="of the search")
+    parser.add_argument("--first-rate", type=int, help="of the search; 12,000, or 2,000 for a feed")
     parser.add_argument(
         "--sample", type=int, default=1000, help="responses of each run to check by brute force"
     )
@@ -272,8 +274,9 @@ def main() -> int:
         cores = OwnCores(cluster, {"replica": flags.replica_cores, "gateway": flags.gateway_cores})
         cluster.wait_until_ready()
         stage = Stage(benchmark, cluster, cores, flags.sample, flags.balancer)
-        with pinned(cores.spare[1:] or cores.spare):
-            stage.highest = flags.highest or highest_rate(stage, flags.first_rate)
+        with pinned(cores.spare[1:] or cores.spare), benchmark.writes(cluster):
+            first_rate = flags.first_rate or (2_000 if flags.feed else 12_000)
+            stage.highest = flags.highest or highest_rate(stage, first_rate)
             for name in flags.cases:
                 if name != "overload":
                     play(name, stage)
@@ -282,8 +285,9 @@ def main() -> int:
         four = every[:-1][:4]
         with pinned(four), benchmark.cluster(smallest=True) as cluster, pinned(every[len(four) :]):
             small = Stage(benchmark, cluster, cores, flags.sample, flags.balancer)
-            small.highest = highest_rate(small, stage.highest // 5)
-            play("overload", small)
+            with benchmark.writes(cluster):
+                small.highest = highest_rate(small, stage.highest // 5)
+                play("overload", small)
     print(f"\n{benchmark}, sustaining {stage.highest:,} requests/s\n")
     print("| Fault | Target | Complete within 40 ms |\n|---|---|---|", *rows, sep="\n")
     return 0

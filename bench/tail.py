@@ -101,7 +101,7 @@ def zone(case: Case) -> Result:
 
     run = case.run(0.6, cut)
     recovery = recovery_s(run.load.events(), cut_ns[0])
-    return run, recovery <= 1 and not run.failed_rollout, f"recovered in {recovery} s"
+    return run, recovery <= 1 and not run.failure, f"recovered in {recovery} s"
 
 
 def stragglers(case: Case) -> Result:

@@ -35,7 +35,7 @@ def without_faults(benchmark: Benchmark, cluster: Cluster, flags: argparse.Names
         run = benchmark.run(cluster, flags.overload, 2 + PEAK_S, sample=1, flags=own)
         events = run.load.events()
         last = events[events["sent_ns"] > events["sent_ns"].max() - PEAK_S * 10**9]
-        each = run.cpu_us["gateway"] / complete(events).mean()
+        each = run.cpu_us["gateway"]
         print(f"peak, {interface}: {complete(last).sum() / PEAK_S:.0f}/s; gateway {each:.0f} us", flush=True)
         time.sleep(1)
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import datetime
 from itertools import pairwise
-from os import sched_getaffinity, sysconf
+from os import sched_getaffinity, sysconf, uname
 from pathlib import Path
 
 import numpy as np
@@ -35,6 +35,15 @@ def machine_seconds() -> Counter[str]:
 
 def stolen_share(before: Counter[str], after: Counter[str]) -> float:
     return (after["stolen"] - before["stolen"]) / max(after.total() - before.total(), 1e-9)
+
+
+def processor() -> str:
+    """A virtual machine may give no more of a name than the maker's."""
+    facts = dict(re.findall(r"^(.*?)\s*: (.*)$", Path("/proc/cpuinfo").read_text(), re.MULTILINE))
+    widths = [name for name in ("avx2", "avx512f", "amx_tile") if name in facts.get("flags", "").split()]
+    details = [f"{name} {facts[name]}" for name in ("cpu family", "model") if name in facts]
+    name = facts.get("model name", uname().machine)
+    return f"{len(sched_getaffinity(0))} cores of {name} ({', '.join(details + widths)})"
 
 
 @contextmanager

@@ -1,28 +1,33 @@
-"""What the benchmarks share: the reference workload on a local cluster, and a measured run of load."""
+"""What the benchmarks share: a workload on a local cluster, and a measured run of load."""
 
 import argparse
 import hashlib
-import os
 import secrets
 import shutil
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from harness.activity import machine_seconds, stolen_share
+from genpin import Writer
+from harness.activity import machine_seconds, processor, stolen_share
 from harness.cluster import Cluster, Load, local_cluster
 from harness.export import Export, reference_export
-from harness.program import GENPIN, ROOT, RolloutError
+from harness.feed.figures import FeedFigures
+from harness.feed.workload import LINES, Feed
+from harness.feed.writers import Writers
+from harness.program import GENPIN, OWN_BUILD, ROOT, RolloutError
 from harness.record import between
 
 WARMUP_S = 2
+OVERLOAD = 1.25  # At the peak, so many times as many requests are sent as are answered.
+_PEAK_TRIES = 8
 _STARTED = time.monotonic()
 
 
@@ -34,7 +39,15 @@ def say(text: str) -> None:
     print(f"[{elapsed():4.0f} s] {text}", flush=True)
 
 
-def add_flags(parser: argparse.ArgumentParser) -> None:
+def add_flags(parser: argparse.ArgumentParser, feed: bool = False) -> None:
+    parser.epilog = "GENPIN names another build for the cluster. The load always comes from this checkout's."
+    parser.set_defaults(feed=False)
+    if feed:
+        parser.add_argument("--feed", action="store_true", help="feed traffic, in place of plain requests")
+        parser.add_argument("--lines", type=int, default=LINES, help="of the feed's file of requests")
+        parser.add_argument(
+            "--aged", type=int, default=0, metavar="MINUTES", help="of the feed's writes before"
+        )
     parser.add_argument("--items", type=int, default=2_000_000)
     parser.add_argument("--seed", default="0", help="of the workload: a number, or 'fresh' to draw one")
     parser.add_argument("--shards", type=int, default=64)
@@ -71,13 +84,15 @@ def _stealing(percent: int | None) -> Iterator[None]:
 class Run:
     load: Load
     summary: dict[str, Any]
-    cpu_us: dict[str, float]  # for each request, by role
-    failed_rollout: str  # why, if one failed
+    cpu_us: dict[str, float]  # for each answer, by role
+    answers_a_second: float
+    failure: str  # of a rollout or a write
     stolen: float  # the share of the cores' time that the host kept
+    feed: FeedFigures | None
 
     @property
     def sustained(self) -> bool:
-        return bool(self.summary["sustained"]) and not self.failed_rollout
+        return bool(self.summary["sustained"]) and not self.failure and (self.feed is None or self.feed.met)
 
     def __str__(self) -> str:
         counts = ", ".join(
@@ -87,7 +102,7 @@ class Run:
             f"{counts}; p50 {self.summary['p50_ms']:.1f} ms, p99 {self.summary['p99_ms']:.1f} ms, "
             f"worst window {self.summary['worst_window_p99_ms']:.1f} ms; {sum(self.cpu_us.values()):.0f} us"
             f"; {self.stolen:.1%} stolen"
-            f"{self.failed_rollout and f'; a rollout failed: {self.failed_rollout}'}"
+            f"{self.failure and f'; {self.failure}'}"
         )
 
 
@@ -100,15 +115,24 @@ class Benchmark:
         self.mean_recall: float | None = flags.mean_recall
         self.publish_flags = ["--mean-recall", flags.mean_recall] if flags.mean_recall else []
         self.rollout_timeout = ["--timeout", flags.rollout_timeout]
+        self.feed: Feed | None = None
+        if flags.feed:
+            self.feed = Feed(self._out / "data", flags.items, self.seed, flags.lines, 60 * flags.aged)
+        self._writers: Writers | None = None
         say(f"Preparing {self}")
         with ThreadPoolExecutor() as pool:
-            self.exports: list[Export] = list(pool.map(self._export, (1, 2)))
-        # An index is kept only for the program that built it.
+            self.exports: list[Export] = (
+                self.feed.exports if self.feed else list(pool.map(self._export, (1, 2)))
+            )
+        # An index serves only the program that built it. Those of two are kept, which may take turns.
         self._indexes = self._out / "indexes" / hashlib.sha256(GENPIN.read_bytes()).hexdigest()[:16]
-        for stale in set(self._indexes.parent.glob("*")) - {self._indexes}:
+        others = set(self._indexes.parent.glob("*")) - {self._indexes}
+        for stale in sorted(others, key=lambda path: path.stat().st_mtime)[:-1]:
             shutil.rmtree(stale)
         for export in self.exports:
             Cluster(self._out, flags.shards, self._indexes).index(export)
+        self._indexes.touch()
+        say("The data and the indexes are ready")
 
     def _export(self, generation: int) -> Export:
         return reference_export(
@@ -118,9 +142,11 @@ class Benchmark:
     def __str__(self) -> str:
         flags = self._flags
         return (
+            f"{'feed traffic' if self.feed else 'plain requests'}"
+            f"{f' after {flags.aged} minutes of writes' if self.feed and flags.aged else ''}, "
             f"{flags.items:,} items, seed {self.seed}, {flags.shards} x {flags.replicas} "
             f"in {flags.hosts} processes, {flags.gateways} gateway(s), {'unary' if flags.unary else 'stream'}"
-            f"{' over TLS' if flags.tls else ''}, {len(os.sched_getaffinity(0))} cores"
+            f"{' over TLS' if flags.tls else ''}, {processor()}"
             f"{f', {flags.steal}% stolen' if flags.steal else ''}"
         )
 
@@ -138,9 +164,24 @@ class Benchmark:
         with local_cluster(
             directory, flags.shards, copies, *extra, hosts=hosts, indexes=self._indexes
         ) as cluster:
+            cluster.load_build = OWN_BUILD
             cluster.publish(self.exports[0], *self.publish_flags)
             cluster.wait_until_ready()
             yield cluster
+
+    @contextmanager
+    def writes(self, cluster: Cluster) -> Iterator[None]:
+        """The feed's, once in a cluster's life. Plain requests have none."""
+        if self.feed is None:
+            yield
+            return
+        target = ["--cluster", str(cluster.directory)]
+        with Writer.local(cluster.directory, unsealed=True) as writer:
+            self._writers = Writers(self.feed, writer, target, cluster.timeline, cluster.directory)
+            with self._writers.running():
+                yield
+            say(f"  {self._writers}")
+            self._writers = None
 
     def start_load(
         self, cluster: Cluster, rate: int, seconds: int, *flags: object, of: Export | None = None
@@ -163,16 +204,33 @@ class Benchmark:
         cluster.wait_for_traffic(load)
         time.sleep(WARMUP_S)
         cpu_before, machine_before, start_ns = cluster.cpu_seconds(), machine_seconds(), time.time_ns()
-        failed_rollout = ""
+        failures, failed_writes = [], self._writers.failures if self._writers else []
+        earlier = len(failed_writes)
         with _stealing(self._flags.steal):
             try:
                 during()
             except RolloutError as error:
-                failed_rollout = str(error).strip().splitlines()[-1]
+                failures.append(f"a rollout failed: {str(error).strip().splitlines()[-1]}")
             time.sleep(max(0, seconds - (time.time_ns() - start_ns) / 1e9))
         cpu_after, end_ns = cluster.cpu_seconds(), time.time_ns()
         stolen = stolen_share(machine_before, machine_seconds())
         load.stop()
-        requests = max(1, len(between(load.events(), start_ns, end_ns)))
-        cpu_us = {role: (cpu_after[role] - cpu_before[role]) * 1e6 / requests for role in cpu_after}
-        return Run(load, load.summary(), cpu_us, failed_rollout, stolen)
+        answers = max(1, int((between(load.events(), start_ns, end_ns)["code"] == 0).sum()))
+        cpu_us = {role: (cpu_after[role] - cpu_before[role]) * 1e6 / answers for role in cpu_after}
+        failures += [f"a write failed: {why}" for why in failed_writes[earlier:][:1]]
+        feed = FeedFigures.of(load.record, self.feed.plan, cluster.timeline.snapshot()) if self.feed else None
+        rate_answered = 1e9 * answers / (end_ns - start_ns)
+        return Run(load, load.summary(), cpu_us, rate_answered, "; ".join(failures), stolen, feed)
+
+    def peak(self, cluster: Cluster, guess: float, seconds: int, flags: Sequence[object] = ()) -> Run:
+        """A run under slight overload. With less, spare time goes into shorter passes."""
+        for _ in range(_PEAK_TRIES):
+            offered = round(OVERLOAD * guess)
+            run = self.run(cluster, offered, seconds, sample=20, flags=flags)
+            answered = float(run.summary["complete"] / max(1, run.summary["sent"]))
+            if 1 / OVERLOAD**2 < answered < 0.99:
+                break
+            guess = offered * (OVERLOAD if answered >= 0.99 else max(answered, 0.25))
+        else:
+            say(f"no steady peak was found, and the last try had {answered:.0%} of {offered:,}/s answered")
+        return run

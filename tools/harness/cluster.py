@@ -123,6 +123,7 @@ class Cluster:
         self.directory, self.shards = directory, shards
         self.timeline = Timeline()
         self.any_order = False  # for tests that share a cluster, and may publish one model under many names
+        self.load_build: Path | None = None  # if the load comes from another program than the cluster's
         self._indexes = indexes or directory / "indexes"
         self._children: list[subprocess.Popen[str]] = []
         self._relaunched: dict[str, subprocess.Popen[bytes]] = {}
@@ -321,10 +322,11 @@ class Cluster:
             rate,
             "--seconds",
             seconds,
-            *([] if "--requests" in flags else ["--requests", export.requests]),
+            *([] if "--requests" in flags else ["--requests", export.requests, *export.load_flags]),
         ]
         target = ["--gateway", gateway] if gateway else ["--cluster", self.directory]
-        self._children.append(program.start("load", *target, *traffic, "--record", record, "--json", *flags))
+        command = ["load", *target, *traffic, "--record", record, "--json", *flags]
+        self._children.append(program.start(*command, build=self.load_build))
         return Load(self._children[-1], record)
 
     def total(self, role: str, metric: str) -> float:

@@ -13,6 +13,8 @@ import numpy as np
 
 from harness.program import ROOT, genpin
 
+LARGE = 10_000_000  # items; a larger reference export is float16
+
 
 @dataclass(frozen=True)
 class Export:
@@ -58,6 +60,11 @@ class Export:
         """What `publish` must be told about it."""
         path = self.directory / "publish_flags.txt"
         return path.read_text().split() if path.exists() else []
+
+    @property
+    def load_flags(self) -> list[str]:
+        """What `load` must be told about its requests."""
+        return []
 
     def rows_of(self, ids: np.ndarray) -> np.ndarray:
         known = np.load(self.ids).astype(np.int64)
@@ -109,7 +116,7 @@ def reference_export(
     if not directory.exists():
         unfinished = directory.with_suffix(".unfinished")
         sizes = [f"--items={items}", f"--generation={generation}", f"--seed={seed}", f"--requests={requests}"]
-        sizes += ["--attributes"] * attributes
+        sizes += ["--attributes"] * attributes + ["--float16"] * (items > LARGE)
         subprocess.run([sys.executable, ROOT / "tools/make_export.py", unfinished, *sizes], check=True)
         unfinished.rename(directory)
     return Export(directory)

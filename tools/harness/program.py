@@ -8,7 +8,8 @@ from pathlib import Path
 from typing import TypeVar
 
 ROOT = Path(__file__).resolve().parents[2]
-GENPIN = Path(os.environ.get("GENPIN", ROOT / "build/bin/genpin"))
+OWN_BUILD = ROOT / "build/bin/genpin"
+GENPIN = Path(os.environ.get("GENPIN", OWN_BUILD))
 # Local runs hold no cloud credentials, and must never ask a cloud for any.
 ENVIRONMENT = os.environ | {"AWS_EC2_METADATA_DISABLED": "true"}
 
@@ -23,9 +24,9 @@ class RolloutError(CommandError):
     """That command was `publish` or `rollback`."""
 
 
-def start(*args: object) -> subprocess.Popen[str]:
+def start(*args: object, build: Path | None = None) -> subprocess.Popen[str]:
     """Starts `genpin ARGS` with its output captured."""
-    command = [str(arg) for arg in (GENPIN, *args)]
+    command = [str(arg) for arg in (build or GENPIN, *args)]
     return subprocess.Popen(
         command,
         stdin=subprocess.DEVNULL,
