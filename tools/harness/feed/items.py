@@ -19,7 +19,9 @@ def read_items(export: Export) -> np.ndarray:
     """A language is its place in LANGUAGES, and `withheld_in` has a bit for each of REGIONS."""
     ids = np.load(export.ids)  # which ascend
     items = np.zeros(len(ids), ITEM)
-    for batch in parquet.ParquetFile(export.attributes).iter_batches(columns=["item_id", *ITEM.names or ()]):
+    for batch in parquet.ParquetFile(export.attributes).iter_batches(
+        columns=["item_id", *(ITEM.names or ())]
+    ):
         piece, withheld = np.zeros(len(batch), ITEM), batch["withheld_in"]
         piece["creator"], piece["uploaded"] = batch["creator"], batch["uploaded"]
         piece["language"] = compute.index_in(batch["language"], pa.array(LANGUAGES)).fill_null(NONE)
