@@ -19,7 +19,7 @@ from google.protobuf.json_format import ParseDict
 from onnx import numpy_helper
 
 import make_export
-from genpin import Request, seal
+from genpin import Request
 from genpin.v1 import candidates_pb2 as pb
 from harness import record
 from harness.benchmark import Benchmark, add_flags, say
@@ -60,40 +60,37 @@ tower (int64[b,h] item_ids, float[b,h] weights) => (float[b,{INTERESTS},{make_ex
 }}"""
 
 
+# This file is the code of that tower's checkpoint.
+load, embed_items = make_export.load, make_export.embed_items
+
+
+def embed_user(model: make_export.Weights, request: Request) -> np.ndarray:
+    ids, shares = np.asarray(request.item_ids, np.int64), np.asarray(request.weights)
+    vectors = np.zeros((INTERESTS, make_export.DIM))
+    for interest in np.unique(own := model["interests"][ids % len(model["table"])]):
+        vectors[interest] = make_export.embed_user(
+            model, Request(ids[own == interest], shares[own == interest])
+        )
+    return vectors
+
+
+def export_tower(model: make_export.Weights, path: Path) -> None:
+    tower = onnx.parser.parse_model(GRAPH)
+    tower.graph.initializer.extend(make_export.build_tower(model, model["table"]).graph.initializer)
+    more = {"interests": model["interests"], "all_interests": np.arange(INTERESTS)[:, None], "axis2": [2]}
+    tower.graph.initializer.extend(numpy_helper.from_array(np.array(it), name) for name, it in more.items())
+    onnx.save(tower, path, save_as_external_data=True)
+
+
 def with_interests(export: Export, catalog: make_export.Catalog, directory: Path) -> Export:
     """The same items and run, so that the same index serves."""
-    weights = {each.name: numpy_helper.to_array(each) for each in onnx.load(export.tower).graph.initializer}
-    table = weights["table"]
-    interests = np.resize(np.repeat(np.arange(len(catalog.sizes)), catalog.watched) % INTERESTS, len(table))
-    weights |= {
-        "interests": interests,
-        "all_interests": np.arange(INTERESTS)[:, None],
-        "axis2": np.array([2]),
-    }
-
-    def save(model: make_export.Weights, path: Path) -> None:
-        tower, model = onnx.parser.parse_model(GRAPH), model | {"skip": model["rotation"] / 200}
-        tower.graph.initializer.extend(
-            numpy_helper.from_array(model.get(name, it), name) for name, it in weights.items()
-        )
-        onnx.save(tower, path, save_as_external_data=True)
-
-    def embed(model: make_export.Weights, request: Request) -> np.ndarray:
-        ids, shares = np.asarray(request.item_ids, np.int64), np.asarray(request.weights)
-        vectors = np.zeros((INTERESTS, make_export.DIM))
-        for interest in np.unique(own := interests[ids % len(table)]):
-            views = Request(ids[own == interest], shares[own == interest])
-            vectors[interest] = make_export.user_vector(model, table, views)
-        return vectors
-
-    seal.write_tower(
-        directory,
-        make_export.draw_model(catalog, 1),
-        training_run=export.training_run,
-        export=save,
-        embed=embed,
-        histories=[Request(**each) for each in export.first_requests(10_000)[USERS:]],
+    model, topics = load(export.directory / "checkpoint"), np.arange(len(catalog.sizes))
+    model["interests"] = np.resize(np.repeat(topics, catalog.watched) % INTERESTS, len(model["table"]))
+    checkpoint = make_export.save_checkpoint(
+        directory / "checkpoint", model, catalog, code=__name__, same_items_as=export.directory
     )
+    histories = [Request(**each) for each in export.first_requests(10_000)[USERS:]]
+    checkpoint.write_tower(directory, training_run=export.training_run, histories=histories)
     for file in export.vectors, export.ids, export.requests:
         (directory / file.name).unlink(missing_ok=True)
         (directory / file.name).symlink_to(file)

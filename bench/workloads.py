@@ -9,17 +9,14 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-import onnx
-from onnx import numpy_helper
 
 import genpin
-from genpin import seal
 from harness.benchmark import Benchmark, add_flags, say
 from harness.checker import check_load
 from harness.cluster import Cluster
 from harness.export import Export
 from harness.process import Node
-from make_export import Catalog, Weights, build_tower, draw_model, user_vector
+from make_export import Catalog, load, save_checkpoint
 
 Request = dict[str, Any]
 
@@ -31,23 +28,21 @@ def rewritten(cluster: Cluster, export: Export, change: Callable[[Request], Requ
     return traffic
 
 
-def heavier(cluster: Cluster, export: Export, model: Weights, times: int) -> Export:
+def heavier(cluster: Cluster, export: Export, catalog: Catalog, times: int) -> Export:
     """The same tower with its hidden layer repeated, so that it gives the same vectors."""
-    tower = onnx.load(export.tower)
-    table = numpy_helper.to_array(next(one for one in tower.graph.initializer if one.name == "table"))
+    model = load(export.directory / "checkpoint")
     repeated = {
         "w1": np.tile(model["w1"], (1, times)),
         "b1": np.tile(model["b1"], times),
         "w2": np.tile(model["w2"], (times, 1)) / times,
     }
     heavy = Export(cluster.directory / "heavy" / export.directory.name)
-    shutil.copytree(export.directory, heavy.directory, ignore=shutil.ignore_patterns("tower.*"))
-    seal.write_tower(
+    shutil.copytree(export.directory, heavy.directory, ignore=shutil.ignore_patterns("tower.*", "checkpoint"))
+    save_checkpoint(
+        heavy.directory / "checkpoint", model | repeated, catalog, same_items_as=export.directory
+    ).write_tower(
         heavy.directory,
-        model,
         training_run=f"{export.training_run}-heavy",  # A run's name stands for one tower.
-        export=lambda model, path: onnx.save(build_tower(model | repeated, table), path),
-        embed=lambda model, request: user_vector(model, table, request),
         histories=[genpin.Request(**json.loads(line)) for line in export.histories.read_text().splitlines()],
     )
     return heavy
@@ -100,8 +95,8 @@ def main() -> None:
         cluster.kill(*gateway)
         restart("a gateway", gateway)
 
-        model = draw_model(Catalog(flags.items, benchmark.seed), generation=1)
-        cluster.publish(heavier(cluster, export, model, 100), "--accept-cost")
+        catalog = Catalog(flags.items, benchmark.seed)
+        cluster.publish(heavier(cluster, export, catalog, 100), "--accept-cost")
         measure("a tower 100 times heavier", flags.rate)
 
 

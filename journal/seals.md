@@ -4,6 +4,8 @@ A tower passed every check with the items of an earlier checkpoint that was neve
 ([B801](bugs/B801-items-of-an-unpublished-checkpoint.md)). No statistic can do better, since a broken export can equal a sound one bit for bit
 ([B30](bugs/B030-item-job-stops-part-way.md)). Only the processes that held the weights know, so they now write it down.
 
+Since 0.8.0 the id is that of a checkpoint's files, and no model in memory is hashed or guarded: see [seals from files](seals-from-files.md). The tags, the steps and the ids' digest are as below.
+
 ## What is recorded
 
 | Option | Outcome |

@@ -15,8 +15,9 @@ from arms import model
 from pyarrow import feather
 from towers import DIM
 
-from genpin import AsyncClient, Client, Condition, Refused, Request, Writer, _attribute_values, hash_id, seal
+from genpin import AsyncClient, Client, Condition, Refused, Request, Writer, _attribute_values, hash_id
 from genpin._attribute_values import encode_attributes
+from genpin._loaded import embed_batch
 from genpin.v1.items_pb2 import AttributeValue
 from harness.cluster import local_cluster
 from harness.program import wait_until
@@ -226,6 +227,11 @@ def test_the_row_numbers_of_a_sorted_frame_are_no_ids():
     assert encode_attributes({"age": ages, "item_id": ids}, [0, 1])["age"][0].ints == [18]
 
 
+def embedded(ids, vectors):
+    code = SimpleNamespace(embed_items=lambda *_: vectors)
+    return tuple(column.tolist() for column in embed_batch(code, None, {"id": ids}, "id"))
+
+
 @pytest.mark.parametrize("rows", [[0, 1], [1, 0], ["a", "b"]])
 def test_the_rows_of_one_frame_must_keep_their_order(rows):
     ids, order = Series([7, 8], Series(rows)), "another order"
@@ -233,7 +239,7 @@ def test_the_rows_of_one_frame_must_keep_their_order(rows):
     with pytest.raises(ValueError, match=order):
         encode_attributes({"age": ages}, ids)
     with pytest.raises(ValueError, match=order):
-        next(seal.embed_rows([np.ones(1)], [{"id": ids}], lambda *_: vectors, id_column="id"))
+        embedded(ids, vectors)
     with pytest.raises(ValueError, match=order):
         encode_attributes({"creator": Series([1, 2], Series(rows)), "age": ages}, [7, 8])
 
@@ -246,22 +252,22 @@ class RangeIndex(Series):
 def test_embed_may_not_return_the_unsorted_frame_for_a_sorted_batch():
     ids, stored = Series([8, 7], Series([1, 0])), Series([[7.0], [8.0]], RangeIndex([0, 1]))
     with pytest.raises(ValueError, match="another order"):
-        next(seal.embed_rows([np.ones(1)], [{"id": ids}], lambda *_: stored, id_column="id"))
+        embedded(ids, stored)
 
 
 def test_embed_may_return_a_new_frame_for_a_sorted_batch():
     ids, vectors = Series([7, 8], Series([1, 0])), Series([[1.0], [2.0]], RangeIndex([0, 1]))
-    rows = next(seal.embed_rows([np.ones(1)], [{"id": ids}], lambda *_: vectors, id_column="id"))
-    assert (rows.ids.tolist(), rows.vectors.tolist()) == (ids, vectors)
+    rows = embedded(ids, vectors)
+    assert rows == (ids, vectors)
     with pytest.raises(ValueError, match="another order"):
         encode_attributes({"age": Series([18, 6], RangeIndex([0, 1]))}, ids)
 
 
 def test_vectors_whose_index_has_the_ids_must_have_their_order():
     vectors = Series([[1.0], [2.0]], Series([8, 7], name="item_id"))
-    assert next(seal.embed_rows([np.ones(1)], [[8, 7]], lambda *_: vectors)).vectors.tolist() == vectors
+    assert embedded([8, 7], vectors)[1] == vectors
     with pytest.raises(ValueError, match="index of ids"):
-        next(seal.embed_rows([np.ones(1)], [[7, 8]], lambda *_: vectors))
+        embedded([7, 8], vectors)
     writer = Writer("127.0.0.1:1")
     writer.close()
     with pytest.raises(ValueError, match="index of ids"):

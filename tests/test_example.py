@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from manual import MANUAL, follow, marked_blocks
@@ -13,42 +14,42 @@ from harness.checker import checked_load
 from harness.export import Export
 from harness.program import ENVIRONMENT, GENPIN, ROOT
 
-PYTHON = os.environ.get("GENPIN_TORCH_PYTHON")
-needs_torch = pytest.mark.skipif(not PYTHON, reason="set GENPIN_TORCH_PYTHON to a python with PyTorch")
-
 
 def run(script, *args):
-    command = [PYTHON, ROOT / "examples/two_tower" / script, *args]
-    env = os.environ | {"PYTHONPATH": str(ROOT / "python/src"), "OMP_NUM_THREADS": "2"}
+    command = [sys.executable, ROOT / "examples/two_tower" / script, *args]
+    env = os.environ | {"PYTHONPATH": str(ROOT / "python/src"), "OMP_NUM_THREADS": "1"}
     return subprocess.run(command, env=env, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-@needs_torch
 def test_the_manual_exports_a_pytorch_model(tmp_path):
-    follow(marked_blocks(MANUAL / "tasks/seal.md", "tested with PyTorch"), tmp_path, PYTHON)
+    follow(marked_blocks(MANUAL / "tasks/seal.md", "tested with PyTorch"), tmp_path)
 
 
-@needs_torch
-@pytest.mark.parametrize("interests", [1, 4])
-def test_hit_rates_match_and_a_retraining_rolls_out(cluster, tmp_path, interests):
+def test_hit_rates_match_and_a_retraining_rolls_out(cluster, tmp_path):
     lines = (
         " ".join(map(str, [user, *dict.fromkeys(line["item_ids"])]))
         for user, line in enumerate(histories(1000))
     )
     (tmp_path / "views.txt").write_text("\n".join(lines))
-    out = tmp_path / f"run-{interests}"
-    run("train.py", tmp_path / "views.txt", out, f"--interests={interests}")
-    cluster.publish(Export(out))
 
-    printed = run("hit_rate.py", out, "--cluster", cluster.directory)
-    offline, served = map(float, re.findall(r"hit rate: (\S+)", printed))
-    assert offline > 0.5 and served == pytest.approx(offline, abs=0.005)
+    def trained(interests):
+        out = tmp_path / f"interests-{interests}"
+        run("train.py", tmp_path / "views.txt", out, f"--interests={interests}", "--epochs=2")
+        return Export(out)
 
-    again = tmp_path / f"again-{interests}"  # Indexes are cached by their runs' names.
-    run("train.py", tmp_path / "views.txt", again, f"--interests={interests}", "--seed=1")
-    with checked_load(cluster, Export(out), "--sample", 1000, rate=100) as load:
-        cluster.publish(Export(again))
+    def check_hit_rates(export):
+        printed = run("hit_rate.py", export.directory, "--cluster", cluster.directory)
+        offline, served = map(float, re.findall(r"hit rate: (\S+)", printed))
+        assert offline > 0.5 and served == pytest.approx(offline, abs=0.005)
+
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(trained, [1, 4])
+    cluster.publish(first)
+    check_hit_rates(first)
+    with checked_load(cluster, first, "--sample", 1000, rate=100) as load:
+        cluster.publish(second)
     assert set(load.events()["generation"]) >= {1, 2}
+    check_hit_rates(second)
 
 
 def test_no_upload_goes_missing(tmp_path):

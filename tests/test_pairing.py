@@ -133,7 +133,7 @@ def test_an_unsealed_export_is_refused_unless_it_is_admitted(idle, index, tmp_pa
     monkeypatch.setitem(program.ENVIRONMENT, "GENPIN_UNSEALED", "0")
     assert "--unsealed" in refusal(idle, export, index)
     monkeypatch.delitem(program.ENVIRONMENT, "GENPIN_UNSEALED")
-    assert "genpin.seal.write_tower" in refusal(idle, export, index)
+    assert "genpin.seal.finish_checkpoint" in refusal(idle, export, index)
     assert publish(idle, export, index, "--dry-run", "--unsealed").returncode == 0
 
 

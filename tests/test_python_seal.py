@@ -1,89 +1,67 @@
-"""The helpers hash the weights that a model really holds, as the manual defines it."""
+"""The helpers write what the manual defines, and only a graph whose weights come from the model."""
 
+import copy
 import json
-import shutil
+from hashlib import sha256
+from types import SimpleNamespace
 
 import numpy as np
 import onnx
 import pytest
 import towers
-from pipeline import MODELS, NumpyModel, catalog, embed, loaded, trained, write_items, write_tower
+from pipeline import NumpyModel, checkpoint_of, write_tower
+from trainer import HISTORIES, trainer_with
 
 from genpin import _string_ids, hash_catalog, hash_id, seal
+from genpin._rows import tagged
+from genpin._stale_graphs import export_checked
 from harness.program import ROOT
+
+__all__ = ["trainer_with"]
 
 
 def test_the_manuals_examples_are_what_the_helpers_give():
-    model = {"a": np.float32([1, 2]), "b": np.int64(3)}
-    (rows,) = seal.embed_rows(model, [[7, -2]], lambda *_: np.array([[1, -0.5], [0.1, -0.0]]))
-    values = [rows.checkpoint]
-    rows = rows.carry_over(rows.checkpoint.former)
-    values += [rows.checkpoint, *rows.tags, *rows.transform("centre", lambda same: same).tags]
+    checkpoint = "f5b49f799bc1013d24f2a2e4802a80d35bf59159dce84b04a65dd0bf479ae17e"
+    rows = tagged(checkpoint, (), np.array([7, -2]), np.array([[1, -0.5], [0.1, -0.0]]))
+    values = [rows.checkpoint, *rows.tags, *rows.transform("centre", lambda same: same).tags]
     values.append(json.loads(seal.catalog_seal(rows.checkpoint, rows.ids))["ids_digest"])
     page = (ROOT / "docs/reference/seals.md").read_text()
     assert [value for value in values if f"`{value}`" not in page] == []
     assert f"`{hash_id('vidéo-1')}`" in (ROOT / "docs/reference/python.md").read_text()
 
 
-@pytest.mark.parametrize("kind", MODELS)
-def test_a_checkpoint_and_its_rows_are_the_same_in_any_process(kind):
-    model = MODELS[kind]()
-    assert seal.checkpoint_id(model) == seal.checkpoint_id({"module": [loaded(model)]})
-    assert seal.checkpoint_id(model) != seal.checkpoint_id(trained(model, 0, steps=1))
-    assert list(embed(model, catalog(0)).tags) == list(embed(model, catalog(0)).tags)
+def test_a_checkpoints_id_is_the_digest_of_its_manifest():
+    checkpoint = checkpoint_of(NumpyModel())
+    manifest = checkpoint.directory / "genpin/checkpoint.json"
+    assert checkpoint.id == sha256(manifest.read_bytes()).hexdigest()
+    assert json.loads(manifest.read_text())["files"] == {
+        str(path.relative_to(checkpoint.directory)): sha256(path.read_bytes()).hexdigest()
+        for path in checkpoint.directory.rglob("*.*")
+        if path != manifest
+    }
 
 
-def test_only_the_values_of_weights_count():
-    table = NumpyModel()["items"]
-    forms = [table, [table, table], {"tied": np.asfortranarray(table), "bias": None}, table.astype(">f4")]
-    assert len(set(map(seal.checkpoint_id, forms))) == 1
+@pytest.mark.parametrize("checkpoint", ["checkpoints/7", NumpyModel()], ids=["a path", "a model"])
+def test_what_is_no_checkpoint_id_is_refused(checkpoint):
+    with pytest.raises(TypeError, match=r"Checkpoint\(directory\).id"):
+        seal.catalog_seal(checkpoint, [1])
+    with pytest.raises(TypeError, match=r"Checkpoint\(directory\).id"):
+        tagged("0" * 64, (), np.array([1]), np.ones((1, 2))).carry_over(checkpoint)
 
 
-@pytest.mark.parametrize(
-    "model", ["model.pt", ROOT, {}, None, len, [object()]], ids=lambda it: type(it).__name__
-)
-def test_what_holds_no_weights_has_no_checkpoint(model):
-    with pytest.raises((TypeError, ValueError), match="weights"):
-        seal.checkpoint_id(model)
-
-
-def test_a_job_may_load_only_a_part_of_the_model(tmp_path):
-    model = NumpyModel()
-    assert write_tower(tmp_path, model, 0, "run", item_model=model["items"]) == seal.checkpoint_id(
-        model["items"]
-    )
-    with pytest.raises(ValueError, match="not in the model"):
-        write_tower(tmp_path, model, 0, "run", item_model=NumpyModel(1)["items"])
-
-
-if "AdamW" in MODELS:
-
-    def test_parameters_from_another_model_are_refused(tmp_path):
-        old = MODELS["AdamW"]()
-        new = trained(old, 0, steps=1)
-        for stale in (lambda _, ids: old.embed_items(ids), lambda _, ids: old.item[0].weight[ids]):
-            with pytest.raises(ValueError, match="not in the model"):
-                seal.write_items(tmp_path, new, item_ids=catalog(0), embed=stale)
-        with pytest.raises(ValueError, match="not in the model"):
-            write_tower(tmp_path, new, 0, "run", embed=lambda _, request: old.embed_user(request))
-        equal = loaded(new)
-        seal.write_items(
-            tmp_path, new.state_dict(), item_ids=[1], embed=lambda _, ids: equal.embed_items(ids)
-        )
-
-
-@pytest.mark.parametrize("kind", MODELS)
-def test_the_graph_of_the_checkpoint_before_is_refused(tmp_path, kind):
-    old = trained(MODELS[kind](), 0)
-    new = trained(old, 0, steps=1)
-    write_tower(tmp_path / "old", old, 0, "run")
-    for stale in (
-        lambda _, path: old.export(path),
-        lambda _, path: shutil.copytree(tmp_path / "old", path.parent, dirs_exist_ok=True),
-    ):
-        with pytest.raises(ValueError, match="another checkpoint"):
-            write_tower(tmp_path / "new", new, 0, "run", export=stale)
+def test_the_graph_of_the_checkpoint_before_is_refused(trainer_with, tmp_path):
+    write_tower(tmp_path / "old", NumpyModel(), 0, "run")
+    trainer = trainer_with("""
+        import shutil
+        def export_tower(model, path): shutil.copytree(TMP / "old", path.parent, dirs_exist_ok=True)
+    """)
+    with pytest.raises(ValueError, match="another checkpoint"):
+        trainer.finish().write_tower(tmp_path / "new", training_run="run", histories=HISTORIES)
     assert list((tmp_path / "new").iterdir()) == []
+
+
+def checked(directory, model, export):
+    export_checked(lambda: copy.deepcopy(model), export, directory / "tower.onnx")
 
 
 def quantised(table):
@@ -113,9 +91,9 @@ FORMS = {
 def test_a_graph_in_any_form_must_come_from_the_model_given(tmp_path, name):
     form, old, new = FORMS[name], NumpyModel(), NumpyModel()
     new["views"] *= np.float32(1.001)
-    write_tower(tmp_path, new, 0, "run", export=lambda given, path: save(form(given["views"]), path))
+    checked(tmp_path, new, lambda given, path: save(form(given["views"]), path))
     with pytest.raises(ValueError, match="another checkpoint"):
-        write_tower(tmp_path, new, 0, "run", export=lambda _, path: save(form(old["views"]), path))
+        checked(tmp_path, new, lambda _, path: save(form(old["views"]), path))
 
 
 @pytest.mark.parametrize("name", sorted(FORMS.keys() - {"rearranged", "packed into four bits"}))
@@ -127,7 +105,7 @@ def test_a_stale_table_is_found_beside_a_fresh_tensor(tmp_path, name):
         save(form(old["views"]), path, bias=given["items"][0])
 
     with pytest.raises(ValueError, match="'table' of shape"):
-        write_tower(tmp_path, new, 0, "run", export=export)
+        checked(tmp_path, new, export)
 
 
 def test_a_graph_whose_bias_alone_is_stale_is_refused(tmp_path):
@@ -137,57 +115,63 @@ def test_a_graph_whose_bias_alone_is_stale_is_refused(tmp_path):
     def export(with_bias):
         return lambda given, path: save(given["views"], path, bias=with_bias(given), constant=constant)
 
-    write_tower(tmp_path, model, 0, "run", export=export(lambda given: given["bias"]))
+    checked(tmp_path, model, export(lambda given: given["bias"]))
     with pytest.raises(ValueError, match="'bias' of shape"):
-        write_tower(tmp_path, model, 0, "run", export=export(lambda _: bias))
+        checked(tmp_path, model, export(lambda _: bias))
 
 
-def test_an_export_may_merge_an_adapter_even_by_way_of_the_live_model(tmp_path):
+def test_an_export_may_merge_an_adapter_in_place(tmp_path):
     def export(given, path):
-        for name, weights in given.items():
-            model[name][:] = weights
-        onnx.save(towers.tower(run=None, table=model["views"] + model["items"] / 100), path)
+        given["views"] += given["items"] / 100
+        save(given["views"], path)
 
-    model = NumpyModel()
-    write_tower(tmp_path, model, 0, "run", export=export)
-    assert seal.checkpoint_id(model) == seal.checkpoint_id(NumpyModel())
-    assert (tmp_path / "tower.data").read_bytes() == (model["views"] + model["items"] / 100).tobytes()
+    checked(tmp_path, model := NumpyModel(), export)
+    table = onnx.numpy_helper.to_array(onnx.load(tmp_path / "tower.onnx").graph.initializer[0])
+    assert np.array_equal(table, model["views"] + model["items"] / 100)
 
 
-class StillTraining(NumpyModel):
-    def embed_items(self, ids):
-        self["items"] *= 1.01
-        return super().embed_items(ids)
+class LikeKeras:
+    def __init__(self, table):
+        self.hidden = table.tobytes()
 
-    def export(self, path):
-        self["views"] *= 1.01
-        super().export(path)
+    def get_weights(self):
+        return [np.frombuffer(self.hidden, np.float32).reshape(-1, towers.DIM)]
+
+    def set_weights(self, weights):
+        self.hidden = weights[0].tobytes()
 
 
-def test_weights_that_change_meanwhile_leave_the_earlier_export(tmp_path):
-    write_tower(tmp_path, NumpyModel(), 0, "run")
-    write_items(tmp_path, NumpyModel(), catalog(0))
-    before = {path: path.read_bytes() for path in tmp_path.iterdir()}
-    with pytest.raises(RuntimeError, match="changed during the export"):
-        write_tower(tmp_path, StillTraining(1), 0, "next")
-    with pytest.raises(RuntimeError, match="changed during the export"):
-        write_items(tmp_path, StillTraining(1), catalog(0))
-    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
+def with_cycle(table):
+    model = SimpleNamespace(layers=[(table, "relu")])
+    model.parent = model
+    return model
+
+
+# How a model may be loaded from a table's file, and give that table.
+HOLDERS = {
+    "a mapped array": (lambda path: np.load(path / "table.npy", "r+"), np.asarray),
+    "an archive": (lambda path: np.load(path / "table.npz"), lambda it: it["table"]),
+    "an object": (lambda path: with_cycle(np.load(path / "table.npy")), lambda it: it.layers[0][0]),
+    "Keras": (lambda path: LikeKeras(np.load(path / "table.npy")), lambda it: it.get_weights()[0]),
+}
+
+
+@pytest.mark.parametrize("name", HOLDERS)
+def test_the_weights_are_found_in_any_model_and_their_files_stay(tmp_path, name):
+    (load, table_of), table = HOLDERS[name], NumpyModel()["views"]
+    np.save(tmp_path / "table.npy", table)
+    np.savez(tmp_path / "table.npz", table=table)
+    export_checked(lambda: load(tmp_path), lambda it, path: save(table_of(it), path), tmp_path / "tower.onnx")
+    assert np.array_equal(np.load(tmp_path / "table.npy"), table)
 
 
 @pytest.mark.parametrize(
-    "ids, shape, cause",
-    [
-        ([1.0, 2.0], (2, 4), "one integer for each item"),
-        (["a", "b"], (2, 4), "hash_id"),
-        ([5, 5], (2, 4), "twice"),
-        ([1, 2], (1, 4), "one row of floats for each"),
-        ([], (0, 4), "no rows"),
-    ],
+    "ids, cause",
+    [([1.0, 2.0], "one integer for each item"), (["a", "b"], "hash_id"), ([5, 5], "twice"), ([], "no rows")],
 )
-def test_items_that_cannot_be_served(tmp_path, ids, shape, cause):
+def test_items_that_cannot_be_served(tmp_path, ids, cause):
     with pytest.raises(ValueError, match=cause):
-        seal.write_items(tmp_path, NumpyModel(), item_ids=ids, embed=lambda *_: np.ones(shape))
+        checkpoint_of(NumpyModel()).write_items(tmp_path, item_ids=ids)
     assert list(tmp_path.iterdir()) == []
 
 

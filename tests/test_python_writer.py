@@ -10,8 +10,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from genpin import Refused, Writer, seal
+from genpin import Refused, Writer
 from genpin._attribute_values import encode_attributes
+from genpin._rows import tagged
 from genpin.v1 import items_pb2 as pb
 from harness.program import wait_until
 
@@ -58,9 +59,7 @@ def writer(controllers):
 
 
 def embed(run, ids):
-    return next(
-        seal.embed_rows([np.array(len(run))], [ids], lambda _, ids: np.ones((len(ids), 2), np.float32))
-    )
+    return tagged(f"{len(run):064x}", (), ids, np.ones((len(ids), 2), np.float32))
 
 
 def test_an_upload_reaches_a_run_that_is_staged_meanwhile(controllers, writer):
@@ -84,7 +83,7 @@ def test_an_upload_reaches_the_runs_of_every_model(controllers, writer):
 
 @pytest.mark.parametrize("wrong", [np.ones((1, 2)), np.ones((2, 2)), (iter([]), None), None])
 def test_an_upload_without_sealed_rows_says_how_to_make_them(writer, wrong):
-    with pytest.raises(TypeError, match=r"next\(seal.embed_rows"):
+    with pytest.raises(TypeError, match=r"seal.Checkpoint"):
         writer.upload([7], lambda run, ids: wrong)
 
 

@@ -7,6 +7,7 @@ from test_publish import publish
 from towers import DIM, ITEMS, item_vectors
 
 from genpin import seal
+from genpin._rows import tagged
 from harness.cluster import local_cluster
 from harness.export import Export
 from harness.program import CommandError
@@ -26,7 +27,8 @@ def sealed(directory, run, views, items, ids=ALL, finish=np.asarray):
     """`finish` stands for what one run of the item job does otherwise than another."""
     model = model_of(views, items)
     pipeline.write_tower(directory, model, 0, run)
-    seal.write_items(directory, model, item_ids=ids, embed=lambda it, some: finish(it.embed_items(some)))
+    rows = tagged(pipeline.checkpoint_of(model).id, (), ids, finish(model.embed_items(ids)))
+    seal.write_rows(directory, rows, item_ids=ids)
     return Export(directory)
 
 
@@ -48,7 +50,10 @@ def test_a_weak_pair_is_held_and_not_refused(start_cluster, tmp_path):
 def test_spare_rows_of_a_tower_hold_nothing(shared, tmp_path):
     views = np.pad(WARM, [(0, ITEMS), (0, 0)])
     report = publish(shared, sealed(tmp_path, "spare", views, WARM), "--dry-run")
-    assert (report["outcome"], report["checkpoint"]) == ("checked", seal.checkpoint_id(model_of(views, WARM)))
+    assert (report["outcome"], report["checkpoint"]) == (
+        "checked",
+        pipeline.checkpoint_of(model_of(views, WARM)).id,
+    )
 
 
 def test_a_name_stands_for_one_checkpoint_whatever_the_bits_of_its_vectors(shared, tmp_path):

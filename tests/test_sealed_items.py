@@ -9,11 +9,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pipeline import (
-    MODELS,
     PART,
     PARTS,
     NumpyModel,
     catalog,
+    checkpoint_of,
     embed,
     run_job,
     trained,
@@ -23,15 +23,17 @@ from pipeline import (
 from test_input import IDS, VECTORS, build, digest, refusal
 
 from genpin import seal
+from genpin._rows import as_ids, tagged
 
 NOW = catalog(1)
 TASKS = np.array_split(NOW, PARTS)
 MODEL = NumpyModel()
+CHECKPOINT = "ab" * 32
 
 
-@pytest.fixture(scope="module", params=MODELS)
-def old(request):
-    return trained(MODELS[request.param](), 0)
+@pytest.fixture(scope="module")
+def old():
+    return trained(MODEL, 0)
 
 
 @pytest.fixture(scope="module")
@@ -47,26 +49,23 @@ def broken(directory, *inputs):
 
 def proved(directory, *inputs):
     """The index's content, and its seal."""
-    content = build(directory, *inputs)
-    found = json.loads((directory / "index/index.json").read_text())["seal"]
-    return content, {name: value for name, value in found.items() if name != "former_checkpoint"}
+    return build(directory, *inputs), json.loads((directory / "index/index.json").read_text())["seal"]
 
 
 @pytest.mark.parametrize("dtype", ["f2", "f4", ">f4", "f8"])
 def test_rows_of_any_width_and_id_keep_their_seal(tmp_path, dtype):
     vectors = (VECTORS.astype("f8") / 3).astype(dtype)
-    seal.write_items(
-        tmp_path, MODEL, item_ids=IDS.astype("u8"), embed=lambda *_: vectors, batch_size=len(IDS)
-    )
+    ids = IDS.astype("u8")
+    seal.write_rows(tmp_path, tagged(CHECKPOINT, (), as_ids(ids), vectors), item_ids=ids)
     inputs = "--vectors", tmp_path / "item_vectors.npy", "--ids", tmp_path / "item_ids.npy"
-    expected = digest(IDS, vectors.astype("f4")), {"checkpoint": seal.checkpoint_id(MODEL)}
+    expected = digest(IDS, vectors.astype("f4")), {"checkpoint": CHECKPOINT}
     assert proved(tmp_path, *inputs) == expected
 
 
 @pytest.mark.parametrize("dtype", ["f2", "f4"])
 def test_a_seal_survives_what_engines_do_to_rows(tmp_path, dtype):
     vectors = np.where(VECTORS > 1, -0.0, VECTORS).astype(dtype)
-    (rows,) = seal.embed_rows(MODEL, [pa.record_batch({"clip": IDS})], lambda *_: vectors, id_column="clip")
+    rows = tagged(CHECKPOINT, (), as_ids(IDS), vectors)
     items = tmp_path / "items"
     (items / "_temporary").mkdir(parents=True)
     (items / "_seal.json").write_text(seal.catalog_seal(rows.checkpoint, IDS))
@@ -110,10 +109,10 @@ def test_a_job_that_left_short_files(tmp_path, new):
 
 def test_one_stale_row_among_two_million(tmp_path, old, new):
     def narrow(model, ids):
-        return model.embed_items(ids)[:, :4]
+        return tagged(checkpoint_of(model).id, (), ids, model.embed_items(ids)[:, :4])
 
-    seal.write_items(tmp_path, new, item_ids=np.arange(2_000_000), embed=narrow, batch_size=100_000)
-    (stale,) = seal.embed_rows(old, [np.arange(1_900_000, 1_902_000)], narrow)
+    seal.write_rows(tmp_path, narrow(new, np.arange(2_000_000)), item_ids=np.arange(2_000_000))
+    stale = narrow(old, np.arange(1_900_000, 1_902_000))
     vectors, tags = (np.load(tmp_path / f"item_vectors{kind}.npy", "r+") for kind in ("", ".tags"))
     at = np.abs(stale.vectors - vectors[stale.ids]).sum(1).argmax()
     vectors[stale.ids[at]], tags[stale.ids[at]] = stale.vectors[at], stale.tags[at]
@@ -199,7 +198,7 @@ def test_old_rows_fill_up_a_catalog_only_on_purpose(tmp_path, old, new):
         replace(kept, vectors=-kept.vectors).carry_over(added.checkpoint)
     assert proved(tmp_path, *inputs)[1] == {"checkpoint": earlier.checkpoint}
 
-    seal.write_rows(tmp_path, [added, kept.carry_over(new)], item_ids=NOW)
+    seal.write_rows(tmp_path, [added, kept.carry_over(added.checkpoint)], item_ids=NOW)
     content = digest(np.concatenate([added.ids, kept.ids]), np.concatenate([added.vectors, kept.vectors]))
     assert proved(tmp_path, *inputs) == (content, {"checkpoint": added.checkpoint})
 

@@ -3,10 +3,11 @@
 import json
 import shutil
 from functools import cache
+from importlib import import_module
 
 import numpy as np
 import pytest
-from pipeline import MODELS, NumpyModel, catalog, trained, write_items, write_tower
+from pipeline import NumpyModel, catalog, trained, write_items, write_tower
 
 from harness.cluster import local_cluster
 from harness.export import Export
@@ -40,25 +41,20 @@ def passes(cluster, export, *flags):
     assert report["checkpoint"]
 
 
-@pytest.fixture(scope="module", params=MODELS)
-def checkpoint(request):
+@cache
+def checkpoint(hour):
     """The model of each hour, warm-started from that of the hour before."""
-
-    @cache
-    def at(hour):
-        return trained(at(hour - 1), hour) if hour else trained(MODELS[request.param](), 0, steps=100)
-
-    return at
+    return trained(checkpoint(hour - 1), hour) if hour else trained(NumpyModel(), 0, steps=100)
 
 
 @pytest.fixture(scope="module")
-def hourly(checkpoint, tmp_path_factory):
+def hourly(tmp_path_factory):
     """The exports of three hours, all under the name that the next run would have."""
     return [sealed(tmp_path_factory.mktemp("hour"), checkpoint(hour), hour, "next") for hour in range(3)]
 
 
 @pytest.fixture(scope="module")
-def shared(checkpoint, tmp_path_factory):
+def shared(tmp_path_factory):
     """Serves hour 0, and goes on doing so."""
     with local_cluster(tmp_path_factory.mktemp("cluster"), 1, 1) as cluster:
         passes(cluster, sealed(tmp_path_factory.mktemp("first"), checkpoint(0), 0, "first"))
@@ -109,11 +105,13 @@ def test_a_part_of_a_seal_is_not_taken_for_none(shared, export, lost, cause):
     assert cause in refusal(shared, export)
 
 
-def test_warm_starts_with_a_changing_catalog_and_either_tower_frozen(checkpoint, start_cluster, tmp_path):
-    cluster, model = start_cluster(1, 1), checkpoint(0)
-    for hour, frozen in enumerate([None, None, "user", "item"]):
-        model = trained(model, hour, frozen=frozen)
-        passes(cluster, sealed(tmp_path / str(hour), model, hour, f"run-{hour}"))
+def test_warm_starts_with_a_changing_catalog_and_either_tower_frozen(start_cluster, tmp_path, long):
+    kinds = {"numpy": NumpyModel} | (import_module("torch_models").TORCH_MODELS if long else {})
+    for kind, make in kinds.items():
+        cluster, model = start_cluster(1, 1), trained(make(), 0, steps=100)
+        for hour, frozen in enumerate([None, None, "user", "item"]):
+            model = trained(model, hour, frozen=frozen)
+            passes(cluster, sealed(tmp_path / f"{kind}-{hour}", model, hour, f"run-{hour}"))
 
 
 def test_a_catalog_with_little_structure(start_cluster, tmp_path):

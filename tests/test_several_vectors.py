@@ -95,13 +95,10 @@ def test_publish_judges_a_tower_by_all_of_its_vectors(shared, runs, tmp_path):
     for export in runs[1], runs[1].unsealed_copy(tmp_path / "unsealed"):
         assert publish(shared, export, "--dry-run")["outcome"] == "checked"
 
-    class TwoInterestsLost(pipeline.NumpyInterests):
-        def embed_items(self, ids):
-            return super().embed_items(np.where(ids // TOPIC % 4 > 1, ids + 4 * TOPIC, ids))
-
-    model = TwoInterestsLost(1)
+    model, ids = pipeline.NumpyInterests(1), np.arange(ITEMS)
+    model["served"] = model.embed_items(np.where(ids // TOPIC % 4 > 1, ids + 4 * TOPIC, ids))  # Two are lost.
     pipeline.write_tower(tmp_path, model, 0, "lost")
-    pipeline.seal.write_items(tmp_path, model, item_ids=np.arange(ITEMS), embed=TwoInterestsLost.embed_items)
+    pipeline.write_items(tmp_path, model, ids)
     assert "held for quality" in publish(shared, Export(tmp_path), "--dry-run")["error"]
 
 

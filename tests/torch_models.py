@@ -1,10 +1,13 @@
-"""The models that pipeline.py also trains if PyTorch is installed."""
+"""The models in PyTorch that pipeline.py trains, and their checkpoints' code."""
 
 from functools import partial
 
 import torch
+from numpy_models import embed_items, embed_user, export_tower
 from torch import nn
 from towers import DIM, ITEMS
+
+__all__ = ["embed_items", "embed_user", "export_tower"]
 
 OPTIMISERS = {
     "AdamW": partial(torch.optim.AdamW, lr=0.01, weight_decay=0.1),
@@ -17,6 +20,7 @@ class TorchModel(nn.Module):
     def __init__(self, optimiser, seed=0, normalised=False):
         super().__init__()
         torch.manual_seed(seed)
+        self.settings = {"optimiser": optimiser, "normalised": normalised}
         self.normalised, sparse = normalised, optimiser == "SparseAdam"
         self.user, self.item = (nn.Sequential(nn.Embedding(ITEMS, DIM, sparse=sparse)) for _ in range(2))
         for tower in self.user, self.item:
@@ -52,6 +56,17 @@ class TorchModel(nn.Module):
         example = torch.ones(2, 3, dtype=torch.int64), torch.ones(2, 3)
         names = {"input_names": ["item_ids", "weights"], "output_names": ["user_vector"]}
         torch.onnx.export(self, example, path, dynamic_shapes=(axes, axes), verbose=False, **names)
+
+
+def save(model, directory):
+    torch.save((model.settings, model.state_dict()), directory / "model.pt")
+
+
+def load(directory):
+    settings, weights = torch.load(directory / "model.pt")
+    model = TorchModel(**settings)
+    model.load_state_dict(weights)
+    return model
 
 
 TORCH_MODELS = {name: partial(TorchModel, name) for name in OPTIMISERS}

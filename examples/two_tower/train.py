@@ -70,23 +70,36 @@ class TwoTowers(nn.Module):  # type: ignore[misc]
         """For each user and item. With several interests, an item has its highest."""
         return (users.reshape(len(users), -1, DIM) @ self.vectors.T).amax(1)
 
-    def embed_items(self, item_ids: np.ndarray) -> Tensor:
-        return self.vectors[torch.searchsorted(self.catalog, torch.from_numpy(item_ids))]
 
-    def embed_user(self, request: Request) -> Tensor:
-        return self.user(*padded([(list(request.item_ids), 0)]))[0]
+# genpin.seal copies this file into the checkpoint, and calls these four functions.
 
-    def export_user_tower(self, path: Path) -> None:
-        batch = {0: torch.export.Dim("batch")}
-        torch.onnx.export(
-            self.user,
-            padded([([1], 0), ([1, 2], 0)]),
-            path,
-            input_names=["item_ids", "weights"],
-            output_names=["user_vector"],
-            dynamic_shapes=(batch, batch),
-            verbose=False,
-        )
+
+def load(directory: Path) -> TwoTowers:
+    weights = torch.load(directory / "model.pt")
+    model = TwoTowers(weights["catalog"], interests=len(weights.get("user.interests.bias", [0])))
+    model.load_state_dict(weights)
+    return model
+
+
+def embed_items(model: TwoTowers, item_ids: np.ndarray) -> Tensor:
+    return model.vectors[torch.searchsorted(model.catalog, torch.from_numpy(item_ids))]
+
+
+def embed_user(model: TwoTowers, request: Request) -> Tensor:
+    return model.user(*padded([(list(request.item_ids), 0)]))[0]
+
+
+def export_tower(model: TwoTowers, path: Path) -> None:
+    batch = {0: torch.export.Dim("batch")}
+    torch.onnx.export(
+        model.user,
+        padded([([1], 0), ([1, 2], 0)]),
+        path,
+        input_names=["item_ids", "weights"],
+        output_names=["user_vector"],
+        dynamic_shapes=(batch, batch),
+        verbose=False,
+    )
 
 
 def read_histories(path: Path) -> list[list[int]]:
@@ -131,16 +144,15 @@ def hits(scores: Tensor, catalog: Tensor, example: Example) -> bool:
 
 
 def export(out: Path, model: TwoTowers, sample: list[Example]) -> None:
-    seal.write_tower(
-        out,
-        model,
-        training_run=out.name,
-        export=TwoTowers.export_user_tower,
-        embed=TwoTowers.embed_user,
-        histories=[Request(history) for history, _ in sample],
-    )
-    # A job of its own could do this, from a saved copy of the model.
-    seal.write_items(out, model, item_ids=model.catalog, embed=TwoTowers.embed_items)
+    directory, histories = out / "checkpoint", [Request(history) for history, _ in sample]
+    directory.mkdir(parents=True)
+    torch.save(model.state_dict(), directory / "model.pt")
+    seal.finish_checkpoint(directory, model, code=__name__, items=model.catalog, histories=histories)
+
+    # Jobs of their own could do each of these, since they need only the directory.
+    with seal.Checkpoint(directory) as checkpoint:
+        checkpoint.write_tower(out, training_run=out.name, histories=histories)
+        checkpoint.write_items(out, item_ids=model.catalog)
 
 
 def main() -> None:

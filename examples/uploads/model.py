@@ -18,6 +18,10 @@ def train(run: str) -> Model:
     return {name: rng.standard_normal((TOPICS, DIM), np.float32) for name in ("topics", "waves")}
 
 
+def load(directory: Path) -> Model:
+    return dict(np.load(directory / "model.npz"))
+
+
 def embed_items(model: Model, ids: np.ndarray) -> np.ndarray:
     own = np.sin(ids[:, None] * model["waves"][ids % TOPICS])
     return np.asarray(model["topics"][ids % TOPICS] + 0.5 * own, np.float32)
@@ -27,7 +31,7 @@ def embed_user(model: Model, request: Request) -> np.ndarray:
     return np.asarray(model["topics"][np.array(request.item_ids, np.int64) % TOPICS].sum(0))
 
 
-def export_user_tower(model: Model, path: Path) -> None:
+def export_tower(model: Model, path: Path) -> None:
     nodes = [
         helper.make_node("Mod", ["item_ids", "count"], ["topic"]),
         helper.make_node("Gather", ["topics", "topic"], ["views"]),
@@ -49,7 +53,8 @@ def export_user_tower(model: Model, path: Path) -> None:
 def export(directory: Path, run: str, catalog: np.ndarray) -> None:
     model, rng = train(run), np.random.default_rng(0)
     users = [Request(rng.choice(catalog[catalog % TOPICS == user % TOPICS], 5)) for user in range(1000)]
-    seal.write_tower(
-        directory, model, training_run=run, export=export_user_tower, embed=embed_user, histories=users
-    )
-    seal.write_items(directory, model, item_ids=catalog, embed=embed_items)
+    (saved := directory / "checkpoint").mkdir(parents=True)
+    np.savez(saved / "model.npz", topics=model["topics"], waves=model["waves"])
+    with seal.finish_checkpoint(saved, model, code=__name__, items=catalog, histories=users) as checkpoint:
+        checkpoint.write_tower(directory, training_run=run, histories=users)
+        checkpoint.write_items(directory, item_ids=catalog)

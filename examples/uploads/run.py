@@ -5,6 +5,7 @@ import argparse
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import lru_cache
 from pathlib import Path
 
 import model
@@ -21,26 +22,26 @@ def attributes_of(ids: np.ndarray) -> dict[str, np.ndarray]:
     return {"creator": ids // 10, "serial": ids}
 
 
-def embed(run: str, ids: np.ndarray) -> tuple[seal.Rows, dict[str, np.ndarray]]:
-    """A real service loads that run's checkpoint here, and keeps it while the run is live."""
-    return next(seal.embed_rows(model.train(run), [ids], model.embed_items)), attributes_of(ids)
-
-
 class UploadService:
-    def __init__(self, writer: Writer) -> None:
+    def __init__(self, writer: Writer, exports: Path) -> None:
         self.writer, self.stop = writer, threading.Event()
+        # Each keeps its model loaded, so there must be room for all runs that are live at once.
+        self.checkpoint = lru_cache(4)(lambda run: seal.Checkpoint(exports / run / "checkpoint"))
         self.videos = FIRST_CATALOG  # The database of videos has the ids below this.
         self.acknowledged = FIRST_CATALOG
+
+    def embed(self, run: str, ids: np.ndarray) -> tuple[seal.Rows, dict[str, np.ndarray]]:
+        return self.checkpoint(run).embed(ids), attributes_of(ids)
 
     def take_uploads(self) -> None:
         while not self.stop.wait(0.2):
             self.videos += 2  # The database comes first, so an export has all that the log had before it.
-            self.writer.upload(np.arange(self.acknowledged, self.videos), embed)
+            self.writer.upload(np.arange(self.acknowledged, self.videos), self.embed)
             self.acknowledged = self.videos
 
     def fill_gaps(self) -> None:
         while not self.stop.wait(1):
-            if filled := self.writer.fill_gaps(embed):
+            if filled := self.writer.fill_gaps(self.embed):
                 print(f"Embedded {filled} earlier uploads for a run that lacked them.")
 
 
@@ -72,7 +73,7 @@ def publish(out: Path, run: str, videos: int, position: str) -> str:
 
 def count_served(client: Client, service: UploadService) -> None:
     end = service.acknowledged
-    service.writer.fill_gaps(embed)
+    service.writer.fill_gaps(service.embed)
     uploads = [Condition("serial", min=FIRST_CATALOG, max=end - 1)]
     answer = client.get(
         Request([1], count=2000, filter=uploads, min_position=service.writer.state().position)
@@ -82,7 +83,8 @@ def count_served(client: Client, service: UploadService) -> None:
 
 def run(out: Path, writer: Writer, client: Client) -> None:
     first = publish(out, "monday", FIRST_CATALOG, "0")
-    service = UploadService(writer)
+    service = UploadService(writer, out)
+    service.embed("monday", np.arange(1))  # loads the model, so that no upload waits for that
     with ThreadPoolExecutor() as pool:
         jobs = [pool.submit(service.take_uploads), pool.submit(service.fill_gaps)]
         try:

@@ -52,3 +52,5 @@ The guesses at a half-written tower are back for unsealed exports. Zeros count o
 The tests are in `tests/test_guesses.py`, with `test_sealed_filler_is_held`.
 On five chains of `experiments/pairing/mistakes.py`, all 60 sound exports passed, with rows by id, by use, and centred. A quarter of filler held 9 first generations of 10, and half old rows were refused in 5 of 5 after centring.
 Filler that is short, scattered or little watched still passes, since a sound catalog has just such rows. `test_a_faulty_export_is_stopped[B31]` shows it.
+
+**In 0.8.0.** With [seals made from files](../seals-from-files.md), `embed_items` must reproduce 256 of the trainer's vectors in a new process, so noise that it draws is refused if the sample meets it (`test_filler_is_refused`). Filler that is saved with the weights, or is constant, is the trainer's own model's, and passes as before.

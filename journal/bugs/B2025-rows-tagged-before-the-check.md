@@ -1,4 +1,4 @@
-# B2025: `embed_rows` handed out rows before it checked the weights, fixed in part (open)
+# B2025: `embed_rows` handed out rows before it checked the weights
 
 **Found by** a model testing exports.
 
@@ -12,3 +12,5 @@ Making the arrays read-only would not stop writes through views or by another pr
 **Test.** `test_no_rows_are_handed_out_after_the_weights_have_changed`. `test_a_change_to_one_row_of_a_large_array_is_seen_at_once` is expected to fail.
 
 **Cost.** Up to a quarter more time for an item job with a large model.
+
+**In 0.8.0.** Fixed by [seals made from files](../seals-from-files.md). The caller cannot reach the weights, and a mapped file that is rewritten stops the next batch. `test_a_change_to_one_row_is_seen_at_once_or_not_at_all` replaces both tests.

@@ -1,4 +1,4 @@
-# B2427: a seal ignored vocabularies that a module keeps in other forms, fixed in part (open)
+# B2427: a seal ignored vocabularies that a module keeps in other forms
 
 **Found by** a model testing the clients and input files.
 
@@ -15,3 +15,5 @@ Counting only what `embed` reads cannot work: the trainer reads another tower th
 **Test.** `test_what_a_module_does_not_save_counts`, which needs PyTorch, and `test_the_tables_that_a_module_keeps_count`. Their new cases failed before. `test_a_single_number_that_a_module_keeps_counts` and `test_a_table_that_is_named_like_a_trainers_notes_counts` are expected to fail.
 
 **Cost.** A sound pair is refused if only one job's module has a table, under a name that we do not know.
+
+**In 0.8.0.** Fixed by [seals made from files](../seals-from-files.md). Whatever is saved, or written in the code, is in the id. Whatever is not cannot reproduce the trainer's vectors. The tests are now `test_a_number_or_a_table_that_was_not_saved_is_refused` and `test_every_file_and_the_code_count_but_not_their_place`.

@@ -1,4 +1,4 @@
-# B2441: seals missed encoders in containers, and failed on odd values, fixed in part (open)
+# B2441: seals missed encoders in containers, and failed on odd values
 
 **Found by** a model testing the fixes to publishing and the clients.
 
@@ -14,3 +14,5 @@ A look-up must change nothing, so `defaultdict(int, other=0, cats=1)` and `defau
 **Test.** The new case of `test_what_a_module_does_not_save_counts` failed before. It needs PyTorch. `test_nor_does_what_it_counts_or_collects_while_it_runs` failed too. `test_a_defaultdict_may_be_loaded_as_a_dictionary` is expected to fail.
 
 **Cost.** None.
+
+**In 0.8.0.** Gone with the inspection of models: see [seals made from files](../seals-from-files.md). `test_embed_may_use_up_its_batch_and_keep_masks_and_counts` replaces the tests.

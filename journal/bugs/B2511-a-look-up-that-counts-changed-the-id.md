@@ -1,4 +1,4 @@
-# B2511: a module's mapper that counts or remembers changed the checkpoint id, fixed in part (open)
+# B2511: a module's mapper that counts or remembers changed the checkpoint id
 
 **Found by** a model testing the fixes to the clients and input files.
 
@@ -13,3 +13,5 @@
 **Test.** `test_nor_does_what_its_look_ups_count_or_remember`, which failed before. Its last two cases show the rest.
 
 **Cost.** A look-up's small tables are copied for each batch.
+
+**In 0.8.0.** Gone with the inspection of models: see [seals made from files](../seals-from-files.md). `test_embed_may_use_up_its_batch_and_keep_masks_and_counts` replaces the tests.

@@ -13,3 +13,5 @@
 **Test.** `test_embed_may_return_a_new_frame_for_a_sorted_batch`, which failed before. `test_embed_may_not_return_the_unsorted_frame_for_a_sorted_batch` shows the rest.
 
 **Cost.** What remains.
+
+**In 0.8.0.** With [seals made from files](../seals-from-files.md), the trainer's sample is embedded again in another order and in two batches. Code that reorders or ignores its batch then fails before any export, which `test_a_vector_may_not_depend_on_its_batch` shows. What remains is code that goes wrong only for batches unlike the sample, such as a frame whose index is not the default when the sample's was. It is tried only on ids, frames, Arrow tables and dictionaries of columns.

@@ -1,4 +1,4 @@
-# B2631: `embed_rows` sealed the vectors of a second call of `embed`, fixed in part (open)
+# B2631: `embed_rows` sealed the vectors of a second call of `embed`
 
 **Found by** a model testing the fixes to the clients and input files.
 
@@ -14,3 +14,5 @@ Without that call B2512 would return, which is a wrong answer.
 **Test.** `test_the_check_for_stale_caches_never_changes_the_vectors`, which failed before. `test_embed_may_use_up_its_input_beside_a_cached_mask` shows the rest.
 
 **Cost.** This fix caused B2651.
+
+**In 0.8.0.** Gone with the inspection of models: see [seals made from files](../seals-from-files.md). `test_embed_may_use_up_its_batch_and_keep_masks_and_counts` replaces the tests.

@@ -1,4 +1,4 @@
-# B2632: stale vectors were sealed if a module remembered them as lists, fixed in part (open)
+# B2632: stale vectors were sealed if a module remembered them as lists
 
 **Found by** a model testing the fixes to the clients and input files.
 
@@ -13,3 +13,5 @@
 **Test.** `test_vectors_that_are_remembered_as_lists_go_stale_too`, which failed before. Its case with string keys shows the rest.
 
 **Cost.** A worker that loads another checkpoint must clear such lists too, even if they are only notes (B2653).
+
+**In 0.8.0.** Fixed by [seals made from files](../seals-from-files.md), since no process loads a second checkpoint. The test is now `test_no_cache_outlives_its_checkpoint`, with the case "lists under strings".

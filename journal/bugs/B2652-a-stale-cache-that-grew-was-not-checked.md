@@ -1,4 +1,4 @@
-# B2652: one new video turned the check for stale caches off, fixed in part (open)
+# B2652: one new video turned the check for stale caches off
 
 **Found by** a model testing the fixes to seals.
 
@@ -13,3 +13,5 @@
 **Test.** `test_a_stale_cache_that_grows_is_refused` and `test_a_cache_stays_stale_through_a_checkpoint_that_only_adds_to_it` failed before. `test_a_stale_cache_that_drops_an_entry_for_a_new_one_is_refused` shows the rest.
 
 **Cost.** `embed` is called twice for the first batch while such a cache is left. A list that the module refills for each batch can pass for one, so B2631 applies to it. This fix caused B2657.
+
+**In 0.8.0.** Fixed by [seals made from files](../seals-from-files.md), since no process loads a second checkpoint. The test is now `test_no_cache_outlives_its_checkpoint`, with the case "the last 300".

@@ -1,4 +1,4 @@
-# B2659: a stale tensor that was computed from the weights is in no seal (open)
+# B2659: a stale tensor that was computed from the weights is in no seal
 
 **Found by** a model testing the fix of B2658.
 
@@ -10,3 +10,5 @@ So did a table that `__init__` had derived from a parameter. 0.6.0 has both. Bef
 **Not fixed.** It was found after the last change to the product, so nothing was tried. The guard could refuse an operation on a module's attribute that had a `grad_fn` before the call.
 
 **Test.** `test_a_table_that_was_derived_from_earlier_weights_is_refused` is expected to fail. It needs PyTorch, which CI lacks.
+
+**In 0.8.0.** Fixed by [seals made from files](../seals-from-files.md). A table that `__init__` derives follows the new process's random weights, and so does not reproduce the trainer's vectors. The test passes.

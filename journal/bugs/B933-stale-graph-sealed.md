@@ -1,4 +1,4 @@
-# B933: `write_tower` sealed the graph of an earlier checkpoint (open)
+# B933: `write_tower` sealed the graph of an earlier checkpoint
 
 **Found by** a model running a sealed PyTorch pipeline.
 
@@ -25,3 +25,5 @@ plain arrays or compiled code of another model in `embed`, or another mean in a 
 
 The proof that works for `export` cannot be made for `embed`. A sound item job may look up fixed content vectors, which are data and no part of the model.
 It then ignores its model, and reads a plain array, call for call as the stale one does. The two differ only in where that array once came from.
+
+**In 0.8.0.** Fixed by [seals made from files](../seals-from-files.md). The process that embeds holds no other model, and `test_plain_arrays_of_another_model_are_refused` passes. Code that opens another model's file by a path of its own remains a documented limit. The altered export stays. It now comes second, from a second load that is altered in place, so a model need not allow a copy.

@@ -1,9 +1,10 @@
 """Makes an archive for tests/test_stores_of_releases.py with a release's own program.
 
-    PYTHONPATH=tools:tests:RELEASE/python/src GENPIN=RELEASE/build/bin/genpin \\
+    PYTHONPATH=tools:RELEASE/tests:tests:RELEASE/python/src GENPIN=RELEASE/build/bin/genpin \\
         .env/bin/python tests/stored/make_store.py KIND ARCHIVE
 
-RELEASE is a built checkout. Its Python package seals the exports, but for `plain`, which takes this one's.
+RELEASE is a built checkout. Its Python package and its tests/pipeline.py seal the exports.
+For `plain`, leave both out of the path.
 """
 
 import json

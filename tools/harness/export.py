@@ -79,7 +79,7 @@ class Export:
 
     def unsealed_copy(self, directory: Path) -> "Export":
         """One whose files may be altered or mixed with others."""
-        seal = shutil.ignore_patterns("*.seal.json", "*.tags.npy", "tower.vectors.json")
+        seal = shutil.ignore_patterns("*.seal.json", "*.tags.npy", "tower.vectors.json", "checkpoint")
         return Export(shutil.copytree(self.directory, directory, ignore=seal))
 
     def build_index(self, shards: int, out: Path, *flags: object) -> Path:

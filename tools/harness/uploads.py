@@ -34,7 +34,7 @@ def without(export: Export, ids: np.ndarray, directory: Path) -> Export:
     known = np.load(export.ids)
     items_of(export, known[~np.isin(known, ids)], directory)
     for path in export.directory.iterdir():
-        if not (directory / path.name).exists():
+        if path.is_file() and not (directory / path.name).exists():
             shutil.copy(path, directory)
     return Export(directory)
 

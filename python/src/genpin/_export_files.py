@@ -3,11 +3,13 @@
 import json
 import os
 import shutil
+import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from itertools import count, islice
 from os import PathLike
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import onnx
@@ -33,6 +35,7 @@ _PORTS = {
 }
 
 Answer = tuple[CandidatesRequest, ArrayLike]
+Kept = TypeVar("Kept")
 
 
 def check_stamps(training_run: str, ports: Mapping[str, object] | None) -> None:
@@ -74,6 +77,13 @@ def _places(histories: Iterable[Request]) -> Iterator[int]:
     return (seen if seen < _KNOWN_VECTORS else int(random.integers(seen + 1)) for seen in count())
 
 
+def sample_of(histories: Iterable[Request], keep: Callable[[Request], Kept]) -> list[Kept]:
+    """Is done with each request before it takes the next, for which an iterator may fill the same arrays."""
+    places = zip(histories, _places(histories), strict=False)
+    kept = {place: keep(request) for request, place in places if place < _KNOWN_VECTORS}
+    return [kept[place] for place in sorted(kept)]
+
+
 def read_histories(
     histories: Iterable[Request], embed: Callable[[Request], ArrayLike] | None
 ) -> tuple[list[CandidatesRequest], list[Answer]]:
@@ -111,3 +121,20 @@ def sync(paths: Iterable[Path]) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+@contextmanager
+def replacing(directory: Path, seal: str) -> Iterator[Path]:
+    """Gives a scratch folder, and then moves its files into `directory`.
+
+    The seal moves first, so whatever a crash leaves is refused, and never taken for an unsealed export.
+    """
+    created = [path for path in (directory, *directory.absolute().parents) if not path.exists()]
+    directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=directory, prefix=".unfinished.") as scratch:
+        yield Path(scratch)
+        written = sorted(Path(scratch).iterdir(), key=lambda path: path.name != seal)
+        sync(written)
+        for path in written:
+            path.replace(directory / path.name)
+    sync([directory, *(path.parent for path in created)])

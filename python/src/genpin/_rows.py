@@ -1,6 +1,7 @@
 """Item rows with their tags, and the seal of their catalog."""
 
 import json
+import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from hashlib import sha256
@@ -9,9 +10,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from genpin._checkpoints import checkpoint_id, same_model, seal_fields
+from genpin._arrays import as_array
 from genpin._labels import check_labels, has_default_index
-from genpin._models import as_array
 
 FORMAT = 1
 _CHUNK_ROWS = 4096
@@ -26,6 +26,14 @@ def as_ids(item_ids: ArrayLike) -> np.ndarray:
             "pass one integer for each item, which genpin.hash_id gives for a string"
         )
     return ids.astype(np.int64)
+
+
+def _as_id(checkpoint: object) -> str:
+    if not isinstance(checkpoint, str) or not re.fullmatch("[0-9a-f]{64}", checkpoint):
+        raise TypeError(
+            f"this {type(checkpoint).__name__} is no checkpoint id: pass seal.Checkpoint(directory).id"
+        )
+    return checkpoint
 
 
 def _tags(checkpoint: str, steps: Sequence[str], ids: np.ndarray, vectors: np.ndarray) -> np.ndarray:
@@ -56,7 +64,7 @@ def catalog_seal(checkpoint: str, item_ids: ArrayLike, steps: Sequence[str] = ()
     mixed = ids.view(np.uint64) + np.uint64(0x9E3779B97F4A7C15)  # SplitMix64
     for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1):
         mixed = (mixed ^ (mixed >> np.uint64(shift))) * np.uint64(factor)
-    seal = {"format": FORMAT, **seal_fields(checkpoint), "steps": list(steps), "items": len(ids)}
+    seal = {"format": FORMAT, "checkpoint": _as_id(checkpoint), "steps": list(steps), "items": len(ids)}
     return json.dumps(seal | {"ids_digest": f"{int(mixed.sum()):016x}"}) + "\n"
 
 
@@ -85,14 +93,13 @@ class Rows:
 
         The new tags cover the name `step`, so rows that missed the step, or had it twice, are refused.
         """
-        self._check()
+        self.check()
         return tagged(self.checkpoint, (*self.steps, step), self.ids, change(np.array(self.vectors)))
 
-    def carry_over(self, model: Any) -> "Rows":
-        """Checks the tags, and declares these vectors fit for another model, or for its checkpoint id."""
-        self._check()
-        checkpoint = model if isinstance(model, str) else checkpoint_id(model)
-        return tagged(checkpoint, self.steps, self.ids, self.vectors)
+    def carry_over(self, checkpoint: str) -> "Rows":
+        """Checks the tags, and declares these vectors fit for the checkpoint of that id."""
+        self.check()
+        return tagged(_as_id(checkpoint), self.steps, self.ids, self.vectors)
 
     def to_arrow(self) -> Any:
         """A `pyarrow.RecordBatch` with the columns `item_id`, `vector` and `genpin_tag`."""
@@ -112,7 +119,8 @@ class Rows:
         vectors = vectors.reshape(len(ids), -1 if len(ids) else 1)
         return Rows(ids, vectors, as_ids(table["genpin_tag"]), checkpoint, tuple(steps))
 
-    def _check(self) -> None:
+    def check(self) -> None:
+        """Fails unless each row has its tag."""
         wrong = self.ids[_tags(self.checkpoint, self.steps, self.ids, self.vectors) != self.tags]
         if len(wrong):
             raise ValueError(
@@ -122,20 +130,18 @@ class Rows:
             )
 
 
-def under_id(rows: Rows, checkpoint: str) -> Rows:
-    """Tags the rows by that id if it is their model's other one. Otherwise they stay as they are."""
-    is_other = checkpoint != rows.checkpoint and same_model(checkpoint, rows.checkpoint)
-    return rows.carry_over(checkpoint) if is_other else rows
-
-
-def tagged(
-    checkpoint: str, steps: tuple[str, ...], ids: np.ndarray, output: ArrayLike, id_column: Any = None
-) -> Rows:
+def checked_vectors(ids: np.ndarray, output: ArrayLike, id_column: Any = None) -> np.ndarray:
+    """A copy, since a model may fill the same array again."""
     # A new frame says no more of its rows than an array does.
     check_labels("the frame of vectors", output, ids, None if has_default_index(output) else id_column)
-    vectors = as_array(output).copy()  # A model may fill the same array again.
+    vectors = as_array(output).copy()
     if vectors.dtype.kind != "f" or vectors.ndim != 2 or len(vectors) != len(ids):
         raise ValueError(
             f"{len(ids)} ids got {vectors.dtype} of shape {vectors.shape}: return one row of floats for each"
         )
+    return vectors
+
+
+def tagged(checkpoint: str, steps: tuple[str, ...], ids: np.ndarray, output: ArrayLike) -> Rows:
+    vectors = checked_vectors(ids, output)
     return Rows(ids, vectors, _tags(checkpoint, steps, ids, vectors), checkpoint, steps)

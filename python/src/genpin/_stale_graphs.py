@@ -4,15 +4,15 @@ import tempfile
 from collections.abc import Callable, Iterator
 from hashlib import sha256
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 import numpy as np
 import onnx
 from onnx import numpy_helper
 
-from genpin._checkpoints import Snapshot
+from genpin._arrays import as_array, is_torch
 from genpin._graphs import constants
-from genpin._models import shifted, weights_of
 
 # Tensors that are correlated so, over so many different values, have one origin. A mask has fewer values.
 _LEAST_CORRELATION = 0.9
@@ -20,9 +20,42 @@ _LEAST_VALUES = 32
 _SAMPLE_SIDE = 64
 
 _REMEDY = (
-    "export must save the model that it is given, and no earlier file or other model. "
-    "If that is a list of arrays, load them first, as with Keras's set_weights"
+    "export_tower must save the model that it is given, and no earlier file or other model. "
+    "load must return one whose weights are NumPy's or PyTorch's, or that has Keras's set_weights"
 )
+
+
+def _change_weights(value: Any, change: Callable[[Any], Any], seen: dict[int, tuple[Any, Any]]) -> Any:
+    """Puts `change(weights)` in place of each float array that `value` holds, and writes to none of them."""
+    if isinstance(value, str | int | float | type | ModuleType):
+        return value
+    if id(value) in seen:
+        return seen[id(value)][1]
+    changed = value
+    seen[id(value)] = value, changed  # which also keeps its id from being reused
+    if isinstance(value, np.ndarray):
+        changed = change(value) if value.dtype.kind == "f" and value.ndim else value
+    elif is_torch(value, "Tensor"):
+        if value.is_floating_point() and value.ndim and "strided" in str(value.layout) and not value.is_meta:
+            value.data = change(value.data)
+    elif isinstance(value, tuple):
+        members = [_change_weights(member, change, seen) for member in value]
+        if any(new is not old for new, old in zip(members, value)):
+            changed = getattr(value, "_make", tuple)(members)
+    elif isinstance(value, dict | list):
+        for key, member in list(value.items() if isinstance(value, dict) else enumerate(value)):
+            if (new := _change_weights(member, change, seen)) is not member:
+                value[key] = new
+    elif isinstance(value, np.lib.npyio.NpzFile):  # which reads its file at each look-up
+        changed = _change_weights(dict(value), change, seen)
+    elif hasattr(type(value), "set_weights"):
+        value.set_weights(_change_weights(value.get_weights(), change, seen))
+    else:
+        if is_torch(value, "nn.Module"):
+            _change_weights(list(value.parameters()), change, seen)  # A scripted module has no attributes.
+        _change_weights(getattr(value, "__dict__", None), change, seen)
+    seen[id(value)] = value, changed
+    return changed
 
 
 def _tensors(path: Path) -> Iterator[tuple[bytes, str, np.ndarray]]:
@@ -54,20 +87,24 @@ def _nearly(found: np.ndarray, own: np.ndarray) -> bool:
     return bool(alike) and not np.array_equal(found, own)
 
 
-def export_checked(model: Any, export: Callable[[Any, Path], object], path: Path) -> None:
-    """Has `export` save `model` at `path`, and fails unless the graph's weights come from the model.
+def export_checked(load: Callable[[], Any], export: Callable[[Any, Path], object], path: Path) -> None:
+    """Has `export` save a model at `path`, and fails unless the graph's weights come from the model.
 
-    It first has other weights saved. What is the same in both graphs does not come from the model.
+    It then has another saved, whose floats have moved on by one place and so keep their range. What is the
+    same in both graphs does not come from the model.
     """
-    snapshot, other = Snapshot(model), shifted(model, 1)
-    try:
-        with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
-            export(other, Path(scratch) / path.name)
-            from_other = {digest for digest, _, _ in _tensors(Path(scratch) / path.name)}
-    finally:
-        # It may load what it is given into the live model, so its last call must have the true weights.
-        export(model if snapshot.is_intact() else shifted(other, -1), path)
-    del other
+    export(load(), path)
+    if not path.is_file():
+        raise ValueError("export_tower wrote no file: save the graph at the path that it is given")
+    weights = []
+
+    def shift(own: Any) -> Any:
+        weights.append(own)
+        return np.roll(own, 1) if isinstance(own, np.ndarray) else own.roll(1)
+
+    with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
+        export(_change_weights(load(), shift, {}), Path(scratch) / path.name)
+        from_other = {digest for digest, _, _ in _tensors(Path(scratch) / path.name)}
 
     tensors = list(_tensors(path))
     fixed = [(name, values) for digest, name, values in tensors if digest in from_other]
@@ -76,7 +113,7 @@ def export_checked(model: Any, export: Callable[[Any, Path], object], path: Path
             f"the graph's weights stay the same when the model's change, so they may be those of another "
             f"checkpoint: {_REMEDY}"
         )
-    for own in weights_of(model):
+    for own in map(as_array, weights):
         for name, found in fixed:
             if any(_nearly(*pair) for pair in _alignments(found, own)):
                 raise ValueError(

@@ -18,13 +18,12 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from genpin import _forks
+from genpin._arrays import as_array
 from genpin._attribute_values import Attributes, encode_attributes
-from genpin._checkpoints import former_id
 from genpin._exchange import MESSAGE_BYTES
 from genpin._gateways import GATEWAY_FAULTS, REFRESH_SECONDS, open_channel, split_addresses
 from genpin._labels import check_labels
 from genpin._messages import Refused, decode_error
-from genpin._models import as_array
 from genpin._names import Names
 from genpin._rows import Rows, as_ids
 from genpin._tls_files import TlsFiles
@@ -167,18 +166,7 @@ class Writer:
 
     def add(self, training_run: str, rows: Rows, attributes: Attributes | None = None) -> LogState:
         """Adds sealed rows to one run, and returns once they are durable."""
-        try:
-            return self._add(training_run, rows.ids, rows.vectors, rows.tags, attributes)
-        except Refused as refusal:
-            # A run that 0.6.0 sealed knows this model by its former id.
-            former, of_seal = former_id(rows.checkpoint), refusal.code == grpc.StatusCode.FAILED_PRECONDITION
-            if (
-                not of_seal
-                or former == rows.checkpoint
-                or self.state().checkpoints.get(training_run) != former
-            ):
-                raise
-        return self.add(training_run, rows.carry_over(former), attributes)
+        return self._add(training_run, rows.ids, rows.vectors, rows.tags, attributes)
 
     def add_unsealed(
         self, training_run: str, item_ids: ArrayLike, vectors: ArrayLike, attributes: Attributes | None = None
@@ -241,7 +229,7 @@ class Writer:
         if not isinstance(rows, Rows):
             raise TypeError(
                 f"embed gave {type(rows).__name__} in place of sealed rows: "
-                "make them with next(seal.embed_rows(model, [ids], embed_items))"
+                "make them with the embed of that run's seal.Checkpoint"
             )
         if not np.array_equal(rows.ids, ids):
             raise ValueError("embed must return the rows of the ids that it is given, in their order")

@@ -28,18 +28,10 @@ absl::Status CheckCheckpoint(const Path& tower, const pb::TowerSeal& seal, const
   due.set_checkpoint(seal.checkpoint());
   due.set_former_checkpoint(seal.former_checkpoint());
   if (SameCheckpoint(due, items)) return absl::OkStatus();
-  const bool same_values =
-      !due.former_checkpoint().empty() && due.former_checkpoint() == items.former_checkpoint();
   return BrokenSeal(
-      "tower %s is from checkpoint %.12s, but the index's items are from checkpoint %.12s; %s, and export "
-      "the "
-      "stale half again",
-      tower.string(), seal.checkpoint(), items.checkpoint(),
-      same_values
-          ? "the two models have the same saved weights, but differ in a vocabulary, in which tensor has "
-            "which "
-            "name, or in a tensor outside their state_dict. Give the trainer and the item job the same model"
-          : "have the trainer and the item job load the same weights");
+      "tower %s is from checkpoint %.12s, but the index's items are from checkpoint %.12s; have both jobs "
+      "open the same checkpoint, and export the stale half again",
+      tower.string(), seal.checkpoint(), items.checkpoint());
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ absl::StatusOr<bool> CheckSeal(const Path& tower,
 
 // Advice for whoever brings an unsealed export. It can follow a semicolon in an error.
 inline constexpr std::string_view kHowToSeal =
-    "to seal it, have the trainer call genpin.seal.write_tower(directory, model, ...) and the item job "
-    "genpin.seal.write_items(directory, model, ...), as \"Seal an export\" in the manual shows";
+    "to seal it, have the trainer call genpin.seal.finish_checkpoint, and export from that checkpoint, as "
+    "\"Export your model\" in the manual shows";
 
 }  // namespace genpin

@@ -1,0 +1,160 @@
+"""The trainer's part: it adds its code and some vectors to the files that it has saved."""
+
+import ast
+import importlib
+import pickle
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from copy import deepcopy
+from os import PathLike
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+
+from genpin import _export_files as files
+from genpin import _known_vectors as known
+from genpin._checkpoint import Checkpoint
+from genpin._checkpoint_files import CODE, MANIFEST, OWN, Manifest, digests_of, file_names
+from genpin._child import Child
+from genpin._eval_mode import evaluating
+from genpin._loaded import embed_batch, embed_request
+from genpin._messages import Request
+from genpin._row_files import read_rows
+from genpin._rows import as_ids
+from genpin._trial import Trial
+
+_FUNCTIONS = "load", "embed_items", "embed_user", "export_tower"
+_KNOWN_ITEMS, _LARGEST_BATCH = 256, 4096
+# Nothing else ties a checkpoint to an earlier export, so this allows little more than rounding to float16.
+_SAME_ITEMS = 1e-3
+
+
+def _source_of(code: ModuleType) -> bytes:
+    path = Path(getattr(code, "__file__", None) or "")
+    if path.suffix != ".py":
+        raise TypeError(
+            f"code must be a module with a .py file, from which a new process can import {_FUNCTIONS}. In a "
+            "notebook, put those and the model's class in a cell that begins with `%%writefile towers.py`, "
+            "then `import towers`, and pass code=towers"
+        )
+    if missing := [name for name in _FUNCTIONS if not callable(getattr(code, name, None))]:
+        raise TypeError(f"{path} lacks {missing}: define them at its top level")
+    source = code.__spec__.loader.get_data(str(path)) if code.__spec__ else path.read_bytes()  # type: ignore[union-attr]
+    conditions = [ast.unparse(it.test) for it in ast.parse(source).body if isinstance(it, ast.If)]
+    if code.__name__ == "__main__" and not any("__name__" in condition for condition in conditions):
+        raise ValueError(
+            f"{path} would train again in each process that imports it: move all but its definitions under "
+            '`if __name__ == "__main__":`'
+        )
+    return bytes(source)
+
+
+def _sample_of_items(items: Any, id_column: str | None) -> Any:
+    count = len(ids := as_ids(items[id_column] if id_column else items))
+    if count == 0 or (id_column and count > _LARGEST_BATCH):
+        raise ValueError(
+            f"items has {count} rows: pass about {_KNOWN_ITEMS}, drawn from all over the catalog"
+        )
+    if id_column:
+        return items
+    return ids[np.random.default_rng(0).choice(count, min(count, _KNOWN_ITEMS), replace=False)].tolist()
+
+
+def _tower_inputs(request: Request) -> dict[str, Any]:
+    """Not the request itself, whose class a later release may change."""
+    return deepcopy({name: getattr(request, name) for name in ("item_ids", "weights", "features")})
+
+
+def _id_of_export(export: str | PathLike[str], ids: np.ndarray, vectors: np.ndarray) -> str:
+    """Fails unless it has these vectors."""
+    rows = read_rows(export)
+    if rows.steps:
+        raise ValueError(
+            f"the rows in {export} went through the steps {list(rows.steps)}: pass the rows from before"
+        )
+    _, own, places = np.intersect1d(ids, rows.ids, return_indices=True)
+    if 2 * len(own) < len(ids):
+        raise ValueError(
+            f"{export} has only {len(own)} of {len(ids)} sampled items: take items from its catalog"
+        )
+    rows[places].check()
+    if (worst := known.differences(vectors[own], rows.vectors[places]).max()) > _SAME_ITEMS:
+        raise ValueError(
+            f"the model's item vectors differ from those in {export} by up to {worst:.1%}: load the weights "
+            "of that export, and embed with its features and in its precision"
+        )
+    return rows.checkpoint
+
+
+@contextmanager
+def _unfinished(directory: Path) -> Iterator[None]:
+    """If it was finished before, a run may need it. So a failure puts that back."""
+    own = directory / OWN
+    earlier = {file: file.read_bytes() for file in own.glob("*.*") if (directory / MANIFEST).exists()}
+    own.mkdir(exist_ok=True)
+    (directory / MANIFEST).unlink(missing_ok=True)
+    try:
+        yield
+    except BaseException:
+        for file, content in earlier.items():
+            file.write_bytes(content)
+        raise
+
+
+def finish_checkpoint(
+    directory: str | PathLike[str],
+    model: Any,
+    *,
+    code: ModuleType | str,
+    items: Any,
+    histories: Iterable[Request],
+    id_column: str | None = None,
+    same_items_as: str | PathLike[str] | None = None,
+) -> Checkpoint:
+    """Makes a checkpoint of the files in `directory`, where the trainer has just saved `model`.
+
+    `code` is a module, or its name, whose file is copied into the checkpoint. It has four functions:
+
+        load(directory)             builds the model from the files there
+        embed_items(model, batch)   gives a row of floats for each item, in the batch's order
+        embed_user(model, request)  gives a user's vector as training does
+        export_tower(model, path)   saves the user tower as ONNX
+
+    The checkpoint also gets the vectors that `model` gives some `items` and `histories` in eval mode. Each
+    process that loads it must reproduce them, and one does so now.
+
+    `items` are the catalog's ids. If a batch has more than ids, they are one batch of about 256 items from
+    all over the catalog, with the ids in `items[id_column]`.
+
+    `same_items_as` is an earlier export whose item vectors this model gives too. The checkpoint then takes
+    that export's id, so that its rows and towers fit that run.
+    """
+    path = Path(directory).resolve()
+    code = importlib.import_module(code) if isinstance(code, str) else code
+    source = _source_of(code)
+    if not path.is_dir() or all(Path(name).is_relative_to(OWN) for name in file_names(path)):
+        raise FileNotFoundError(f"{directory} is no directory with files: save the model in one of its own")
+    item_inputs = known.packed(_sample_of_items(items, id_column))
+    users = files.sample_of(histories, _tower_inputs)
+    if not users:
+        raise ValueError("histories is empty: pass real requests")
+    user_inputs = known.packed(users)
+    with evaluating(model):
+        ids, item_vectors = embed_batch(code, model, pickle.loads(item_inputs), id_column)
+        user_vectors = [embed_request(code, model, Request(**it)) for it in pickle.loads(user_inputs)]
+    earlier_id = None if same_items_as is None else _id_of_export(same_items_as, ids, item_vectors)
+
+    with _unfinished(path):
+        (path / CODE).write_bytes(source)
+        known.save(path, "item", item_inputs, item_vectors)
+        known.save(path, "user", user_inputs, np.stack(user_vectors))
+        name = code.__spec__.name if code.__spec__ else code.__name__  # These differ under `python -m`.
+        manifest = Manifest(name, id_column, earlier_id, digests_of(path, file_names(path)))
+        Child(Trial, path, manifest).close()
+    written = [path / name for name in manifest.files]
+    files.sync([*written, *{file.parent for file in written}, path.parent])
+    with files.replacing(path / OWN, MANIFEST.name) as out:
+        (out / MANIFEST.name).write_text(manifest.text)
+    return Checkpoint(path)
