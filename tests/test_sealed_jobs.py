@@ -1,5 +1,6 @@
 """A checkpoint serves scripts, notebooks, distributed jobs and upload services."""
 
+import json
 import multiprocessing
 import os
 import pickle
@@ -214,11 +215,8 @@ def test_an_export_may_not_go_into_its_checkpoint(trainer_with):
         checkpoint.write_items(checkpoint.directory / "out", item_ids=IDS)
 
 
-@pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])
-def test_a_run_that_an_earlier_release_sealed_takes_uploads_through_a_cutover(
-    start_cluster, tmp_path, release
-):
-    export = Export(unpack(STORED / f"store-{release}.tar.xz", tmp_path) / "export")
+def test_a_run_that_an_earlier_release_sealed_takes_uploads_through_a_cutover(start_cluster, tmp_path):
+    export = Export(unpack(STORED / "store-0.7.0.tar.xz", tmp_path) / "export")
     old, new, cluster = NumpyModel(), NumpyModel(), start_cluster(1, 1)
     old.update(views=made.vectors_of(2), items=made.vectors_of(2))
     new.update(views=np.float32(1.01) * old["views"], items=np.float32(1.01) * old["items"])
@@ -250,12 +248,19 @@ def test_a_run_that_an_earlier_release_sealed_takes_uploads_through_a_cutover(
         seal.write_rows(refresh.directory, rows, item_ids=[*made.CATALOG, 5003])
         passes(cluster, refresh, "--dry-run")
 
+        # The package of 0.6.0 knows this model by another id, which the seal has too.
+        former = json.loads((export.directory / "tower.seal.json").read_text())["former_checkpoint"]
+        seal.write_rows(refresh.directory, rows[0].carry_over(former), item_ids=made.CATALOG)
+        shutil.rmtree(refresh.directory / "index")
+        passes(cluster, refresh, "--dry-run")
+        writer.add("run2", rows[1].carry_over(former))
+
         write_tower_of(tmp_path / "next", new, 0, "next")
         write_items_of(tmp_path / "next", new, made.CATALOG)
         following = Export(tmp_path / "next")
         files = "--tower", following.tower, "--histories", following.histories
         cluster.run("publish", *files, "--index", following.build_index(1, tmp_path / "index"), "--no-wait")
-        assert wait_until(lambda: writer.fill_gaps(embed), "a gap") == 2
+        assert wait_until(lambda: writer.fill_gaps(embed), "a gap") == 3
         wait_until(lambda: writer.state().serving == "next", "the cutover")
 
 

@@ -401,7 +401,9 @@ def test_a_vector_may_not_depend_on_its_batch(trainer_with, form, result):  # B2
 
 
 def test_what_all_vectors_share_does_not_hide_another_vocabulary(trainer_with):
-    trainer = trainer_with('def embed_items(model, ids): return 100 + model["items"][ids - model.get("by", 0)]')
+    trainer = trainer_with(
+        'def embed_items(model, ids): return 100 + model["items"][ids - model.get("by", 0)]'
+    )
     trainer.finish()
     trainer.model["by"] = 1
     with pytest.raises(ValueError, match=NOT_THE_TRAINERS):

@@ -73,9 +73,12 @@ def main() -> None:
             timed("items", lambda: checkpoint.write_items(out, item_ids=ids))
             timed("upload", lambda: checkpoint.embed([1, 2]), 100)
     else:
-        timed("tower", lambda: helpers["write_tower"](out, model, export=export_tower, embed=embed_user, **tower))
+        timed(
+            "tower",
+            lambda: helpers["write_tower"](out, model, export=export_tower, embed=embed_user, **tower),
+        )
         timed("items", lambda: helpers["write_items"](out, model, item_ids=ids, embed=embed_items))
-        timed("upload", lambda: next(helpers["embed_rows"](model, [[1, 2]], lambda it, _: it.item(torch.arange(2)))), 3)
+        timed("upload", lambda: next(helpers["embed_rows"](model, [ids[:2]], embed_items)), 3)
     print()
 
 

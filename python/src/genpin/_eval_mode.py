@@ -18,7 +18,9 @@ def _modules_among(value: Any) -> Iterator[Any]:
 
 def modules_in(model: Any) -> Iterator[Any]:
     """The model itself, or the modules among its members or attributes."""
-    return _modules_among(model if is_torch(model, "nn.Module") else [model, getattr(model, "__dict__", None)])
+    return _modules_among(
+        model if is_torch(model, "nn.Module") else [model, getattr(model, "__dict__", None)]
+    )
 
 
 def no_gradients() -> Any:

@@ -10,13 +10,13 @@ from genpin._checkpoint_files import OWN
 
 # Of a vector's length. bfloat16 on another device needs it: see journal/seals-from-files.md.
 TOLERANCE = 0.03
-# A part that all vectors share must not hide errors in the rest, so a length counts as so many spreads at most.
+# A part that all vectors share must not hide errors in the rest. So this many spreads cap a length.
 _MOST_SPREADS = 10
 
 _REMEDY = (
-    "Save the weights just before finish_checkpoint, and each vocabulary and setting with them. Compute tables "
-    "from the weights after they are loaded, and clear the trainer's caches. A vector may depend only on those "
-    "files and on its own input, and not on chance, as with dropout"
+    "Save the weights just before finish_checkpoint, and each vocabulary and setting with them. Compute "
+    "tables from the weights after they are loaded, and clear the trainer's caches. A vector may depend only "
+    "on those files and on its own input, and not on chance, as with dropout"
 )
 
 

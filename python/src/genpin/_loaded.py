@@ -53,7 +53,9 @@ def _import_code(directory: Path, name: str) -> ModuleType:
     # A script must not take itself for the main program again.
     finder = _SavedCode("__genpin_main__" if name == "__main__" else name, str(directory / CODE))
     sys.meta_path.insert(0, finder)
-    sys.modules["__main__"] = importlib.import_module(finder.name)  # where a script's pickles look for classes
+    sys.modules["__main__"] = importlib.import_module(
+        finder.name
+    )  # where a script's pickles look for classes
     return sys.modules["__main__"]
 
 

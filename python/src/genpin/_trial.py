@@ -1,5 +1,6 @@
 """Looks for faults of a checkpoint's code that the trainer's own vectors would share."""
 
+import os
 import sys
 import tempfile
 from collections.abc import Mapping, Sized
@@ -17,7 +18,7 @@ _SMALL_BATCH = 8
 
 
 def _take(batch: Any, rows: np.ndarray, count: int) -> Any:
-    """Some of its `count` rows. Raises LookupError if it is no table, as when it has offsets into a column."""
+    """Some of its `count` rows. Raises LookupError if it is no table, as with offsets into a column."""
     if isinstance(batch, Mapping):
         return {name: _take(column, rows, count) for name, column in batch.items()}
     if isinstance(batch, str) or not isinstance(batch, Sized) or getattr(batch, "ndim", 1) == 0:
@@ -29,8 +30,8 @@ def _take(batch: Any, rows: np.ndarray, count: int) -> Any:
     if hasattr(batch, "iloc"):
         return batch.iloc[rows].reset_index(drop=True) if has_default_index(batch) else batch.iloc[rows]
     if type(batch).__module__.startswith("pyarrow"):
-        return batch.take(rows)  # type: ignore[attr-defined]
-    return batch[rows]  # type: ignore[index]
+        return batch.take(rows)
+    return batch[rows]
 
 
 class Trial(Loaded):
@@ -73,6 +74,8 @@ class Trial(Loaded):
     def _refuse_a_fixed_path(self) -> None:
         """The known vectors cannot tell the next checkpoint at such a path from this one, if it is close."""
         self._model = None
+        for descriptor in 1, 2:  # Its complaints of missing files would mislead.
+            os.dup2(os.open(os.devnull, os.O_WRONLY), descriptor)
         with tempfile.TemporaryDirectory() as empty:
             try:
                 self._model = self._load(Path(empty))
