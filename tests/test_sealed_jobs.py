@@ -216,7 +216,8 @@ def test_an_export_may_not_go_into_its_checkpoint(trainer_with):
 
 
 def test_a_run_that_an_earlier_release_sealed_takes_uploads_through_a_cutover(start_cluster, tmp_path):
-    export = Export(unpack(STORED / "store-0.7.0.tar.xz", tmp_path) / "export")
+    # made.sealed_export(directory, 2), by the package of 0.7.0
+    export = Export(unpack(STORED / "export-0.7.0.tar.xz", tmp_path) / "export")
     old, new, cluster = NumpyModel(), NumpyModel(), start_cluster(1, 1)
     old.update(views=made.vectors_of(2), items=made.vectors_of(2))
     new.update(views=np.float32(1.01) * old["views"], items=np.float32(1.01) * old["items"])
