@@ -20,7 +20,7 @@ Permits, markers and restores needed no new code. Additions stay out of the fenc
 
 **`min_position` waits at the gateway,** on the position of the latest round. One search in 10 ms refreshes that if there is no other traffic.
 
-**The hold needs no new field in the record.** Each entry notes which generation was staged when it was written. If the leader's view lags, more items count as early, which only holds longer.
+**The hold needs no new field in the record.** Each entry notes, for every staged generation, where the log was when the leader first saw it ([B2715](bugs/B2715-later-additions-held-beside-another-model.md)). If the leader's view lags, more items count as early, which only holds longer.
 
 **The service is on the controllers.** They can write to the store already, which gateways need not, and uploads stay off the request path. It has no default port, since an upgrade should not open one that writes.
 

@@ -103,5 +103,4 @@ The mean ratio of a pair was 0.83 ± 0.04, at two standard errors: 0.73 for the 
 
 - The [holds for cost](bugs/B1581-holds-did-not-add-up-the-models.md) price a small arm's requests as if they shared full passes.
 - Gateways size their groups by the tower of `default`, and are ready only if that serves. A rollback of another model always loads at normal priority.
-- While two models have a generation staged, the older one is held for `fresh-gap` by later additions too.
 - The status page lists all models, but has the rollout, the canary's figures and the history only of `default`. `status --model` has the others'.

@@ -91,7 +91,7 @@ class ItemRun {
   static void Lead(Actor& actor) {
     ItemWriter writer(actor.etcd, actor.log.catalog(), actor.process);
     for (;; actor.process.Sleep(1ms * (actor.process.Random() % 1000)))
-      writer.Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }).IgnoreError();
+      writer.Step({}, [](const pb::ItemChange&) { return absl::OkStatus(); }).IgnoreError();
   }
 
   static void KeepUp(Actor& actor) {

@@ -60,7 +60,7 @@ class LossRun final : public Environment {
   // The leader takes a step whenever a client sleeps.
   void Sleep(Duration duration) override {
     now_ += duration;
-    writer_->Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }).IgnoreError();
+    writer_->Step({}, [](const pb::ItemChange&) { return absl::OkStatus(); }).IgnoreError();
     const pb::ItemLogHead head = ItemLog::ReadHint(*etcd_).value();
     for (const pb::ItemStream& stream : head.entry().streams()) {
       const SegmentName last = LastSegmentOf(stream);

@@ -39,7 +39,7 @@ class World : public Environment {
     const auto admit = [&](const pb::ItemChange& change) {
       return change.trim() > 0 && checks_trims ? CheckTrim(change, [&] { return kept; }) : absl::OkStatus();
     };
-    writer_.Step(0, admit).IgnoreError();
+    writer_.Step({}, admit).IgnoreError();
   }
   uint64_t Random() override { return ++draws_; }
 

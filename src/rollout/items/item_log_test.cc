@@ -31,7 +31,7 @@ class ItemLogTest : public testing::Test, public Environment {
   uint64_t Random() override { return ++draws; }
 
   void Step(ItemWriter& leader) {
-    leader.Step(staged, [&](const pb::ItemChange&) { return admission; }).IgnoreError();
+    leader.Step(notes, [&](const pb::ItemChange&) { return admission; }).IgnoreError();
   }
 
   static pb::ItemChange Addition(const std::string& run, const std::vector<int64_t>& ids) {
@@ -78,7 +78,7 @@ class ItemLogTest : public testing::Test, public Environment {
 
   Instant now;
   uint64_t draws = 0;
-  uint64_t staged = 0;
+  EntryNotes notes;
   absl::Status admission;
   MemoryEtcd etcd;
   HookedStore store{absl::UnixEpoch};
@@ -155,15 +155,16 @@ TEST_F(ItemLogTest, TheGapHasWhatCameAfterTheExportAndBeforeTheStaging) {
   next.set_training_run("b");
   next.set_position(Add("a", {1}));
   Add("a", {2, 3, 4});
-  staged = 7;
+  notes.staged = {7};
   Add("b", {2});
+  notes.staged = {7, 8};  // of another model
   Add("a", {5});
   ItemGap gap(log, Serving("a"), {.index = next});
-  CHECK_OK(gap.Update(Head(), Head().entry().staged_after()));
+  CHECK_OK(gap.Update(Head(), PositionAtStaging(Head(), 7)));
   EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(3, 4));
   Add("b", {3, 6});
   Add("a", {6});
-  CHECK_OK(gap.Update(Head(), Head().entry().staged_after()));
+  CHECK_OK(gap.Update(Head(), PositionAtStaging(Head(), 7)));
   EXPECT_THAT(gap.Missing(IdSet({{4}})).value(), IsEmpty());
   CHECK_OK(gap.Update(Head()));
   EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(4, 5));

@@ -36,7 +36,7 @@ class ItemRepairTest : public testing::Test, public Environment {
   uint64_t Random() override { return ++draws; }
   void Sleep(Duration duration) override {
     now += duration;
-    stepped = writer->Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }).status();
+    stepped = writer->Step({}, [](const pb::ItemChange&) { return absl::OkStatus(); }).status();
   }
 
   void Elect() { writer = std::make_unique<ItemWriter>(etcd, catalog, *this); }

@@ -26,12 +26,11 @@ constexpr int kRecentSegments = 16;
 
 class EntryComposer final : public LogComposer {
  public:
-  EntryComposer(const ItemLog& log, const pb::ItemLogHead& head, uint64_t staged, ItemWriter::Admission admit,
-                RecentWrites& recent)
-      : log_(log), admit_(admit), recent_(recent), entry_(head.entry()) {
+  // Without `notes`, the entry has those of `head`.
+  EntryComposer(const ItemLog& log, const pb::ItemLogHead& head, const EntryNotes* notes,
+                ItemWriter::Admission admit, RecentWrites& recent)
+      : log_(log), notes_(notes), admit_(admit), recent_(recent), entry_(head.entry()) {
     entry_.set_format(kItemLogFormat);
-    if (entry_.staged() != staged) entry_.set_staged_after(head.position());
-    entry_.set_staged(staged);
   }
 
   absl::Status Add(std::string bytes) override {
@@ -78,6 +77,7 @@ class EntryComposer final : public LogComposer {
       return forgotten_.contains(stream.training_run()) && LastSegmentOf(stream).position <= stream.trimmed();
     });
     streams.erase(spent.begin(), spent.end());
+    if (notes_ != nullptr) notes_->AddTo(entry_, position);
     return entry_.SerializeAsString();
   }
 
@@ -129,6 +129,7 @@ class EntryComposer final : public LogComposer {
   }
 
   const ItemLog& log_;
+  const EntryNotes* const notes_;
   const ItemWriter::Admission admit_;
   RecentWrites& recent_;
   pb::ItemLogEntry entry_;
@@ -167,13 +168,13 @@ absl::StatusOr<pb::ItemChange> TakeRepeat(const ItemLog& log, pb::ItemStream& st
 
 }  // namespace
 
-absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
+absl::StatusOr<bool> ItemWriter::Step(const EntryNotes& notes, Admission admit,
                                       const std::vector<std::string>& relays) {
-  ASSIGN_OR_RETURN(const bool lifted, Prepare(staged));
+  ASSIGN_OR_RETURN(const bool lifted, Prepare(notes));
   if (lifted) return true;
   expected_.reset();
   if (head_.entry().cluster_id().empty()) head_.mutable_entry()->set_cluster_id(cluster_id_);
-  EntryComposer composer(log_, head_, staged, admit, recent_);
+  EntryComposer composer(log_, head_, &notes, admit, recent_);
   ASSIGN_OR_RETURN(const std::optional<LogWriter::Entry> entry,
                    writer_.Append({head_.position(), head_.digest()}, source_, composer));
   if (!entry) {
@@ -188,14 +189,14 @@ absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
   return true;
 }
 
-absl::StatusOr<bool> ItemWriter::Prepare(uint64_t staged) {
+absl::StatusOr<bool> ItemWriter::Prepare(const EntryNotes& notes) {
   ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {source_.key}}, kEtcdTimeout));
   source_.value = found.Find(source_.key);
   ASSIGN_OR_RETURN(head_, ItemLog::ParseHead(source_.value));
   ASSIGN_OR_RETURN(uint64_t next, std::exchange(expected_, std::nullopt) == head_.position() ? 0 : CatchUp());
-  if (built_as_of_ != staged) {
+  if (built_as_of_ != notes.staged) {
     ASSIGN_OR_RETURN(built_, ReadBuiltPosition(log_.catalog(), manifests_));
-    built_as_of_ = staged;
+    built_as_of_ = notes.staged;
   }
   if (next == 0) {
     const bool behind =
@@ -279,7 +280,7 @@ absl::StatusOr<uint64_t> ItemWriter::Repeat() {
   if (stream == streams.end()) return 0;
   ASSIGN_OR_RETURN(const pb::ItemChange change, TakeRepeat(log_, *stream));
   const auto admit_all = [](const pb::ItemChange&) { return absl::OkStatus(); };
-  EntryComposer composer(log_, head, head.entry().staged(), admit_all, recent_);
+  EntryComposer composer(log_, head, nullptr, admit_all, recent_);
   if (!change.batches().empty()) RETURN_IF_ERROR(composer.Add(change.SerializeAsString()));
   RETURN_IF_ERROR(composer.Finish(head.position() + 1).status());
   RETURN_IF_ERROR(StoreEntry(log_, head.position() + 1, head, composer.entry()));

@@ -5,9 +5,11 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "absl/status/status.h"
 #include "rollout/items/built_position.h"
+#include "rollout/items/entry_notes.h"
 #include "rollout/items/item_log.h"
 #include "rollout/items/recent_writes.h"
 
@@ -22,13 +24,14 @@ class ItemWriter {
   ItemWriter(Etcd& etcd, StoreLayout catalog, Environment& environment)
       : etcd_(etcd), log_(catalog), writer_(ItemLog::Place(etcd, catalog, environment)) {}
 
-  // Commits one entry of the changes that wait, if any do, or brings etcd's head up to the store's. `staged`
-  // is the id of the staged generation, or 0. Returns whether it found anything to do.
-  absl::StatusOr<bool> Step(uint64_t staged, Admission admit, const std::vector<std::string>& relays = {});
+  // Commits one entry of the changes that wait, if any do, or brings etcd's head up to the store's. Returns
+  // whether it found anything to do.
+  absl::StatusOr<bool> Step(const EntryNotes& notes, Admission admit,
+                            const std::vector<std::string>& relays = {});
   // The part of Step that takes no change. A restored log may end before the position that a generation was
   // built with, that the takedown list names, or that a segment has. It then skips ahead. What 0.6.0 has
   // confirmed since the restore, and that generation ignores, it appends again.
-  absl::StatusOr<bool> Prepare(uint64_t staged);
+  absl::StatusOr<bool> Prepare(const EntryNotes& notes);
   // For an Admission: the head that its change is to follow.
   const pb::ItemLogHead& head() const { return head_; }
 
@@ -56,7 +59,7 @@ class ItemWriter {
   uint64_t tail_ = 0;  // the highest position that was used beyond the last entry; see log_tail.h
   std::string cluster_id_;
   BuiltPosition built_;
-  std::optional<uint64_t> built_as_of_;  // the generation that was staged when that was read
+  std::optional<std::set<uint64_t>> built_as_of_;  // the generations that were staged when that was read
   std::map<std::string, uint64_t> manifests_;
 };
 

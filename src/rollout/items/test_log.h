@@ -13,7 +13,7 @@ class TestLog final : public Environment {
  public:
   Instant Now() override { return now; }
   void Sleep(Duration /*duration*/) override {
-    CHECK_OK(writer_.Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }));
+    CHECK_OK(writer_.Step({}, [](const pb::ItemChange&) { return absl::OkStatus(); }));
   }
   uint64_t Random() override { return ++draws_; }
 

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "rollout/items/entry_notes.h"
 #include "search/filter/attributes.h"
 
 namespace genpin {
@@ -85,9 +86,7 @@ absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
 absl::StatusOr<std::string> GapWatch::FindMissing(const pb::Record& record, const pb::ItemLogHead& head,
                                                   ItemGap& gap) {
   // Those that were added since it was staged are their writers' to add to both runs.
-  const pb::ItemLogEntry& entry = head.entry();
-  RETURN_IF_ERROR(
-      gap.Update(head, entry.staged() == record.staged().id() ? entry.staged_after() : UINT64_MAX));
+  RETURN_IF_ERROR(gap.Update(head, PositionAtStaging(head, record.staged().id())));
   if (gap.empty()) return "";
   if (takedowns_.version != record.takedowns()) {
     ASSIGN_OR_RETURN(takedowns_, TakedownLog(log_.catalog()).Read(TakedownsInForce(record), takedowns_));

@@ -56,12 +56,12 @@ std::vector<std::string> RelaysIn(const ClusterState& state) {
   return addresses;
 }
 
-// The log notes when this one was staged. Any other is held for all additions that it lacks.
-uint64_t NewestStaged(const ClusterState& state) {
-  uint64_t newest = 0;
-  for (const ModelName& model : state.Models())
-    newest = std::max(newest, state.Of(model).record->staged().id());
-  return newest;
+EntryNotes NotesOf(const ClusterState& state) {
+  EntryNotes notes{.clock = absl::Now};
+  for (const ModelName& model : state.Models()) {
+    if (const uint64_t id = state.Of(model).record->staged().id(); id != 0) notes.staged.insert(id);
+  }
+  return notes;
 }
 
 }  // namespace
@@ -136,11 +136,11 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
       // sure.
       const absl::Status upgraded = CheckUpgraded(*state->record, "a change of items");
       if (!upgraded.ok() && AllAreUpgraded(*state)) {
-        RETURN_IF_ERROR(writer.Prepare(NewestStaged(*state)).status());
+        RETURN_IF_ERROR(writer.Prepare(NotesOf(*state)).status());
         return absl::UnavailableError(upgraded.message());
       }
       return writer.Step(
-          NewestStaged(*state),
+          NotesOf(*state),
           [&](const pb::ItemChange& change) {
             if (change.trim() > 0)
               return CheckTrim(change, [&] { return ReadKeptGenerations(etcd_, catalog_.store()); });

@@ -82,7 +82,7 @@ class AddedShardsTest : public testing::Test, public Environment {
 
   Instant Now() override { return {}; }
   void Sleep(Duration /*duration*/) override {
-    CHECK_OK(writer.Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }));
+    CHECK_OK(writer.Step({}, [](const pb::ItemChange&) { return absl::OkStatus(); }));
   }
   uint64_t Random() override { return ++draws; }
 
