@@ -36,10 +36,11 @@ class Jobs:
     def position(self):
         return self.cluster.run("items position").stdout.strip()
 
-    def export(self, run, ids=VIDEOS, position=None, ages=None, blur=0):
+    def export(self, run, ids=VIDEOS, position=None, ages=None, blur=0, as_of=None):
         """Returns the flags of `publish`. `blur` is how much noise the tower has."""
         out, files = self.items(run, ids, ages)
         files += [] if position is None else ["--position", position]
+        files += [] if as_of is None else ["--as-of", as_of]
         genpin("index", "build", *files, "--shards", self.cluster.shards, "--out", out / "index")
         table = item_vectors(ord(run)) + np.float32(blur) * item_vectors(0)
         written = towers.write_export(out, towers.tower(run=run, table=table), towers.histories(1000), run)

@@ -147,6 +147,9 @@ def test_the_manifests_serve_and_publish_each_export_once(exports, tmp_path, pre
     assert not any((tmp_path / "marks").iterdir())
     index = json.loads((tmp_path / "genpin-publish-9/scratch/index/index.json").read_text())
     assert index["positions"] == {"ab": "3", "cd": "5"} and index["attributes"][0]["name"] == "age"
+    subprocess.run(["umount", claim], check=True)
+    (claim / "run-1/as_of.txt").write_text("2020-01-01 00:00:00+00\n")
+    subprocess.run(["mount", "--bind", "-o", "ro", claim, claim], check=True)
     for kind, name, count in [
         ("StatefulSet", "etcd", 3),
         ("Deployment", "controller", 1),
@@ -159,6 +162,10 @@ def test_the_manifests_serve_and_publish_each_export_once(exports, tmp_path, pre
     wait_until(lambda: genpin("status", *operator, check=False).returncode == 0, "the cluster")
     for number in range(2):
         assert kubelet.start("CronJob", "genpin-publish", number).wait() == 0
+    assert (
+        json.loads((tmp_path / "genpin-publish-0/scratch/index/index.json").read_text())["as_of"]
+        == "1577836800"
+    )
 
     # An export that an earlier release's job has marked is left alone too.
     subprocess.run(["umount", claim], check=True)

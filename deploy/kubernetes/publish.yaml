@@ -33,10 +33,13 @@ spec:
                   [ ! -e "$mark" ] && [ ! -e publish-attempted ] || exit 0
                   cluster() { genpin "$@" --etcd "$ETCD" --store "$STORE" --tls-dir /etc/genpin/tls; }
                   if_there() { [ ! -e "$2" ] || echo "$@"; }
-                  positions=$([ ! -e position.txt ] || cat position.txt)
+                  # as_of.txt has the time of the snapshot that training read the catalog from.
+                  set --
+                  if [ -e as_of.txt ]; then set -- --as-of "$(cat as_of.txt)"
+                  elif [ -s position.txt ]; then set -- --position $(cat position.txt); fi
                   genpin index build --vectors item_vectors.npy --ids item_ids.npy --shards "$SHARDS" \
                       --training-run "$(cat training_run.txt)" --out /mnt/scratch/index \
-                      $(if_there --attributes attributes.parquet) ${positions:+--position $positions}
+                      $(if_there --attributes attributes.parquet) "$@"
                   # The next job tries again after any failure before the export is staged.
                   id=$(cluster publish --no-wait --tower tower.onnx --index /mnt/scratch/index --histories histories.jsonl \
                       $(if_there --holdout holdout.jsonl) ${PUBLISH_FLAGS-})

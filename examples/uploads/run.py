@@ -4,6 +4,7 @@
 import argparse
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
 from pathlib import Path
@@ -52,13 +53,13 @@ def genpin(*args: object) -> str:
     return result.stdout.strip()
 
 
-def publish(out: Path, run: str, videos: int, position: str) -> str:
-    """The export has the ids below `videos`, and reflects the item log up to `position`."""
+def publish(out: Path, run: str, videos: int, as_of: float) -> str:
+    """The export has the ids below `videos`, which is what the database had at the Unix time `as_of`."""
     export, ids = out / run, np.arange(videos)
     model.export(export, run, ids)
     parquet.write_table(pa.table({"item_id": ids} | attributes_of(ids)), export / "attributes.parquet")
     items = ["--vectors", export / "item_vectors.npy", "--ids", export / "item_ids.npy"]
-    items += ["--attributes", export / "attributes.parquet", "--position", position]
+    items += ["--attributes", export / "attributes.parquet", "--as-of", as_of]
     genpin("index", "build", *items, "--training-run", run, "--shards", 2, "--out", export / "index")
     files = (
         "--tower",
@@ -82,7 +83,7 @@ def count_served(client: Client, service: UploadService) -> None:
 
 
 def run(out: Path, writer: Writer, client: Client) -> None:
-    first = publish(out, "monday", FIRST_CATALOG, "0")
+    first = publish(out, "monday", FIRST_CATALOG, time.time())
     service = UploadService(writer, out)
     service.embed("monday", np.arange(1))  # loads the model, so that no upload waits for that
     with ThreadPoolExecutor() as pool:
@@ -90,8 +91,8 @@ def run(out: Path, writer: Writer, client: Client) -> None:
         try:
             service.stop.wait(2)
             count_served(client, service)
-            position = genpin("items", "position", "--cluster", out / "cluster")  # before the catalog is read
-            publish(out, "tuesday", service.videos, position)
+            as_of = time.time()  # For a warehouse, take the time of its snapshot instead.
+            publish(out, "tuesday", service.videos, as_of)
             service.stop.wait(2)
             count_served(client, service)
             genpin("rollback", "--cluster", out / "cluster", "--to", first)

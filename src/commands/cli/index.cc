@@ -1,4 +1,5 @@
 #include <map>
+#include <optional>
 #include <thread>
 
 #include "absl/strings/str_format.h"
@@ -8,6 +9,7 @@
 #include "commands/cli/progress_bar.h"
 #include "commands/input/attribute_file.h"
 #include "commands/input/s3_copies.h"
+#include "commands/publish/as_of.h"
 #include "commands/publish/index_directory.h"
 #include "commands/publish/index_position.h"
 #include "commands/publish/stored_index.h"
@@ -24,6 +26,7 @@ struct Arguments {
   Path attributes;
   BuildOptions build;
   std::vector<std::string> positions;
+  std::optional<std::string> as_of;
   Path out;
   std::string store;            // empty if `publish` is to store the index
   uint64_t expected_items = 0;  // 0 if not stated
@@ -104,6 +107,9 @@ absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments
 
 absl::Status Build(Arguments arguments) {
   RETURN_IF_ERROR(ParsePositions(arguments.positions, arguments.build));
+  if (arguments.as_of) {
+    ASSIGN_OR_RETURN(arguments.build.as_of, ParseAsOf(*arguments.as_of, absl::Now()));
+  }
   const StopSignal stop;
   std::unique_ptr<Store> store;
   if (!arguments.store.empty()) {
@@ -158,10 +164,16 @@ const Command kIndex(20, [](CLI::App& app) {
       .add_option("--shards", arguments->build.shards, "Shards; another count than the cluster's reshards it")
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX));
-  build.add_option(
-      "--position", arguments->positions,
-      "How far the export reflects the item log, as `items position` printed it in each cluster; "
-      "without it, the whole log applies");
+  CLI::Option* as_of =
+      build
+          .add_option("--as-of", arguments->as_of,
+                      "When the snapshot was taken that the export was read from, as 2027-01-31T08:00:00Z or "
+                      "in Unix seconds; without it, the whole item log applies")
+          ->type_name("TIME");
+  build
+      .add_option("--position", arguments->positions,
+                  "In place of --as-of: what `items position` printed in each cluster before that snapshot")
+      ->excludes(as_of);
   // `runs` makes paging and min_per_vector cheaper. It is not the default, since first pages then cost up to
   // twice as much in a large catalog; give it where those two are most of the traffic. `random` gains only
   // where the build's estimate errs, and is for tests and measurements. See journal/dealt-scan.md.

@@ -11,11 +11,10 @@
 #include "commands/cli/command.h"
 #include "commands/cli/follow_rollout.h"
 #include "commands/cli/progress_bar.h"
-#include "commands/publish/index_position.h"
 #include "roles/controller/cutover/attribute_hold.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/node/loading/memory.h"
-#include "rollout/items/item_gap.h"
+#include "rollout/items/unmended_writes.h"
 #include "rollout/manifest/choices.h"
 #include "rollout/operator/precedence.h"
 #include "rollout/record/objections.h"
@@ -63,6 +62,7 @@ absl::Status ForetellHolds(const StoreLayout& catalog, const CheckedPair& pair, 
                               {objection::kRolledBack, WasRolledBack(profiles)},
                               {objection::kOlder, options.allow_older ? "" : IsOlder(profiles, {})},
                               {objection::kRequiredFilter, DropsRequiredFilters(profiles)},
+                              {objection::kLostWrites, DescribeLostWrites(pair.manifest.lost_writes())},
                               {objection::kQuality, AnswersWorse(profiles)},
                               {objection::kQuality, LooksUnwritten(profiles)},
                               {objection::kQuality, IsDoubted(profiles)}}) {
@@ -107,25 +107,11 @@ absl::Status CheckExists(const PublishOptions& options) {
   return absl::OkStatus();
 }
 
-absl::Status CheckIndexPosition(Operator& cluster, std::string_view cluster_id, const Path& directory) {
-  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexFor(cluster.catalog(), cluster_id, directory));
-  ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
-  if (head.position() == 0) return CheckPosition(head, index);
-  const absl::StatusOr<std::vector<KeptGeneration>> kept =
-      ReadKeptGenerations(cluster.etcd(), cluster.catalog().store());
-  // What the store has lost must not keep out a new generation. The hold for fresh-gap still applies.
-  if (!IsLost(kept.status())) RETURN_IF_ERROR(kept.status());
-  ASSIGN_OR_RETURN(const std::vector<TrimmedIds> records, ListTrimmedIds(ItemLog(cluster.catalog())));
-  return CheckPosition(head, index, kept.value_or(std::vector<KeptGeneration>()), cluster.catalog().model(),
-                       records);
-}
-
 // Against the generation that serves now. Prints what it finds, and begins the report anew.
 absl::StatusOr<CheckedPair> Check(Operator& cluster, const pb::ClusterConfig& config,
                                   const Arguments& arguments, ProgressBar& bar, RolloutCommand& rollout) {
   rollout.report().Clear();
   rollout.report().set_outcome("checked");
-  RETURN_IF_ERROR(CheckIndexPosition(cluster, config.cluster_id(), arguments.publish.index));
   ASSIGN_OR_RETURN(const Baseline baseline, ReadBaseline(cluster));
   ASSIGN_OR_RETURN(CheckedPair pair, CheckPair(arguments.publish, config.cluster_id(), cluster.catalog(),
                                                baseline, bar.AsProgress()));

@@ -1,16 +1,14 @@
 #include "commands/publish/bare_position.h"
 
 #include <algorithm>
-#include <set>
+#include <ranges>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "commands/publish/undone_changes.h"
 #include "rollout/items/added_batches.h"
-#include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
-#include "search/filter/spelling.h"
 
 namespace genpin {
 namespace {
@@ -43,47 +41,13 @@ absl::StatusOr<std::string> FindDropped(const StoreLayout& catalog, const Baseli
 
 absl::StatusOr<std::string> FindUndone(const StoreLayout& catalog, const Baseline& baseline,
                                        const LocalIndex& index) {
-  const uint64_t position = index.description().position();
-  const auto visit_changes = [&](uint64_t through, auto visit) {
-    return VisitBatches(ItemLog(catalog), StreamOf(baseline.head, ""), 0, through, visit);
-  };
-  absl::flat_hash_map<int64_t, std::pair<const Attributes*, size_t>> places;
-  RETURN_IF_ERROR(visit_changes(position, [&](const pb::ItemBatch& batch, uint64_t) {
-    for (const int64_t id : batch.ids()) places.try_emplace(id);
-  }));
-  if (places.empty()) return "";
-  for (const Items& shard : index.shards()) {
-    for (size_t row = 0; row < shard.size(); ++row) {
-      if (const auto found = places.find(shard.ids[row]); found != places.end())
-        found->second = {&shard.attributes, row};
-    }
-  }
-  absl::erase_if(places, [](const auto& place) { return place.second.first == nullptr; });
-
-  std::set<std::pair<int64_t, int>> undone;  // ids, and the numbers of their attributes
-  const Schema& schema = index.description().attributes();
-  absl::Status sound;
-  RETURN_IF_ERROR(visit_changes(UINT64_MAX, [&](const pb::ItemBatch& batch, uint64_t changed_at) {
-    const absl::StatusOr<Attributes> given = ColumnsOf(batch);
-    if (!given.ok()) return sound.Update(given.status());
-    const Attributes changed = given->Under(schema, batch.ids_size());
-    for (int number = 0; number < schema.size(); ++number) {
-      if (!FindColumn(given->schema, schema, number)) continue;
-      for (int item = 0; item < batch.ids_size(); ++item) {
-        const auto place = places.find(batch.ids(item));
-        if (place == places.end()) continue;
-        const auto [exported, row] = place->second;
-        undone.erase({place->first, number});
-        if (changed_at <= position &&
-            !std::ranges::is_permutation(changed.columns[number][item], exported->columns[number][row]))
-          undone.emplace(place->first, number);
-      }
-    }
-  }));
-  RETURN_IF_ERROR(sound);
+  ASSIGN_OR_RETURN(const LoggedChanges undone,
+                   FindUndoneChanges(ItemLog(catalog), baseline.head, index.description(), index.shards(),
+                                     [](int64_t, int, uint64_t) { return true; }));
   if (undone.empty()) return "";
-  return absl::StrFormat("undo the change of item %d's %s", undone.begin()->first,
-                         schema[undone.begin()->second].name());
+  const auto [id, number] = std::ranges::min(undone | std::views::keys);
+  return absl::StrFormat("undo the change of item %d's %s", id,
+                         index.description().attributes(number).name());
 }
 
 }  // namespace

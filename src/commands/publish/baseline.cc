@@ -33,6 +33,19 @@ uint64_t CountAddedInReplicas(const LiveNodes& nodes, const GenerationKey& gener
   return items;
 }
 
+// The baseline's own generation comes first, since etcd may have gone back or on.
+absl::StatusOr<std::vector<KeptGeneration>> ReadKept(Operator& cluster, const Baseline& baseline) {
+  const absl::StatusOr<std::vector<KeptGeneration>> read =
+      ReadKeptGenerations(cluster.etcd(), cluster.catalog().store());
+  if (!IsLost(read.status())) RETURN_IF_ERROR(read.status());
+  std::vector<KeptGeneration> kept = read.value_or(std::vector<KeptGeneration>());
+  if (!baseline.manifest.has_index()) return kept;
+  std::erase_if(kept, [&](const KeptGeneration& one) { return one.id == baseline.generation.id; });
+  kept.insert(kept.begin(),
+              {.id = baseline.generation.id, .index = baseline.manifest.index(), .model = baseline.model});
+  return kept;
+}
+
 }  // namespace
 
 absl::StatusOr<GenerationKey> ReadServingGeneration(Operator& cluster) {
@@ -44,7 +57,7 @@ absl::StatusOr<GenerationKey> ReadServingGeneration(Operator& cluster) {
 
 absl::StatusOr<Baseline> ReadBaseline(Operator& cluster) {
   const StoreLayout shared(cluster.catalog().store());
-  Baseline baseline;
+  Baseline baseline{.model = cluster.catalog().model()};
   ASSIGN_OR_RETURN(baseline.generation, ReadServingGeneration(cluster));
   ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
   baseline.added_in_replicas = CountAddedInReplicas(state.nodes, baseline.generation);
@@ -54,6 +67,10 @@ absl::StatusOr<Baseline> ReadBaseline(Operator& cluster) {
     const absl::StatusOr<pb::Manifest> manifest = shared.ReadManifest(baseline.generation.manifest);
     if (!IsLost(manifest.status())) RETURN_IF_ERROR(manifest.status());
     baseline.manifest = manifest.value_or(pb::Manifest());
+  }
+  if (baseline.head.position() > 0) {
+    ASSIGN_OR_RETURN(baseline.kept, ReadKept(cluster, baseline));
+    ASSIGN_OR_RETURN(baseline.trimmed, ListTrimmedIds(ItemLog(shared)));
   }
   ASSIGN_OR_RETURN(const Fence fence, ReadHighestMarker(shared));
   const absl::StatusOr<Takedowns> takedowns = TakedownLog(shared).Read({fence.takedowns});
@@ -67,22 +84,8 @@ absl::StatusOr<bool> VisitServedAdditions(const StoreLayout& catalog, const Base
                                           absl::FunctionRef<void(const pb::ItemBatch&)> visit) {
   if (!baseline.manifest.has_index()) return true;
   const pb::IndexDescription& index = baseline.manifest.index();
-  const ItemLog log(catalog);
-  absl::Status whole = VisitBatches(log, StreamOf(baseline.head, index.training_run()), index.position(),
-                                    position, [&](const pb::ItemBatch& batch, uint64_t) { visit(batch); });
-  if (whole.ok()) return true;
-  if (!IsLost(whole)) return whole;
-  ASSIGN_OR_RETURN(const std::vector<SegmentName> names, log.ListStored(index.training_run()));
-  for (const SegmentName& name : names) {
-    const absl::StatusOr<pb::ItemSegment> segment = log.ReadSegment(index.training_run(), name);
-    if (IsLost(segment.status())) continue;
-    RETURN_IF_ERROR(segment.status());
-    for (const pb::ItemBatch& batch : segment->batches()) {
-      if (const uint64_t own = PositionOf(*segment, batch); index.position() < own && own <= position)
-        visit(batch);
-    }
-  }
-  return false;
+  return VisitWhatIsLeft(ItemLog(catalog), StreamOf(baseline.head, index.training_run()), index.position(),
+                         position, [&](const pb::ItemBatch& batch, uint64_t) { visit(batch); });
 }
 
 absl::StatusOr<uint64_t> CountLostAdditions(const StoreLayout& catalog, const Baseline& baseline) {

@@ -7,18 +7,21 @@
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
+#include "commands/publish/as_of.h"
 #include "commands/publish/bare_position.h"
 #include "commands/publish/guesses/guesses.h"
 #include "commands/publish/identity/earlier_runs.h"
 #include "commands/publish/identity/run_names.h"
 #include "commands/publish/index_directory.h"
 #include "commands/publish/index_position.h"
+#include "commands/publish/lost_writes.h"
 #include "commands/publish/quality/filler_rows.h"
 #include "commands/publish/quality/judgement.h"
 #include "commands/publish/stored_index.h"
 #include "commands/publish/tower_checks/known_answers.h"
 #include "commands/publish/tower_checks/sample.h"
 #include "commands/publish/tower_checks/tower_trial.h"
+#include "rollout/items/item_gap.h"
 #include "rollout/manifest/manifest.h"
 #include "search/filter/attributes.h"
 #include "search/fit/fit.h"
@@ -138,6 +141,9 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   CheckedPair pair;
   pb::Manifest& manifest = pair.manifest;
   ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexFor(catalog, cluster_id, options.index, &pair.notes));
+  ApplyAsOf(baseline, absl::Now(), *manifest.mutable_index(), pair.notes);
+  RETURN_IF_ERROR(
+      CheckPosition(baseline.head, manifest.index(), baseline.kept, baseline.model, baseline.trimmed));
   manifest.set_format(kManifestFormat);
   manifest.set_training_run(manifest.index().training_run());
   RETURN_IF_ERROR(RequireFilters(options.required_filters, manifest));
@@ -151,6 +157,8 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   progress("Checking the pair", 0);
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
   RETURN_IF_ERROR(CheckBarePosition(catalog, baseline, *index));
+  ASSIGN_OR_RETURN(*manifest.mutable_lost_writes(),
+                   FindLostWrites(catalog, cluster_id, baseline, manifest.index(), index->shards()));
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
   pair.run = DescribeRun(manifest, *index);
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run));

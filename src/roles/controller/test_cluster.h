@@ -93,8 +93,8 @@ class TestCluster : public testing::Test, protected Environment {
   void RestartController(Store& its_store) {
     driver.emplace(
         *etcd, StoreLayout(its_store), static_cast<Environment&>(*this),
-        [this](const auto&, const auto&) { return Nodes(); }, [](const pb::Record&) { return ""; },
-        [this] { return bake; });
+        [this](const auto&, const auto&) { return Nodes(); },
+        [](const pb::Record&) { return ItemObjections(); }, [this] { return bake; });
     guard.emplace(
         *etcd, ModelName(),
         [this](const std::vector<pb::Member>& asked, const auto&) {

@@ -252,7 +252,7 @@ absl::StatusOr<size_t> ItemGap::CountMissing(const IdSet& taken_down) const {
     if (taken_down.contains(id) || missing_.contains(id)) continue;
     return absl::FailedPreconditionError(absl::StrFormat(
         "generation %d has items that generation %d lacks, such as %d, and nothing tells which of them were "
-        "added: %s. An index that is built with a later --position needs no such check",
+        "added: %s. An index that is built with a later --as-of or --position needs no such check",
         from_.id, next_.id, id, unread_));
   }
   const auto counts = [&](const Entry& entry) { return !taken_down.contains(int64_t{entry.id}); };
@@ -269,26 +269,35 @@ absl::StatusOr<std::vector<int64_t>> ItemGap::Missing(const IdSet& taken_down) c
   return ids;
 }
 
+uint64_t LowestPosition(const pb::ItemLogHead& head, std::string_view training_run,
+                        const std::vector<KeptGeneration>& kept, const ModelName& model,
+                        const std::vector<TrimmedIds>& records) {
+  uint64_t trimmed = std::max(StreamOf(head, training_run).trimmed(), RecordedThrough(records, training_run));
+  for (const KeptGeneration& one : kept) {
+    if (one.model == model) trimmed = std::max(trimmed, StreamOf(head, one.index.training_run()).trimmed());
+  }
+  return trimmed;
+}
+
 absl::Status CheckPosition(const pb::ItemLogHead& head, const pb::IndexDescription& index,
                            const std::vector<KeptGeneration>& kept, const ModelName& model,
                            const std::vector<TrimmedIds>& records) {
   if (index.position() > head.position()) {
     return absl::FailedPreconditionError(absl::StrFormat(
-        "the index was built with --position %d, but this cluster's item log ends at %d; give what `genpin "
-        "items position` printed before the export's input was read",
+        "the index was built with --position %d, but this cluster's item log ends at %d; give --as-of the "
+        "time of the export's snapshot, or what `genpin items position` printed before that",
         index.position(), head.position()));
   }
-  uint64_t trimmed = std::max(StreamOf(head, index.training_run()).trimmed(),
-                              RecordedThrough(records, index.training_run()));
-  for (const KeptGeneration& one : kept) {
-    if (one.model == model) trimmed = std::max(trimmed, StreamOf(head, one.index.training_run()).trimmed());
-  }
+  const uint64_t trimmed = LowestPosition(head, index.training_run(), kept, model, records);
   if (index.position() >= trimmed) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "the index was built with %s, but the item log is trimmed up to %d; note `genpin items position`, and "
-      "export the catalog anew",
-      index.has_position() ? absl::StrCat("--position ", index.position()) : "no --position of this cluster",
-      trimmed));
+  std::string given = "no --as-of, and no --position of this cluster";
+  if (index.has_position())
+    given = absl::StrCat(index.has_as_of() ? "an --as-of that stands for position " : "--position ",
+                         index.position());
+  return absl::FailedPreconditionError(
+      absl::StrFormat("the index was built with %s, but the item log is trimmed up to %d; export the catalog "
+                      "from a recent snapshot, and give its time to --as-of",
+                      given, trimmed));
 }
 
 absl::StatusOr<std::vector<int64_t>> ListMissing(Etcd& etcd, const StoreLayout& catalog,

@@ -64,9 +64,13 @@ class ItemGap {
   MarkedIds unexplained_;  // if so, all that `next` lacks of the other catalog
 };
 
-// FAILED_PRECONDITION if an index for `model` has a position that the log has not reached, or no longer
-// reaches back to. One without a position needs the whole log. Only `records` know of the runs that the log
-// has forgotten.
+// How far back the log reaches for an index of that run and model. Only `records` know of the runs that the
+// log has forgotten.
+uint64_t LowestPosition(const pb::ItemLogHead& head, std::string_view training_run,
+                        const std::vector<KeptGeneration>& kept, const ModelName& model,
+                        const std::vector<TrimmedIds>& records);
+// FAILED_PRECONDITION if the index has a lower position, or one that the log has not reached. One without a
+// position needs the whole log.
 absl::Status CheckPosition(const pb::ItemLogHead& head, const pb::IndexDescription& index,
                            const std::vector<KeptGeneration>& kept = {}, const ModelName& model = {},
                            const std::vector<TrimmedIds>& records = {});

@@ -31,7 +31,16 @@ inline constexpr std::string_view kSilentGateways = "silent-gateways";
 inline constexpr std::string_view kCopies = "copies";
 inline constexpr std::string_view kOldNodes = "old-nodes";
 inline constexpr std::string_view kFreshGap = "fresh-gap";
+inline constexpr std::string_view kLostWrites = "lost-writes";
 }  // namespace objection
+
+// What the item log has against a generation. Each is empty, or completes "generation 7 ...".
+struct ItemObjections {
+  bool operator==(const ItemObjections&) const = default;
+
+  std::string fresh_gap;    // it lacks what was written after its position
+  std::string lost_writes;  // or up to it
+};
 
 bool IsAccepted(const pb::Record& record, std::string_view objection);
 

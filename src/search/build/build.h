@@ -42,6 +42,7 @@ struct BuildOptions {
   Attributes attributes;                      // by row
   std::optional<uint64_t> position;           // of the item log; only recorded
   std::map<std::string, uint64_t> positions;  // the same by cluster id
+  std::optional<int64_t> as_of;               // in place of those
   // The recall guarantee needs one that nobody knew beforehand. Only tests give their own.
   uint64_t seed = RealEnvironment().Random();
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.

@@ -63,6 +63,8 @@ Value FloatValue(double number) {
   return bits < 0 ? INT64_MIN - bits : bits;
 }
 
+double FloatOf(Value value) { return std::bit_cast<double>(value < 0 ? INT64_MIN - value : value); }
+
 std::optional<Value> Converted(Value value, pb::Attribute::Type from, pb::Attribute::Type to) {
   if (from == to) return value;
   if (from == pb::Attribute::STRING || to == pb::Attribute::STRING) return std::nullopt;
@@ -72,7 +74,7 @@ std::optional<Value> Converted(Value value, pb::Attribute::Type from, pb::Attrib
                                                                   : std::nullopt;
   }
   // A larger float may be an integer that has lost digits.
-  const auto number = std::bit_cast<double>(value < 0 ? INT64_MIN - value : value);
+  const double number = FloatOf(value);
   return number == std::trunc(number) && std::abs(number) < 0x1p53 ? std::optional(static_cast<Value>(number))
                                                                    : std::nullopt;
 }

@@ -26,6 +26,7 @@ using Value = int64_t;
 Value StringValue(std::string_view text);
 // In the order of the numbers. NaN has no Value.
 Value FloatValue(double number);
+double FloatOf(Value value);
 // Nothing unless the other type holds it exactly.
 std::optional<Value> Converted(Value value, pb::Attribute::Type from, pb::Attribute::Type to);
 

@@ -120,8 +120,16 @@ double SharedCatalog(const pb::AnswerQuality& one, const pb::AnswerQuality& othe
 // earlier position mends one that was too late.
 std::string WasReadEarlier(const Profile::Catalog& staged, const Profile::Catalog& serving) {
   if (staged.training_run != serving.training_run || staged.digest == serving.digest || !staged.position ||
-      !serving.position || *staged.position >= *serving.position)
+      !serving.position)
     return "";
+  if (staged.as_of && serving.as_of) {
+    if (*staged.as_of >= *serving.as_of) return "";
+    return absl::StrFormat(
+        "is a catalog of training run \"%s\" whose --as-of is %d s before the serving one's",
+        staged.training_run, *serving.as_of - *staged.as_of);
+  }
+  // A time stands for an earlier position on purpose.
+  if ((staged.as_of ? staged.latest_position : *staged.position) >= *serving.position) return "";
   return absl::StrFormat(
       "is a catalog of training run \"%s\" as of position %d, and the serving one is as of %d",
       staged.training_run, *staged.position, *serving.position);
@@ -146,7 +154,8 @@ Profile ProfileOf(const pb::Manifest& manifest) {
       .attributes = index.attributes(),
       .required_filters = manifest.required_filters(),
       .catalog = {manifest.training_run(), absl::StrCat(manifest.pair_digest(), index.attributes_digest()),
-                  index.has_position() ? std::optional(index.position()) : std::nullopt}};
+                  index.has_position() ? std::optional(index.position()) : std::nullopt,
+                  index.has_as_of() ? std::optional(index.as_of()) : std::nullopt, index.latest_position()}};
 }
 
 void AddOtherRequests(const Profile& other, double per_second, const Profile& own, pb::Traffic& peak) {

@@ -38,6 +38,8 @@ struct Profile {
     std::string training_run;
     std::string digest;  // of its items and their attributes
     std::optional<uint64_t> position;
+    std::optional<int64_t> as_of;
+    uint64_t latest_position = 0;
   } catalog;
   Precedent precedent;  // from the store; only of a staged one that is no rollback
 };

@@ -81,6 +81,7 @@ struct Candidate {
   const std::vector<std::string>& attributes_in_use;
 
   bool is_judged() const { return record.floor().id() != 0; }
+  ItemObjections items() const { return memory.items.value_or(ItemObjections()); }
 };
 
 // Nothing that a hold rests on gets better with time: the trial's result and the peak are in the record.
@@ -120,7 +121,7 @@ std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& t
                                {objection::kOlder, IsOlder(*it.memory.profiles, it.record)},
                                {objection::kQuality, AnswersWorse(*it.memory.profiles)},
                                {objection::kQuality, WasComparedWithAnother(*it.memory.profiles, it.record)},
-                               {objection::kFreshGap, it.memory.gap.value_or("")},
+                               {objection::kFreshGap, it.items().fresh_gap},
                                {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)}});
   }
   return found;
@@ -132,6 +133,7 @@ std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& tr
   if (it.is_judged()) found = Comparisons(it, trial);
   // These hold even a first generation.
   if (!StagedIsRollback(it.record)) {
+    found.push_back({objection::kLostWrites, it.items().lost_writes});
     found.push_back({objection::kQuality, LooksUnwritten(*it.memory.profiles)});
     found.push_back({objection::kQuality, IsDoubted(*it.memory.profiles)});
     if (!it.record.cost_accepted()) found.push_back({objection::kMemory, it.memory.crowding});
@@ -156,21 +158,25 @@ std::optional<Step> AwaitUpgrades(const Candidate& it) {
   return WaitOrGoWithout(it, objection::kOldNodes, unable);
 }
 
-// The one hold that ends without an operator.
-std::optional<Step> LiftHoldForGap(const Candidate& it) {
-  if (std::ranges::count(it.record.objections(), objection::kFreshGap) == 0) return std::nullopt;
+// These holds end without an operator.
+bool IsEndedByWrites(std::string_view name) {
+  return name == objection::kFreshGap || name == objection::kLostWrites;
+}
+
+std::optional<Step> LiftHoldForItems(const Candidate& it) {
+  if (std::ranges::none_of(it.record.objections(), IsEndedByWrites)) return std::nullopt;
   pb::Record record = it.record;
   record.clear_objections();
   record.clear_held_at();
-  return step::Rewrite{record, absl::StrCat("generation ", it.memory.id, " has all added items now")};
+  return step::Rewrite{record, absl::StrCat("generation ", it.memory.id, " lacks no write now")};
 }
 
 std::optional<Step> AwaitCoverage(const Candidate& it) {
   std::string lacking = Lacking(it.groups, it.record.staged(), OneOfEach(it.groups));
   if (lacking.empty()) return std::nullopt;
   // What is held goes last for memory, and may get none until the hold ends.
-  if (it.memory.gap == "" && it.record.objections_size() == 1) {
-    if (std::optional<Step> lift = LiftHoldForGap(it)) return lift;
+  if (it.memory.items == ItemObjections() && std::ranges::all_of(it.record.objections(), IsEndedByWrites)) {
+    if (std::optional<Step> lift = LiftHoldForItems(it)) return lift;
   }
   if (it.memory.loading.spares_are_in_the_way())
     return WaitOrGoWithout(it, objection::kCopies, lacking, "let spare copies make room");
@@ -178,9 +184,7 @@ std::optional<Step> AwaitCoverage(const Candidate& it) {
 }
 
 std::optional<Step> AwaitItemLog(const Candidate& it) {
-  if (it.memory.gap || !it.is_judged() || StagedIsRollback(it.record) ||
-      IsAccepted(it.record, objection::kFreshGap))
-    return std::nullopt;
+  if (it.memory.items || StagedIsRollback(it.record)) return std::nullopt;
   return step::Wait{pb::WAIT_NODES, "the controller to compare it with the item log"};
 }
 
@@ -203,7 +207,7 @@ std::optional<Step> HoldIfUnfit(const Candidate& it) {
   if (!it.is_judged() && StagedIsRollback(it.record)) return std::nullopt;
   if (!it.memory.profiles) return step::ReadProfiles{};
   const std::vector<Objection> objections = Objections(it, it.record.trial().result());
-  return objections.empty() ? LiftHoldForGap(it) : Hold(it, objections);
+  return objections.empty() ? LiftHoldForItems(it) : Hold(it, objections);
 }
 
 // The bake judges a canary by its own requests. The others may have begun to use an attribute since it

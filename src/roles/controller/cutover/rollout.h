@@ -13,6 +13,7 @@
 #include "roles/controller/cutover/holds.h"
 #include "roles/controller/cutover/trial.h"
 #include "rollout/record/cluster_state.h"
+#include "rollout/record/objections.h"
 #include "rollout/record/record.h"
 #include "rollout/record/store/store_layout.h"
 
@@ -47,8 +48,8 @@ struct RolloutMemory {
     TrialWatch trial;
     std::string bake;  // what it waits for as a canary
     std::optional<Profiles> profiles;
-    std::optional<std::string> gap = "";  // as GapWatch::Objection
-    std::string crowding;                 // as CrowdsOthersOut
+    std::optional<ItemObjections> items = ItemObjections();  // as GapWatch::Objection
+    std::string crowding;                                    // as CrowdsOthersOut
     std::optional<Probe> probe;
     Duration probed_in_vain{};  // since a probe last had all its answers
     std::optional<Verdict> verdict;

@@ -52,7 +52,7 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
     const Instant now = environment_.Now();
     if (!MayActOn(date, now)) return step::Wait{pb::WAIT_FAULT, "a newer view of etcd", /*for_view=*/true};
     memory_.Observe(record_, nodes, now);
-    memory_.staged.gap = find_gap_(record_);
+    memory_.staged.items = find_gap_(record_);
     memory_.staged.crowding = crowding.generation == record_.staged().id() ? crowding.text : "";
     memory_.staged.bake = read_bake_();
     const Step step = NextStep(record_, nodes, peak, memory_, now, date.in_doubt);

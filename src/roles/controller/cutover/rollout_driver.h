@@ -21,7 +21,7 @@ namespace genpin {
 using Prober = std::function<LiveNodes(const std::vector<pb::Member>&, const pb::GenerationRef&)>;
 
 // As GapWatch::Objection.
-using GapFinder = std::function<std::optional<std::string>(const pb::Record&)>;
+using GapFinder = std::function<std::optional<ItemObjections>(const pb::Record&)>;
 
 // What CanaryGuard::Watch last returned.
 using BakeReader = std::function<std::string()>;
@@ -46,7 +46,8 @@ class RolloutDriver {
  public:
   RolloutDriver(
       Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober,
-      GapFinder find_gap = [](const pb::Record&) { return ""; }, BakeReader read_bake = [] { return ""; });
+      GapFinder find_gap = [](const pb::Record&) { return ItemObjections(); },
+      BakeReader read_bake = [] { return ""; });
 
   // Takes steps until there is something to wait for, and returns what. Call it again soon.
   // `crowding` is what CrowdsOthersOut says of the same view.

@@ -1097,21 +1097,34 @@ TEST_F(Rollout, AGatewayThatWasOnlyCutOffCountsForNothing) {
 TEST_F(Rollout, AFilledGapEndsTheHoldOfAGenerationThatHasLostItsMemory) {
   StageReady(2);
   memory.Observe(record, nodes, now);
-  memory.staged.gap = "lacks an item";
+  memory.staged.items = {.fresh_gap = "lacks an item"};
   ASSERT_THAT(Advance(), EndsWith(Held("fresh-gap", "lacks an item")));
   SetAll(2, State::FETCHED);
   Advance();
-  memory.staged.gap.reset();  // as under a new leader
+  memory.staged.items.reset();  // as under a new leader
   Advance();
   EXPECT_TRUE(record.has_held_at());
 
-  memory.staged.gap = "";
+  memory.staged.items.emplace();
   record.add_objections("quality");
   Advance();
   ASSERT_TRUE(AcceptStaged(record, {2, {"quality"}}).ok());
   EXPECT_TRUE(record.has_held_at());
-  EXPECT_THAT(Advance(), StartsWith("generation 2 has all added items now; wait"));
+  EXPECT_THAT(Advance(), StartsWith("generation 2 lacks no write now; wait"));
   EXPECT_FALSE(record.has_held_at());
+}
+
+TEST_F(Rollout, LostWritesHoldUnderANewLeaderEvenIfTheGapWasAccepted) {
+  StageReady(2);
+  memory.Observe(record, nodes, now);
+  memory.staged.items = {.fresh_gap = "lacks an item", .lost_writes = "would undo a change"};
+  Advance();
+  ASSERT_TRUE(AcceptStaged(record, {2, {"fresh-gap"}}).ok());
+  EXPECT_THAT(Advance(), EndsWith(Held("lost-writes", "would undo a change")));
+  memory.staged.items.reset();
+  EXPECT_THAT(Advance(), EndsWith("the controller to compare it with the item log"));
+  memory.staged.items.emplace();
+  EXPECT_THAT(Advance(), StartsWith("generation 2 lacks no write now"));
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ class RolloutDuty {
  public:
   // What other duties have found.
   struct Findings {
-    std::function<std::optional<std::string>(const ModelName&, const pb::Record&)> gap;  // as GapFinder
+    std::function<std::optional<ItemObjections>(const ModelName&, const pb::Record&)> gap;  // as GapFinder
     std::function<std::string(const ModelName&)> bake;              // as CanaryDuty::WaitingFor
     std::function<absl::Status(const ClusterState&)> store_in_use;  // as StoreDuty::CheckStoreInUse
   };

@@ -32,33 +32,64 @@ absl::Status GapWatch::Look(const pb::Record& record) {
   if (const std::string subject = SubjectOf(record); std::exchange(subject_, subject) != subject) {
     head_.reset();
     gap_.reset();
+    unmended_.reset();
     takedowns_ = {};
     lost_values_.reset();
   }
-  if (!record.has_staged() || record.floor().id() == 0 || StagedIsRollback(record)) return absl::OkStatus();
-  absl::StatusOr<std::string> objection = Find(record);
-  if (IsLost(objection.status()))
-    objection = absl::StrCat("may lack added items, which cannot be checked: ", objection.status().message());
+  if (!record.has_staged() || StagedIsRollback(record)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(std::string lost_writes, FindLostWrites(record));
+  absl::StatusOr<std::string> gap = FindGap(record);
+  if (IsLost(gap.status()))
+    gap = absl::StrCat("may lack added items, which cannot be checked: ", gap.status().message());
+  RETURN_IF_ERROR(gap.status());
   const absl::MutexLock lock(mutex_);
-  if (!objection.ok()) return objection.status();
   judged_ = subject_;
-  objection_ = *std::move(objection);
+  objections_ = {*std::move(gap), std::move(lost_writes)};
   return absl::OkStatus();
 }
 
-std::optional<std::string> GapWatch::Objection(const pb::Record& record) const {
+std::optional<ItemObjections> GapWatch::Objection(const pb::Record& record) const {
   const absl::MutexLock lock(mutex_);
-  return judged_ == SubjectOf(record) ? std::optional(objection_) : std::nullopt;
+  return judged_ == SubjectOf(record) ? std::optional(objections_) : std::nullopt;
 }
 
-absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
+absl::StatusOr<pb::ItemLogHead> GapWatch::ReadHead() {
   ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout));
   ASSIGN_OR_RETURN(const pb::ItemLogHead heard, ItemLog::ParseHead(found.Find(ItemLog::kHeadKey)));
   // A hold may last for hours.
   if (!head_ || heard.position() > head_->position()) {
     ASSIGN_OR_RETURN(head_, log_.Confirm(heard));
   }
-  const pb::ItemLogHead& head = *head_;
+  return *head_;
+}
+
+absl::Status GapWatch::ReadTakedowns(const pb::Record& record) {
+  if (takedowns_.version != record.takedowns()) {
+    ASSIGN_OR_RETURN(takedowns_, TakedownLog(log_.catalog()).Read(TakedownsInForce(record), takedowns_));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::string> GapWatch::FindLostWrites(const pb::Record& record) {
+  if (IsAccepted(record, objection::kLostWrites)) return "";
+  if (!unmended_) {
+    ASSIGN_OR_RETURN(const pb::Manifest staged, log_.catalog().ReadManifest(record.staged().manifest()));
+    unmended_.emplace(log_, staged);
+  }
+  const auto follow = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
+    RETURN_IF_ERROR(unmended_->Update(head));
+    return ReadTakedowns(record);
+  };
+  // What the store has lost mends nothing.
+  if (const absl::Status status = unmended_->CanBeMended() ? follow() : absl::OkStatus(); !IsLost(status))
+    RETURN_IF_ERROR(status);
+  return unmended_->Describe(*takedowns_.ids);
+}
+
+absl::StatusOr<std::string> GapWatch::FindGap(const pb::Record& record) {
+  if (record.floor().id() == 0 || IsAccepted(record, objection::kFreshGap)) return "";
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
   if (head.entry().streams().empty()) return "";
   const StoreLayout& catalog = log_.catalog();
   if (!gap_) {
@@ -88,9 +119,7 @@ absl::StatusOr<std::string> GapWatch::FindMissing(const pb::Record& record, cons
   // Those that were added since it was staged are their writers' to add to both runs.
   RETURN_IF_ERROR(gap.Update(head, PositionAtStaging(head, record.staged().id())));
   if (gap.empty()) return "";
-  if (takedowns_.version != record.takedowns()) {
-    ASSIGN_OR_RETURN(takedowns_, TakedownLog(log_.catalog()).Read(TakedownsInForce(record), takedowns_));
-  }
+  RETURN_IF_ERROR(ReadTakedowns(record));
   const absl::StatusOr<size_t> missing = gap.CountMissing(*takedowns_.ids);
   if (!missing.ok()) return absl::StrCat("may lack added items, as ", missing.status().message());
   if (*missing == 0) return "";

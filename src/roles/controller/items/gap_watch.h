@@ -1,4 +1,5 @@
-// Finds the added items and values that the staged generation would drop, for the hold `fresh-gap`.
+// Finds the added items and values that the staged generation would drop, for the holds `fresh-gap` and
+// `lost-writes`.
 #pragma once
 
 #include <optional>
@@ -7,6 +8,8 @@
 #include "absl/synchronization/mutex.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/lost_values.h"
+#include "rollout/items/unmended_writes.h"
+#include "rollout/record/objections.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -17,13 +20,15 @@ class GapWatch {
 
   // Call again and again, from one thread. It may read the store for a long time.
   absl::Status Look(const pb::Record& record);
-  // Words that complete "generation 7 ...", which are empty if it drops nothing. Nothing until Look has found
-  // out. Thread-safe.
-  std::optional<std::string> Objection(const pb::Record& record) const;
+  // Nothing until Look has found out. Thread-safe.
+  std::optional<ItemObjections> Objection(const pb::Record& record) const;
 
  private:
   static std::string SubjectOf(const pb::Record& record);
-  absl::StatusOr<std::string> Find(const pb::Record& record);
+  absl::StatusOr<pb::ItemLogHead> ReadHead();
+  absl::Status ReadTakedowns(const pb::Record& record);
+  absl::StatusOr<std::string> FindLostWrites(const pb::Record& record);
+  absl::StatusOr<std::string> FindGap(const pb::Record& record);
   absl::StatusOr<std::string> FindMissing(const pb::Record& record, const pb::ItemLogHead& head,
                                           ItemGap& gap);
 
@@ -34,12 +39,13 @@ class GapWatch {
   std::vector<TrimmedIds> trimmed_;  // by when it was staged
   pb::IndexDescription staged_;
   std::optional<ItemGap> gap_;
+  std::optional<UnmendedWrites> unmended_;
   Takedowns takedowns_;
   std::optional<LostValues> lost_values_;  // if any are possible
 
   mutable absl::Mutex mutex_;
   std::string judged_ ABSL_GUARDED_BY(mutex_);
-  std::string objection_ ABSL_GUARDED_BY(mutex_);
+  ItemObjections objections_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin

@@ -1,0 +1,2 @@
+add_executable(lagging_exports_cost cost.cc)
+target_link_libraries(lagging_exports_cost PRIVATE genpin_publish)
