@@ -178,12 +178,32 @@ def test_a_condition_has_one_meaning(cluster, tmp_path):
         ({"max": np.timedelta64(SECONDS * 10**9 - 10**9, "ns")}, {"max": SECONDS - 1}, set()),
         ({"min": THEN, "max": 2**63 - 1}, {"min": SECONDS, "max": 2**63 - 1}, {early, late}),
         ({"any_of": pa.chunked_array([[2**60 + 1]])}, {"any_of_ints": [2**60 + 1]}, {late}),
-        ({"min": 2**60 + 2}, {"min": 2**60 + 2}, None),
+        ({"min": 2**60 + 2}, {"min_int": 2**60 + 2}, set()),
+        ({"min": 2**60 + 1, "none_of": [5]}, {"min_int": 2**60 + 1, "none_of_ints": [5]}, {late}),
+        ({"max": 2**60}, {"max": 2**60}, {early}),
+        ({"max": 2.0**60}, {"max": 2.0**60}, None),
         ({"any_of": [], "none_of": [5]}, {"any_of_ints": [], "none_of_ints": [5]}, None),
     ]:
         answers = by_json(cluster, {"attribute": "whole"} | in_json, position)
         answers += by_python(cluster, Condition("whole", **in_python), position)
         assert [None if each is None else each & {early, late} for each in answers] == [meaning] * 4, in_json
+
+
+@pytest.mark.parametrize(
+    "tests",
+    [
+        '"min": 1.8800000000000001E+18',
+        '"min": 1880000000000000100.0',
+        '"min": 1880000000000000100',
+        '"any_of_ints": null, "none_of_ints": [5], "min": null',
+        '"any_of": null, "none_of": null, "any_of_ints": null, "none_of_ints": [5]',
+        '"any_of": [], "none_of": [], "any_of_ints": [], "none_of_ints": [5]',
+    ],
+)
+def test_json_that_could_mean_another_condition_is_refused(cluster, tests):
+    conditions = f'[{{"attribute": "whole", {tests}}}]'
+    done = cluster.run("query", "--history", 1, "--filter", conditions, check=False)
+    assert done.returncode != 0 and ("as min_int" if '"min": 1' in tests else "empty list") in done.stderr
 
 
 class Series(list):

@@ -33,6 +33,30 @@ def start_two(start_cluster, exports, *sizes):
     return cluster, *generations
 
 
+def test_a_routing_id_is_the_same_key_by_every_way(start_cluster, exports, tmp_path):
+    cluster, *_ = start_two(start_cluster, exports, 1, 1, "--gateways", 1)
+    (gateway,), users, path = cluster.nodes("gateway"), list(map(str, range(100))), tmp_path / "request.json"
+    sides = arms(gateway)
+    answers = [gateway.query({"model": "feed", "routing_id": user})[1] for user in users]
+    assert [(answer["model"], answer["appliedFields"]) for answer in answers] == [(it, [27]) for it in sides]
+    with Client([gateway.grpc]) as client:
+        answers = client.get_many([Request([], model="feed", routing_id=user) for user in users])
+    assert [answer.model for answer in answers] == sides
+    user = str(sides.index("exp"))
+    path.write_text(json.dumps({"item_ids": [1], "model": "feed", "routing_id": user}))
+    for command in [("query", "--model", "feed", "--routing-id", user), ("explain", "--request", path, "--item", 2)]:
+        assert json.loads(cluster.run(*command, "--json").stdout)["model"] == "exp"
+    load = "load", "--requests", path, "--rate", 50, "--seconds", 1, "--routing-keys", 1000
+    cluster.run(*load, "--record", tmp_path / "record")
+    exchanges = map(json.loads, (tmp_path / "record").read_text().splitlines())
+    assert {each["response"]["model"] for each in exchanges if "response" in each} == {"exp"}
+
+    assert gateway.query({"model": "feed", "routing_id": "a", "routing_key": "YQ=="})[0] == 400
+    path.write_text(json.dumps(as_text := {"item_ids": [1], "model": "feed", "routing_key": "user-10"}))
+    assert "routing_id" in gateway.query(as_text)[1]["message"]
+    assert "routing_id" in refusal(cluster, *load)
+
+
 def test_each_arm_has_its_own_cutovers_and_keeps_its_keys(start_cluster, exports):
     cluster, first, tried = start_two(start_cluster, exports, 2, 2, "--gateways", 2)
     gateway, other = cluster.nodes("gateway")

@@ -24,12 +24,18 @@ from genpin.v1 import candidates_pb2 as pb
             {"min": 0, "max": 1.5, "allow_missing": True},
         ),
         ({"min": datetime(1970, 1, 2, tzinfo=UTC)}, {"min": 86_400}),
+        ({"min": 2**60, "max": 2**63 - 1}, {"min": 2**60, "min_int": 2**60, "max": 2.0**63}),
     ],
 )
 def test_conditions_are_sent_as_meant(tests, sent):
     assert encode(Request([], filter=[Condition("a", **tests)])).filter == [
         pb.Condition(attribute="a", **sent)
     ]
+
+
+def test_a_bound_that_no_double_holds_is_one_that_an_older_gateway_refuses():
+    (sent,) = encode(Request([], filter=[Condition("a", max=2**53 + 1, none_of=[5])])).filter
+    assert sent.max_int == 2**53 + 1 and np.isnan(sent.max)
 
 
 @pytest.mark.parametrize(
@@ -41,7 +47,6 @@ def test_conditions_are_sent_as_meant(tests, sent):
         {"filter": [Condition("a", none_of=["x", 1])]},
         {"filter": [Condition("a", none_of=[1.0])]},
         {"filter": [Condition("a", none_of=b"DE")]},
-        {"filter": [Condition("a", min=2**53 + 1)]},
         {"filter": [Condition("a", min="3")]},
         {"filter": [Condition("a", min=datetime.fromisoformat("2027-01-08"))]},
         {"filter": [{"attribute": "a"}]},
@@ -58,6 +63,7 @@ def test_what_would_arrive_as_something_else_is_refused(fields):
     "fields",
     [
         {"filter": [Condition("a", min=1)]},
+        {"routing_id": "user-17"},
         {"cap": Cap("a", 3)},
         {"exclude_bloom": SeenFilter(0)},
         {"min_position": 1},

@@ -58,11 +58,12 @@ TEST_P(ClientTest, GivesEachQueryItsOwnAnswerFromAllGateways) {
 
 TEST_P(ClientTest, RefusesTheAnswerOfAGatewayThatIgnoredAField) {
   const auto client = Connect({first.grpc});
-  std::array<v1::CandidatesRequest, 4> requests;
+  std::array<v1::CandidatesRequest, 5> requests;
   requests[0].add_filter();
   requests[1].mutable_cap();
   requests[2].set_exclude_bloom("x");
   requests[3].set_min_position(1);
+  requests[4].set_routing_id("user-17");
   for (const v1::CandidatesRequest& request : requests)
     EXPECT_EQ(client->Get(request).status().code(), StatusCode::kUnimplemented);
   requests[0].mutable_filter(0)->add_none_of("\xff");

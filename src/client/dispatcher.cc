@@ -1,6 +1,7 @@
 #include "client/dispatcher.h"
 
 #include <algorithm>
+#include <cmath>
 #include <exception>
 
 #include "absl/strings/str_cat.h"
@@ -50,6 +51,18 @@ bool HasBrokenText(const google::protobuf::Message& message) {
     }
   }
   return false;
+}
+
+// A gateway before 0.8.0 drops `min_int` and `max_int` in silence. It goes by an equal double, and refuses NaN.
+void GuardIntegerBounds(v1::CandidatesRequest& request) {
+  const auto twin = [](int64_t whole) {
+    const auto real = static_cast<double>(whole);
+    return real == static_cast<long double>(whole) ? real : std::nan("");
+  };
+  for (v1::Condition& condition : *request.mutable_filter()) {
+    if (condition.has_min_int() && !condition.has_min()) condition.set_min(twin(condition.min_int()));
+    if (condition.has_max_int() && !condition.has_max()) condition.set_max(twin(condition.max_int()));
+  }
 }
 
 absl::Status Closed() { return absl::CancelledError("the client was closed"); }
@@ -172,7 +185,8 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
   const Instant now = BootClock::now();
   std::vector<Attempt> attempts;
   attempts.reserve(queries.size());
-  for (const ClientQuery& query : queries) {
+  for (ClientQuery& query : queries) {
+    GuardIntegerBounds(query.request);
     attempts.push_back({.request = HasBrokenText(query.request)
                                        ? nullptr
                                        : std::make_shared<std::string>(query.request.SerializeAsString()),

@@ -94,6 +94,8 @@ absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
                   kMaxRequestVectors);
   if (!request.like_item_ids().empty() && !request.query_vectors().empty())
     return Refuse("like_item_ids and query_vectors both take the tower's place; give one of them");
+  if (!request.routing_id().empty() && !request.routing_key().empty())
+    return Refuse("routing_id and routing_key are two forms of one key; give one of them");
   if (!request.query_vectors().empty()) RETURN_IF_ERROR(ValidateQueryVectors(request));
   return request.features().empty() ? absl::OkStatus() : ValidateFeatures(request);
 }

@@ -14,8 +14,8 @@ import numpy as np
 DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
     return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position
-    query_vectors min_per_vector routing_key like_item_ids return_item_vectors explain_item_id"""
-_CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
+    query_vectors min_per_vector routing_key routing_id like_item_ids return_item_vectors explain_item_id"""
+_CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing min_int max_int"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
     model applied_fields position vector_index item_vectors explanation cluster_id"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
@@ -30,6 +30,7 @@ _CONFIRMED_FIELDS = {
     "return_item_vectors": 21,
 }
 _EXPLAIN_FIELD = 22  # which may be set to 0
+_ROUTING_ID_FIELD = 27  # which may be "0"
 
 EVENT = np.dtype(
     [
@@ -63,6 +64,12 @@ def _ids(values: list[Any]) -> np.ndarray:
     return np.fromiter(map(int, values), np.int64, len(values))
 
 
+def _bound(real: Any, whole: Any) -> float | None:
+    if whole is not None:
+        return int(whole)
+    return None if real is None else 2**63 - 1 if float(real) == 2**63 else float(real)
+
+
 @dataclass
 class Condition:
     attribute: str
@@ -78,7 +85,7 @@ class Condition:
         any_of, none_of = (
             get(name) or _ids(get(f"{name}_ints", [])).tolist() for name in ("any_of", "none_of")
         )
-        low, high = (None if (bound := get(name)) is None else float(bound) for name in ("min", "max"))
+        low, high = (_bound(get(name), get(f"{name}_int")) for name in ("min", "max"))
         return Condition(get("attribute", ""), any_of, none_of, low, high, get("allow_missing", False))
 
 
@@ -147,9 +154,10 @@ class Request:
             liked=_ids(get("like_item_ids", [])),
             return_item_vectors=get("return_item_vectors", False),
             model=get("model") or "default",
-            routing_key=base64.urlsafe_b64decode(get("routing_key", "") + "=="),
+            routing_key=get("routing_id", "").encode() or base64.b64decode(get("routing_key", "")),
             explained=None if explained is None else int(explained),
             to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET}
+            | ({_ROUTING_ID_FIELD} if get("routing_id") else set())
             | (set() if explained is None else {_EXPLAIN_FIELD}),
         )
 

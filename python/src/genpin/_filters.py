@@ -1,5 +1,6 @@
 """What a request asks of its items besides their scores."""
 
+import math
 from collections.abc import Collection, Iterator
 from dataclasses import KW_ONLY, dataclass
 from datetime import date, datetime
@@ -50,27 +51,26 @@ def _listed(name: str, values: Values | None) -> dict[str, list[Any]]:
     return {name: members} if members and isinstance(members[0], str) else {f"{name}_ints": int64s(members)}
 
 
-def _bound(value: Any) -> float | None:
+def _bound(name: str, value: Any) -> dict[str, Any]:
     if value is None:
-        return None
+        return {}
     number = attribute_value(value)
-    is_vague = isinstance(value, date) and not getattr(
-        value, "tzinfo", None
-    )  # It could be local time or UTC.
+    is_vague = isinstance(value, date) and not getattr(value, "tzinfo", None)  # Local time, or UTC?
     if is_vague or not isinstance(number, int | float):
         raise ValueError
-    if float(number) != number and -(2**63) < number < 2**63 - 1:  # Callers give those ends for no bound.
-        raise ValueError
-    return float(number)
+    if isinstance(number, float) or not 2**53 <= abs(number) < 2**63 or number == 2**63 - 1:
+        return {name: float(number)}  # The doubles nearest to int64's ends stand for those.
+    # A gateway before 0.8 goes by the double alone, and refuses NaN.
+    return {f"{name}_int": number, name: float(number) if float(number) == number else math.nan}
 
 
 def encode_filter(conditions: Collection[Condition] | None) -> list[pb.Condition]:
     return [
         pb.Condition(
             attribute=each.attribute,
-            min=_bound(each.min),
-            max=_bound(each.max),
             allow_missing=plain_value(each.allow_missing),
+            **_bound("min", each.min),
+            **_bound("max", each.max),
             **_listed("any_of", each.any_of),
             **_listed("none_of", each.none_of),
         )

@@ -49,8 +49,9 @@ class Request:
     like_item_ids: Collection[int] = ()  # in place of the tower: these items' own vectors
     return_item_vectors: bool = False
     explain_item_id: int | None = None
-    routing_key: str | bytes = b""  # such as the user's id
+    routing_key: str | bytes = b""  # stands for the user
     cluster_id: str = ""  # whose numbers min_generation and min_position are
+    routing_id: str = ""  # the routing key as text, such as the user's id; not both
 
     def __post_init__(self) -> None:
         own, copies = vars(self), dict[Any, list[Any]]()
@@ -155,7 +156,7 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "filter": (
         encode_filter,
         "a list of Conditions, whose lists hold strings or 64-bit integers, whose any_of is not empty, "
-        "and whose min and max are datetimes with a zone, NumPy times, or numbers that a float holds exactly",
+        "and whose min and max are datetimes with a zone, NumPy times, or numbers",
     ),
     "min_position": (plain_value, "a whole number"),
     "cap": (encode_cap, "a Cap with a whole number"),
@@ -167,9 +168,10 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "explain_item_id": (lambda item: int64s([item])[0], "a 64-bit integer"),
     "routing_key": (lambda key: key.encode() if isinstance(key, str) else key, "a string or bytes"),
     "cluster_id": (plain_value, "a string"),
+    "routing_id": (plain_value, "a string"),
 }
 _UNSET = {each.name: each.default for each in fields(Request) if not each.default}
-# A gateway before 0.6 would ignore these, and not say so.
+# An older gateway would ignore these, and not say so.
 _TO_CONFIRM = {
     pb.CandidatesRequest.DESCRIPTOR.fields_by_name[name].number
     for name in (
@@ -182,6 +184,7 @@ _TO_CONFIRM = {
         "like_item_ids",
         "return_item_vectors",
         "explain_item_id",
+        "routing_id",
     )
 }
 

@@ -37,6 +37,7 @@ struct QueryFlags {
   uint64_t min_generation = 0;
   uint64_t min_position = 0;
   std::string routing_key;
+  std::string routing_id;
   std::string model;
   bool require_complete = false;
   bool return_item_vectors = false;
@@ -97,6 +98,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   request.set_min_position(flags.min_position);
   request.set_model(flags.model);
   request.set_routing_key(flags.routing_key);
+  request.set_routing_id(flags.routing_id);
   request.set_require_complete(flags.require_complete);
   request.set_return_item_vectors(flags.return_item_vectors);
   return request;
@@ -156,8 +158,10 @@ void AddQuery(CLI::App& app) {
   command.add_option("--min-generation", flags->min_generation, "Fail rather than answer from an older one");
   command.add_option("--min-position", flags->min_position,
                      "Wait for this position of the item log, or fail");
-  command.add_option("--routing-key", flags->routing_key,
-                     "Stands for the user, and decides the arm of a route or a canary");
+  CLI::Option* const routing_id = command.add_option(
+      "--routing-id", flags->routing_id, "Stands for the user, and decides the arm of a route or a canary");
+  command.add_option("--routing-key", flags->routing_key, "The same key as raw bytes, and not as base64")
+      ->excludes(routing_id);
   command.add_option("--model", flags->model, "A model or a route; `default` if not given");
   command.add_flag("--require-complete", flags->require_complete, "Fail rather than answer in part");
   CLI::Option* const json = command.add_flag("--json", flags->json, "Print the response as JSON");

@@ -44,8 +44,9 @@ std::string CauseOf(const absl::Status& parsed) {
   return cause;
 }
 
-absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::CandidatesRequest& request) {
-  const absl::Status parsed = ReadLoggedJson(line, request);
+absl::Status ParseLine(std::string_view line, Ambiguities refused, const RequestCheck& check, v1::CandidatesRequest& request) {
+  const absl::Status parsed = ReadJson(line, UnknownFields::kIgnore, request, refused);
+  if (parsed.message().starts_with("routing_key")) return parsed;
   if (!parsed.ok()) {
     return absl::InvalidArgumentError(absl::StrCat(
         CauseOf(parsed), "; each line or row must be one request, such as ",
@@ -55,7 +56,7 @@ absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::Can
 }
 
 // The `most` requests whose numbers times `factor` are lowest, in that order.
-absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, const RequestCheck& check,
+absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, Ambiguities refused, const RequestCheck& check,
                                                         uint64_t factor, size_t most) {
   absl::Mutex mutex;
   std::map<uint64_t, v1::CandidatesRequest> kept;
@@ -63,7 +64,7 @@ absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, const 
   std::atomic<bool> has_history = false;
   const auto take = [&](std::string_view unit, size_t number, std::string_view json) {
     v1::CandidatesRequest request;
-    RETURN_IF_ERROR(Annotate(ParseLine(json, check, request), absl::StrCat(unit, " ", number)));
+    RETURN_IF_ERROR(Annotate(ParseLine(json, refused, check, request), absl::StrCat(unit, " ", number)));
     static const LazyRE2 kSource = {
         R"re("(item_ids|itemIds|query_vectors|queryVectors|like_item_ids|likeItemIds)")re"};
     if (!has_history && RE2::PartialMatch(json, *kSource)) has_history = true;
@@ -94,13 +95,14 @@ absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, const 
 }  // namespace
 
 absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadRequests(const Path& path, const RequestCheck& check) {
-  return Read(path, check, 1, SIZE_MAX);
+  // A log may have filters that a gateway would refuse.
+  return Read(path, {.conditions = false}, check, 1, SIZE_MAX);
 }
 
 absl::StatusOr<std::vector<v1::CandidatesRequest>> DrawRequests(const Path& path, size_t most,
                                                                 const RequestCheck& check) {
-  // Multiples of the golden ratio wrap around most evenly.
-  return Read(path, check, 0x9e3779b97f4a7c15, most);
+  // A sample is sent to no arm. Multiples of the golden ratio wrap around most evenly.
+  return Read(path, {.conditions = false, .routing_keys = false}, check, 0x9e3779b97f4a7c15, most);
 }
 
 }  // namespace genpin

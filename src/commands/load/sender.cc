@@ -75,7 +75,7 @@ ClientQuery Sender::QueryFor(const Draw& draw) {
   v1::CandidatesRequest request = requests_[draw.request];
   if (schedule_.variation != nullptr) schedule_.variation->Apply(request, random_);
   VaryWeights(request, random_);
-  if (schedule_.users > 0 && request.routing_key().empty())
+  if (schedule_.users > 0 && request.routing_key().empty() && request.routing_id().empty())
     request.set_routing_key(std::to_string(absl::Uniform<uint64_t>(random_, 0, schedule_.users)));
   if (draw.due < schedule_.measure_from) return {std::move(request), [](const Outcome&) {}};
 

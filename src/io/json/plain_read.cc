@@ -10,7 +10,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/container/inlined_vector.h"
 #include "absl/strings/escaping.h"
-#include "io/json/conditions.h"
+#include "io/json/ambiguities.h"
 
 namespace genpin {
 namespace {
@@ -81,7 +81,7 @@ class Filler {
 
   bool on_string(Text text, size_t, Error&) {
     if (Expected() == Field::CPPTYPE_STRING) {
-      if (at_.field->type() == Field::TYPE_BYTES) return PutBytes(text);
+      if (at_.field->type() == Field::TYPE_BYTES) return !IsUnencodedKey(*at_.field, text) && PutBytes(text);
       return Put<std::string>(&Reflection::SetString, &Reflection::AddString, text);
     }
     if (int64_t number = 0; ParseWhole(text, number))
@@ -90,12 +90,10 @@ class Filler {
     return ParseWhole(text, large) && PutInteger(large);
   }
   bool on_int64(int64_t number, Text text, Error&) {
-    return PutInteger(number) || (PutReal(text) && !RoundsBound(*at_.field, number));
+    return PutInteger(number) || (PutReal(text) && !IsLongBound(*at_.field, number));
   }
   bool on_uint64(uint64_t number, Text text, Error&) { return PutInteger(number) || PutReal(text); }
-  bool on_double(double imprecise, Text text, Error&) {
-    return PutReal(text) && (std::abs(imprecise) < 0x1p52 || !text.ends_with('0') || !IsBound(*at_.field));
-  }
+  bool on_double(double /*imprecise*/, Text text, Error&) { return PutReal(text); }
   bool on_bool(bool value, Error&) {
     return Expected() == Field::CPPTYPE_BOOL && Put(&Reflection::SetBool, &Reflection::AddBool, value);
   }

@@ -9,7 +9,6 @@
 #include "absl/strings/str_split.h"
 #include "base/status.h"
 #include "google/protobuf/json/json.h"
-#include "io/json/conditions.h"
 #include "io/json/plain_read.h"
 
 namespace genpin {
@@ -60,8 +59,9 @@ absl::Status CheckNothingRounded(std::string_view json, const Message& message) 
   return absl::OkStatus();
 }
 
-absl::Status Read(std::string_view json, UnknownFields unknown, google::protobuf::Message& message,
-                  bool checks_conditions) {
+}  // namespace
+
+absl::Status ReadJson(std::string_view json, UnknownFields unknown, Message& message, Ambiguities refused) {
   message.Clear();
   if (ReadPlainJson(json, message)) return absl::OkStatus();
   google::protobuf::json::ParseOptions options;
@@ -70,18 +70,8 @@ absl::Status Read(std::string_view json, UnknownFields unknown, google::protobuf
   options.allow_legacy_nonconformant_behavior = false;
   message.Clear();
   RETURN_IF_ERROR(google::protobuf::json::JsonStringToMessage(json, &message, options));
-  if (checks_conditions) RETURN_IF_ERROR(CheckConditions(json, *message.GetDescriptor()));
+  RETURN_IF_ERROR(SettleAmbiguities(json, refused, message));
   return CheckNothingRounded(json, message);
-}
-
-}  // namespace
-
-absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::protobuf::Message& message) {
-  return Read(json, unknown, message, /*checks_conditions=*/true);
-}
-
-absl::Status ReadLoggedJson(std::string_view json, google::protobuf::Message& message) {
-  return Read(json, UnknownFields::kIgnore, message, /*checks_conditions=*/false);
 }
 
 }  // namespace genpin

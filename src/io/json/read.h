@@ -6,6 +6,7 @@
 
 #include "absl/status/status.h"
 #include "google/protobuf/message.h"
+#include "io/json/ambiguities.h"
 
 namespace genpin {
 
@@ -13,8 +14,7 @@ enum class UnknownFields : uint8_t { kRefuse, kIgnore };
 
 // Protobuf's parser, set so that a null in a list is an error. So is an integer that is written as a float,
 // and is so large that it may have been rounded.
-absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::protobuf::Message& message);
-// For a log of requests, which may have unknown fields, and filters that a gateway would refuse.
-absl::Status ReadLoggedJson(std::string_view json, google::protobuf::Message& message);
+absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::protobuf::Message& message,
+                      Ambiguities refused = {});
 
 }  // namespace genpin

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_format.h"
@@ -30,7 +31,7 @@ absl::Status WrongType(const pb::Attribute& attribute, std::string_view remedy) 
 absl::Status CheckTests(const SelectionRequest::Condition& asked, const pb::Attribute& attribute) {
   const bool strings = !asked.any_of.empty() || !asked.none_of.empty();
   const bool ints = !asked.any_of_ints.empty() || !asked.none_of_ints.empty();
-  const bool range = asked.min || asked.max;
+  const bool range = asked.min || asked.max || asked.min_int || asked.max_int;
   const bool takes_strings = attribute.type() == pb::Attribute::STRING;
   const bool takes_ints = attribute.type() == pb::Attribute::INT64;
   const bool takes_range = TakesRanges(attribute);
@@ -44,10 +45,6 @@ absl::Status CheckTests(const SelectionRequest::Condition& asked, const pb::Attr
   }
   if ((strings && !takes_strings) || (ints && !takes_ints) || (range && !takes_range))
     return WrongType(attribute, absl::StrFormat("test it with %s", tests));
-  if (std::isnan(asked.min.value_or(0)) || std::isnan(asked.max.value_or(0))) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("the min or max of \"%s\" is not a number", attribute.name()));
-  }
   return absl::OkStatus();
 }
 
@@ -59,12 +56,42 @@ std::vector<Value> SetOf(std::span<const std::string_view> strings, std::span<co
   return values;
 }
 
-// The int64s between two doubles, none of which is rounded.
-void SetIntRange(double min, double max, Condition& condition) {
-  constexpr double kEnd = 0x1p63;
-  if (min >= kEnd || max < -kEnd) return std::swap(condition.min, condition.max);
-  if (min > -kEnd) condition.min = static_cast<Value>(std::ceil(min));
-  if (max < kEnd) condition.max = static_cast<Value>(std::floor(max));
+static_assert(std::numeric_limits<long double>::digits >= 64, "It must hold every int64 and every double.");
+
+// The number that the caller meant by `field`, which is min or max, or by its integer form.
+absl::StatusOr<std::optional<long double>> BoundOf(std::string_view field, std::optional<double> real,
+                                                   std::optional<int64_t> whole,
+                                                   const pb::Attribute& attribute) {
+  const auto refuse = [&](std::string_view problem) {
+    return absl::InvalidArgumentError(absl::StrFormat("the %s of \"%s\" %s", field, attribute.name(), problem));
+  };
+  if (whole) {
+    const auto exact = static_cast<long double>(*whole);
+    if (!real || std::isnan(*real) || *real == exact) return exact;
+    return refuse(absl::StrFormat("differs from its %s_int; give one of them", field));
+  }
+  if (!real) return std::nullopt;
+  if (std::isnan(*real)) return refuse("is not a number");
+  if (attribute.type() != pb::Attribute::INT64) return *real;
+  if (*real == 0x1p63) return static_cast<long double>(INT64_MAX);  // No double is nearer to it.
+  if (std::abs(*real) < 0x1p53 || std::abs(*real) >= 0x1p63) return *real;
+  return refuse(absl::StrFormat(
+      "is a double of 2^53 or more, so it may have been rounded; give the whole number as %s_int", field));
+}
+
+// The attribute's values from `min` to `max`, neither of which is rounded.
+void SetRange(long double min, long double max, pb::Attribute::Type type, Condition& condition) {
+  if (type == pb::Attribute::INT64) {
+    if (min > INT64_MAX || max < INT64_MIN) return std::swap(condition.min, condition.max);
+    if (min > INT64_MIN) condition.min = static_cast<Value>(std::ceil(min));
+    if (max < INT64_MAX) condition.max = static_cast<Value>(std::floor(max));
+    return;
+  }
+  // Neighbouring doubles have neighbouring values.
+  const auto low = static_cast<double>(min);
+  const auto high = static_cast<double>(max);
+  if (min > -HUGE_VALL) condition.min = FloatValue(low) + (low < min ? 1 : 0);
+  if (max < HUGE_VALL) condition.max = FloatValue(high) - (high > max ? 1 : 0);
 }
 
 absl::StatusOr<Condition> CheckCondition(const SelectionRequest::Condition& asked, const Schema& schema) {
@@ -75,12 +102,9 @@ absl::StatusOr<Condition> CheckCondition(const SelectionRequest::Condition& aske
                       .allow_missing = asked.allow_missing,
                       .any_of = SetOf(asked.any_of, asked.any_of_ints),
                       .none_of = SetOf(asked.none_of, asked.none_of_ints)};
-  if (attribute.type() == pb::Attribute::INT64) {
-    SetIntRange(asked.min.value_or(-HUGE_VAL), asked.max.value_or(HUGE_VAL), condition);
-  } else {
-    if (asked.min) condition.min = FloatValue(*asked.min);
-    if (asked.max) condition.max = FloatValue(*asked.max);
-  }
+  ASSIGN_OR_RETURN(const auto min, BoundOf("min", asked.min, asked.min_int, attribute));
+  ASSIGN_OR_RETURN(const auto max, BoundOf("max", asked.max, asked.max_int, attribute));
+  if (min || max) SetRange(min.value_or(-HUGE_VALL), max.value_or(HUGE_VALL), attribute.type(), condition);
   return condition;
 }
 

@@ -28,6 +28,8 @@ struct SelectionRequest {
     std::span<const int64_t> any_of_ints;
     std::span<const int64_t> none_of_ints;
     bool allow_missing = false;
+    std::optional<int64_t> min_int;
+    std::optional<int64_t> max_int;
   };
   struct Cap {
     std::string_view attribute;

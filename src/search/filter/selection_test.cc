@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <limits>
+#include <random>
 
 #include "search/filter/test_attributes.h"
 #include "search/filter/unreadable.h"
@@ -65,14 +66,47 @@ TEST(Selection, AListPassesByAnyMemberAndFailsByAnyMember) {
 }
 
 TEST(Selection, ComparesNumbersExactly) {
-  EXPECT_THAT(Passing({{.attribute = "creator", .max = 0x1p53}}), ElementsAre(1));
+  EXPECT_THAT(Passing({{.attribute = "creator", .max = 0x1p53 - 1}}), ElementsAre(1));
   EXPECT_THAT(Passing({{.attribute = "creator", .min = -0x1p63, .max = 0x1p63}}), ElementsAre(0, 1, 2));
-  EXPECT_THAT(Passing({{.attribute = "creator", .min = 0x1p63}}), IsEmpty());
+  EXPECT_THAT(Passing({{.attribute = "creator", .min = 0x1p63}}), ElementsAre(2));
+  EXPECT_THAT(Passing({{.attribute = "creator", .max = -0x1p63}}), ElementsAre(1));
+  EXPECT_THAT(Passing({{.attribute = "creator", .min = 1e19}}), IsEmpty());
   EXPECT_THAT(Passing({{.attribute = "creator", .max = -1e19}}), IsEmpty());
   EXPECT_THAT(Passing({{.attribute = "score", .min = 0., .max = 0.}}), ElementsAre(0));
   EXPECT_THAT(Passing({{.attribute = "score", .min = -2.5, .max = 1e308}}), ElementsAre(0, 1, 3));
   EXPECT_THAT(Passing({{.attribute = "score", .min = -2.4}}), ElementsAre(0, 2, 3));
   EXPECT_THAT(Passing({{.attribute = "score", .min = 1, .max = -1}}), IsEmpty());
+}
+
+TEST(Selection, AnIntegerBoundPartsValuesExactlyWhereItSays) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 10'000; ++round) {
+    const int64_t value = static_cast<int64_t>(random()) >> (1 + (round % 16));
+    const auto rounded = static_cast<double>(value);
+    Attributes one;
+    AddColumn(one, "whole", pb::Attribute::INT64, {{value}});
+    AddColumn(one, "real", pb::Attribute::FLOAT, {{FloatValue(rounded)}});
+    for (const auto& [name, held] : {std::pair("whole", value), {"real", static_cast<int64_t>(rounded)}}) {
+      const auto passes = [&](const Asked& asked) {
+        return Admits(Selection::Check({.filter = {asked}}, one.schema).value().filter, one, 0);
+      };
+      for (const int64_t bound : {held - 1, held, held + 1}) {
+        ASSERT_EQ(passes({.attribute = name, .min_int = bound}), held >= bound) << name << bound;
+        ASSERT_EQ(passes({.attribute = name, .max = NAN, .max_int = bound}), held <= bound) << name << bound;
+      }
+    }
+  }
+}
+
+TEST(Selection, RefusesADoubleThatCouldStandForSeveralIntegers) {
+  for (const double bound : {0x1p53, -0x1p53, 1.88e18, std::nextafter(0x1p63, 0)}) {
+    EXPECT_THAT(Refusal({.filter = {{.attribute = "creator", .min = bound}}}), HasSubstr("as min_int"));
+    EXPECT_THAT(Refusal({.filter = {{.attribute = "creator", .max = bound}}}), HasSubstr("as max_int"));
+  }
+  EXPECT_THAT(Passing({{.attribute = "score", .max = 1.88e18}}), ElementsAre(0, 1, 3));
+  EXPECT_THAT(Passing({{.attribute = "creator", .max = 0x1p53, .max_int = kLarge - 1}}), ElementsAre(1));
+  EXPECT_THAT(Refusal({.filter = {{.attribute = "creator", .max = 0x1p53, .max_int = kLarge}}}),
+              HasSubstr("differs"));
 }
 
 TEST(Selection, NamesWhatIsWrong) {

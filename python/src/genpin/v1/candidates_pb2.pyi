@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CandidatesRequest(_message.Message):
-    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id", "cluster_id")
+    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id", "cluster_id", "routing_id")
     class FeaturesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -39,6 +39,7 @@ class CandidatesRequest(_message.Message):
     RETURN_ITEM_VECTORS_FIELD_NUMBER: _ClassVar[int]
     EXPLAIN_ITEM_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    ROUTING_ID_FIELD_NUMBER: _ClassVar[int]
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     weights: _containers.RepeatedScalarFieldContainer[float]
     count: int
@@ -62,7 +63,8 @@ class CandidatesRequest(_message.Message):
     return_item_vectors: bool
     explain_item_id: int
     cluster_id: str
-    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ..., cluster_id: _Optional[str] = ...) -> None: ...
+    routing_id: str
+    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ..., cluster_id: _Optional[str] = ..., routing_id: _Optional[str] = ...) -> None: ...
 
 class Vector(_message.Message):
     __slots__ = ("values", "training_run")
@@ -73,7 +75,7 @@ class Vector(_message.Message):
     def __init__(self, values: _Optional[_Iterable[float]] = ..., training_run: _Optional[str] = ...) -> None: ...
 
 class Condition(_message.Message):
-    __slots__ = ("attribute", "any_of", "none_of", "min", "max", "any_of_ints", "none_of_ints", "allow_missing")
+    __slots__ = ("attribute", "any_of", "none_of", "min", "max", "any_of_ints", "none_of_ints", "allow_missing", "min_int", "max_int")
     ATTRIBUTE_FIELD_NUMBER: _ClassVar[int]
     ANY_OF_FIELD_NUMBER: _ClassVar[int]
     NONE_OF_FIELD_NUMBER: _ClassVar[int]
@@ -82,6 +84,8 @@ class Condition(_message.Message):
     ANY_OF_INTS_FIELD_NUMBER: _ClassVar[int]
     NONE_OF_INTS_FIELD_NUMBER: _ClassVar[int]
     ALLOW_MISSING_FIELD_NUMBER: _ClassVar[int]
+    MIN_INT_FIELD_NUMBER: _ClassVar[int]
+    MAX_INT_FIELD_NUMBER: _ClassVar[int]
     attribute: str
     any_of: _containers.RepeatedScalarFieldContainer[str]
     none_of: _containers.RepeatedScalarFieldContainer[str]
@@ -90,7 +94,9 @@ class Condition(_message.Message):
     any_of_ints: _containers.RepeatedScalarFieldContainer[int]
     none_of_ints: _containers.RepeatedScalarFieldContainer[int]
     allow_missing: bool
-    def __init__(self, attribute: _Optional[str] = ..., any_of: _Optional[_Iterable[str]] = ..., none_of: _Optional[_Iterable[str]] = ..., min: _Optional[float] = ..., max: _Optional[float] = ..., any_of_ints: _Optional[_Iterable[int]] = ..., none_of_ints: _Optional[_Iterable[int]] = ..., allow_missing: _Optional[bool] = ...) -> None: ...
+    min_int: int
+    max_int: int
+    def __init__(self, attribute: _Optional[str] = ..., any_of: _Optional[_Iterable[str]] = ..., none_of: _Optional[_Iterable[str]] = ..., min: _Optional[float] = ..., max: _Optional[float] = ..., any_of_ints: _Optional[_Iterable[int]] = ..., none_of_ints: _Optional[_Iterable[int]] = ..., allow_missing: _Optional[bool] = ..., min_int: _Optional[int] = ..., max_int: _Optional[int] = ...) -> None: ...
 
 class Cap(_message.Message):
     __slots__ = ("attribute", "most")

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "io/grpc/routing_key.h"
 #include "roles/gateway/generation.h"
 
 #define XXH_INLINE_ALL
@@ -13,7 +14,7 @@ namespace {
 
 // Only keys are drawn at random, so only their requests can be compared.
 bool IsDrawn(const Pin& pin, const Ticket& ticket) {
-  return !ticket.request->routing_key().empty() && pin.canary_percent > 0 && ticket.canary_refusal.ok();
+  return !RoutingKeyOf(*ticket.request).empty() && pin.canary_percent > 0 && ticket.canary_refusal.ok();
 }
 
 // One that lacks the vectors of either side's training run would count for one side alone.
@@ -41,7 +42,7 @@ bool IsForCanary(const Pin& pin, const Ticket& ticket) {
   return ticket.canary_refusal.ok() &&
          (ticket.min_generation() > pin.generation->key.id ||
           (IsDrawn(pin, ticket) &&
-           PlaceOfKey(ticket.request->routing_key(), pin.canary_id) < pin.canary_percent));
+           PlaceOfKey(RoutingKeyOf(*ticket.request), pin.canary_id) < pin.canary_percent));
 }
 
 Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally) {

@@ -9,6 +9,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "io/grpc/refusal.h"
+#include "io/grpc/routing_key.h"
 #include "io/net/timer.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/request/canary_choice.h"
@@ -168,7 +169,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       Ticket& ticket = tickets_[i];
       if (pin_.generation == pin_.canary) {
         // A caller who asks for the canary without a key has to meet its terms for filters.
-        if (queries[i].ok() && ticket.request->routing_key().empty()) continue;
+        if (queries[i].ok() && RoutingKeyOf(*ticket.request).empty()) continue;
         if (FallsBack(ticket, embedded[i])) again.push_back(std::move(ticket));
       } else if (embedded[i].ok() && absl::IsInvalidArgument(ticket.canary_refusal)) {
         path_.metrics.models.Of(generation_.model).canary.FailedAlone(ticket.canary_refusal.message());
