@@ -52,7 +52,9 @@ void ReadLines(std::string_view bytes) { ReadRequests(AsFile("fuzzed.jsonl", byt
 
 Seeds IdLists() { return {"1\n-2\n", "Title\nwhy;item_id\n\"a\nb\";12.0\n;\n"}; }
 
-void ReadIdList(std::string_view bytes) { ParseIdList(bytes, "").IgnoreError(); }
+void ReadIdList(std::string_view bytes) {
+  if (!ParseIdList(bytes, {}).ok()) FormsThatRead(bytes, {});
+}
 
 // A protobuf field of under 128 bytes.
 std::string Field(int number, const std::string& content) {

@@ -402,8 +402,19 @@ def test_takedowns_come_from_a_spreadsheet_or_standard_input(cluster, tmp_path):
     assert "Read 4 ids from column Item ID, 3 of them distinct." in said
     assert "Read 2 ids" in takedown("add", b"7\r8")
     assert "Read 1 id" in takedown("remove", gzip.compress(b"34\n"), "--file", "-")
-    assert "UTF-16" in takedown("add", "9\n".encode("utf-16"), "-")
-    assert cluster.run("takedown list").stdout.split() == ["7", "8", "12", "56"]
+    assert "Read 1 id" in takedown("add", '"ITEM_ID"\t"Views"\r\n"9"\t300\r\n'.encode("utf-16"), "-")
+    assert cluster.run("takedown list").stdout.split() == ["7", "8", "9", "12", "56"]
+
+
+def test_a_list_under_another_header_is_refused_with_the_command_that_takes_it(start_cluster, tmp_path):
+    cluster, path = start_cluster(1, 1), tmp_path / "Jo's list.csv"
+    path.write_text("Top 10\nAdvertisers' videos\n7\n")
+    refused = cluster.run("takedown add", "--id-column", "clip", "--file", path, "--", -3, check=False)
+    assert refused.returncode == 1 and refused.stderr.startswith("genpin: NO ITEM WAS TAKEN DOWN")
+    assert "--id-column" in cluster.run("takedown add", "--file", path, check=False).stderr
+    assert cluster.run("takedown list").stdout == ""
+    subprocess.run(refused.stderr.splitlines()[-1], shell=True, check=True, env=program.ENVIRONMENT)
+    assert cluster.run("takedown list").stdout.split() == ["-3", "7"]
 
 
 @pytest.mark.parametrize("index", ["new", "format-2"])

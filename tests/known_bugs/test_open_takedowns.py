@@ -35,10 +35,3 @@ def test_a_short_pending_takedown_outlasts_its_stored_change_while_no_node_runs(
     cluster.restart(*controllers)
     wait_until(lambda: "pending" not in cluster.run("takedown list").stderr.lower(), "the ticket's end")
     assert "7" in cluster.run("takedown list").stdout.split()
-
-
-@shows("B2500: a single column may have any header that is not known to name something else")
-def test_a_list_under_an_unknown_noun_takes_no_video_down(start_cluster, tmp_path):
-    cluster = start_cluster(1, 1)
-    (tmp_path / "list.csv").write_text("Advertisers\n7\n")
-    assert "--id-column" in cluster.run("takedown add", "--file", tmp_path / "list.csv", check=False).stderr

@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <iostream>
 
+#include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "absl/time/clock.h"
+#include "base/shell.h"
 #include "commands/cli/catalog_lookup.h"
 #include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
@@ -18,17 +21,50 @@ namespace {
 
 constexpr size_t kMostShown = 5;
 
+constexpr std::string_view kColumnFlag = "--id-column";
+constexpr std::string_view kNotesFlag = "--ignore-notes";
+
 struct Arguments {
   std::vector<std::string> ids;
   Path file;
-  std::string column;
+  IdListForm form;
 };
 
-absl::StatusOr<IdList> ReadIdList(const Path& file, const std::string& column) {
+// This process's own command, with the flags of another form.
+std::string CommandWith(const IdListForm& form) {
+  const std::string line = ReadFile("/proc/self/cmdline").value_or("");
+  const std::vector<std::string> given = absl::StrSplit(line.substr(0, line.size() - 1), '\0');
+  const auto last_flag = std::ranges::find(given, "--");
+  std::vector<std::string> words;
+  for (auto word = given.begin(); word < last_flag; ++word) {
+    if (*word == kColumnFlag) {
+      ++word;
+    } else if (!word->starts_with(kColumnFlag) && *word != kNotesFlag) {
+      words.push_back(*word);
+    }
+  }
+  if (!form.column.empty()) words.push_back(absl::StrCat(kColumnFlag, "=", form.column));
+  if (form.ignore_notes) words.emplace_back(kNotesFlag);
+  words.insert(words.end(), last_flag, given.end());
+  return absl::StrJoin(words, " ", [](std::string* out, const std::string& word) { *out += ShellWord(word); });
+}
+
+// Whoever reads a refusal is in a hurry, so it ends with each command that would take the list.
+absl::StatusOr<IdList> ReadIdList(const Path& file, const IdListForm& form) {
   ASSIGN_OR_RETURN(const std::string text, ReadText(file));
-  absl::StatusOr<IdList> list = ParseIdList(text, column);
+  absl::StatusOr<IdList> list = ParseIdList(text, form);
   if (list.ok()) return list;
-  return absl::InvalidArgumentError(absl::StrCat(NameOfText(file), " ", list.status().message()));
+  std::string message = absl::StrCat(NameOfText(file), " ", list.status().message());
+  for (const IdListForm& other : FormsThatRead(text, form)) {
+    std::vector<std::string> terms;
+    if (other.column != form.column)
+      terms.push_back(absl::StrFormat("column \"%s\" has the ids of items, and of nothing else", other.column));
+    if (other.ignore_notes != form.ignore_notes)
+      terms.emplace_back("no title and no cell of several lines names an item");
+    absl::StrAppendFormat(&message, "\nIf %s, %s:\n  %s", absl::StrJoin(terms, ", and "),
+                          file == kStandardInput ? "send the same list to" : "run", CommandWith(other));
+  }
+  return absl::InvalidArgumentError(message);
 }
 
 // Distinct. Also says what it read.
@@ -39,7 +75,7 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
   }
   IdList list;
   if (!arguments.file.empty()) {
-    ASSIGN_OR_RETURN(list, ReadIdList(arguments.file, arguments.column));
+    ASSIGN_OR_RETURN(list, ReadIdList(arguments.file, arguments.form));
   }
   for (const std::string& text : arguments.ids) {
     ASSIGN_OR_RETURN(const std::vector<int64_t> ids, ParseIdArgument(text));
@@ -145,10 +181,14 @@ void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::v
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("ids", arguments->ids, "Item ids");
   command.add_option("--file", arguments->file, "Item ids, one a line or in CSV; - is standard input");
-  command.add_option("--id-column", arguments->column, "In CSV, if several could be it");
+  command.add_option(std::string(kColumnFlag), arguments->form.column,
+                     "The header of the ids' column, if it is not item_id");
+  command.add_flag(std::string(kNotesFlag), arguments->form.ignore_notes,
+                   "Skip a title, and cells of several lines, even if they have numbers or links");
   OnCluster(command, [=](Operator& cluster) -> absl::Status {
     const absl::StatusOr<std::vector<int64_t>> ids = IdsOf(*arguments);
-    RETURN_IF_ERROR(Annotate(ids.status(), "nothing was changed"));
+    RETURN_IF_ERROR(Annotate(ids.status(), change == Remove ? "nothing was changed"
+                                                            : "NO ITEM WAS TAKEN DOWN, and nothing was changed"));
     return change(cluster, *ids);
   });
 }

@@ -6,11 +6,13 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "commands/input/csv_rows.h"
 #include "commands/input/ids.h"
 
@@ -21,6 +23,7 @@ using Cells = std::vector<std::string>;
 
 constexpr char kItemId[] = "item_id";
 constexpr size_t kMostTitleLines = 100;
+constexpr size_t kMostQuoted = 200;
 
 struct Header {
   Cells names;  // empty if the list has none
@@ -31,12 +34,6 @@ struct Header {
 
 absl::Status BadLine(size_t line, std::string_view problem) {
   return absl::InvalidArgumentError(absl::StrFormat("line %d: %s", line, problem));
-}
-
-absl::Status CannotTell(const CsvRow& header) {
-  return BadLine(header.line,
-                 absl::StrCat("cannot tell the ids among the columns \"",
-                              absl::StrJoin(header.cells, "\", \""), "\"; name theirs with --id-column"));
 }
 
 size_t FilledCells(const Cells& cells) { return cells.size() - std::ranges::count(cells, ""); }
@@ -54,89 +51,68 @@ bool HasNumberOrLink(std::string text) {
 }
 
 // A quote that someone opened and did not close ends at the next, and makes one cell of the rows in between.
-absl::StatusOr<CsvRow> NextRow(CsvRows& rows, char delimiter) {
+absl::StatusOr<CsvRow> NextRow(CsvRows& rows, char delimiter, const IdListForm& form) {
   ASSIGN_OR_RETURN(CsvRow row, rows.Next(delimiter));
-  if (std::ranges::none_of(row.cells_of_several_lines, HasNumberOrLink)) return row;
+  if (form.ignore_notes || std::ranges::none_of(row.cells_of_several_lines, HasNumberOrLink)) return row;
   return BadLine(row.line,
                  "a quoted cell runs over several lines and has a number or a link, so it could hide a row; "
                  "close the quote, or keep the cell on one line");
 }
 
-// A list of one column may call it anything that cannot be a mistyped or a lost id.
-bool IsName(const std::string& cell) {
-  static const LazyRE2 kWords = {R"([\pL_ ]*)"};
-  static const LazyRE2 kLostNumber = {"(?i)nan?|null|none|inf|infinity"};
-  return RE2::FullMatch(cell, *kWords) && !RE2::FullMatch(cell, *kLostNumber);
-}
+bool IsId(const std::string& cell) { return ParseId(cell).ok(); }
 
-// Their numbers would take down whichever videos happen to have them. Anything can have ids, so those count
-// as others' unless they are named as items'.
-bool NamesOthers(const std::string& cell) {
-  static const LazyRE2 kPurpose = {"(?i)[_ ](to|for)[_ ].*"};
-  static const LazyRE2 kCamelCase = {"([a-z])([A-Z])"};
-  static const LazyRE2 kWordAfterId = {"ID([A-Z][a-z])"};
-  static const LazyRE2 kFate = {"(?i)s[_ ][a-z]+ed$"};  // as in "Creators banned"
-  static const std::string kNouns =
-      "creator|uploader|author|owner|channel|publisher|artist|user|account|playlist|category|sound|hashtag|"
-      "comment|ticket|case|claim|report";
-  static const RE2 kAfterIds("(?i)(([_ ]|" + kNouns + ")([gu]?u)?ids?)[_ ].*");
-  static const LazyRE2 kItems = {
-      "^(v|blocked|removed|deleted)?ids?$|"
-      "(item|video|clip|movie|film|episode|reel|content|media|asset|post|pin)s?ids?$|"
-      "(item|video|clip|movie|film)s?([gu]?uids?|keys?|numbers?)$"};
-  static const RE2 kOthers("(id|key|number|" + kNouns + ")s?(no)?$");
-  std::string subject = cell;
-  RE2::GlobalReplace(&subject, *kCamelCase, R"(\1 \2)");
-  RE2::GlobalReplace(&subject, *kWordAfterId, R"(ID \1)");
-  RE2::Replace(&subject, *kPurpose, "");
-  RE2::Replace(&subject, *kFate, "s");
-  std::string ids = subject;
-  RE2::Replace(&ids, kAfterIds, R"(\1)");
-  const Cells names = {PlainName(cell), PlainName(subject), PlainName(ids)};
-  return std::ranges::any_of(names, [](const std::string& name) {
-    return RE2::PartialMatch(name, kOthers) && !RE2::PartialMatch(name, *kItems);
-  });
-}
+bool IsItemId(const std::string& cell) { return absl::EqualsIgnoreCase(cell, kItemId); }
 
-// For a list in which no row names the ids. Moves `rows` past the first, if that is a header all the same.
-absl::StatusOr<Header> ReadUnusualHeader(CsvRows& rows, const std::string& wanted) {
-  for (CsvRows ahead = rows; !ahead.done();) {
-    const char delimiter = ahead.CommonestDelimiter();
-    ASSIGN_OR_RETURN(const CsvRow row, NextRow(ahead, delimiter));
-    if (FilledCells(row.cells) == 0) continue;
-    if (wanted.empty() && !std::ranges::all_of(row.cells, IsName)) return Header{.delimiter = delimiter};
-    if (!wanted.empty() || FilledCells(row.cells) > 1 || std::ranges::any_of(row.cells, NamesOthers))
-      return CannotTell(row);
-    rows = ahead;
-    const size_t column = std::ranges::find_if_not(row.cells, &std::string::empty) - row.cells.begin();
-    return Header{row.cells, column, delimiter};
+// The places of the cells that come closest to `name`.
+std::vector<size_t> PlacesOf(const std::string& name, const Cells& cells) {
+  std::vector<size_t> exact;
+  std::vector<size_t> alike;
+  for (size_t i = 0; i < cells.size(); ++i) {
+    if (cells[i] == name) exact.push_back(i);
+    if (!cells[i].empty() && PlainName(cells[i]) == PlainName(name)) alike.push_back(i);
   }
-  return Header{};
+  return exact.empty() ? alike : exact;
 }
 
-// Moves `rows` past the header, which is the first row to name the ids, and past any title above it.
-absl::StatusOr<Header> ReadHeader(CsvRows& rows, const std::string& wanted) {
+absl::Status CheckTitle(const CsvRow& above, size_t column, const IdListForm& form) {
+  const bool is_listed = column < above.cells.size() && IsId(above.cells[column]);
+  if (!is_listed && (form.ignore_notes || std::ranges::none_of(above.cells, HasNumberOrLink)))
+    return absl::OkStatus();
+  return BadLine(above.line,
+                 "it is above the header, but has a number or a link, so it could name an item; move it "
+                 "below, or delete it");
+}
+
+// Moves `rows` past the header, and past any title above it.
+absl::StatusOr<Header> ReadHeader(CsvRows& rows, const IdListForm& form) {
+  const std::string wanted = form.column.empty() ? kItemId : form.column;
   std::vector<CsvRow> title;
+  char first_delimiter = ',';
   for (CsvRows ahead = rows; !ahead.done() && title.size() < kMostTitleLines;) {
     const char delimiter = ahead.CommonestDelimiter();
-    ASSIGN_OR_RETURN(CsvRow row, NextRow(ahead, delimiter));
-    std::vector<size_t> found = FindIdColumns(row.cells, wanted.empty() ? kItemId : wanted);
-    if (found.empty()) found = FindIdColumns(row.cells, wanted);
+    ASSIGN_OR_RETURN(CsvRow row, NextRow(ahead, delimiter, form));
+    const std::vector<size_t> found = PlacesOf(wanted, row.cells);
     if (found.empty()) {
+      if (title.empty()) first_delimiter = delimiter;
       if (FilledCells(row.cells) > 0) title.push_back(std::move(row));
       continue;
     }
-    if (found.size() > 1) return CannotTell(row);
-    for (const CsvRow& above : title) {
-      if (std::ranges::none_of(above.cells, HasNumberOrLink)) continue;
-      return BadLine(above.line,
-                     "it is above the header, but has a number or a link, so it could name an item; move it "
-                     "below, or delete it");
-    }
+    if (found.size() > 1)
+      return BadLine(row.line, absl::StrCat("several columns are named ", wanted, "; rename all but one"));
+    for (const CsvRow& above : title) RETURN_IF_ERROR(CheckTitle(above, found[0], form));
     rows = ahead;
     return Header{std::move(row.cells), found[0], delimiter, title.size()};
   }
-  return ReadUnusualHeader(rows, wanted);
+  if (title.empty() || (form.column.empty() && std::ranges::any_of(title[0].cells, IsId)))
+    return Header{.delimiter = first_delimiter};
+  const Cells& first = title[0].cells;
+  const std::string cause =
+      form.column.empty() && first.size() == 1
+          ? std::string(ParseId(first[0]).status().message())
+          : absl::StrCat("it has \"", ValidUtf8(absl::StrJoin(first, "\", \"").substr(0, kMostQuoted)), "\"");
+  return BadLine(title[0].line, absl::StrFormat("%s, and no header has the column %s; name the ids' column "
+                                                "with --id-column",
+                                                cause, wanted));
 }
 
 // "1,234,567", or an id beside a count, would take down other items.
@@ -164,17 +140,15 @@ absl::Status CheckNoRival(const CsvRow& row, const Header& header) {
   return absl::OkStatus();
 }
 
-}  // namespace
-
-absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& column) {
-  const std::string ended = absl::StrCat(text, "\n");
+// `ended` ends with a newline.
+absl::StatusOr<IdList> Parse(std::string_view ended, const IdListForm& form) {
   CsvRows rows(ended);
-  ASSIGN_OR_RETURN(const Header header, ReadHeader(rows, column));
+  ASSIGN_OR_RETURN(const Header header, ReadHeader(rows, form));
   IdList list{.column = header.names.empty() ? "" : header.names[header.column],
               .title_lines = header.title_lines};
-  const bool is_stated = !column.empty() || list.column == kItemId;
+  const bool is_stated = !form.column.empty() || IsItemId(list.column);
   while (!rows.done()) {
-    ASSIGN_OR_RETURN(const CsvRow row, NextRow(rows, header.delimiter));
+    ASSIGN_OR_RETURN(const CsvRow row, NextRow(rows, header.delimiter, form));
     // Lists that were joined repeat their header.
     if (FilledCells(row.cells) == 0 || row.cells == header.names) continue;
     const absl::StatusOr<Id> id = IdIn(row.cells, header);
@@ -183,6 +157,43 @@ absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& col
     list.ids.push_back(id->value);
   }
   return list;
+}
+
+// The cells of one line that could name a column. A mistyped id could not, since it would be skipped.
+Cells NamesIn(const CsvRow& row) {
+  Cells names;
+  std::ranges::copy_if(row.cells, std::back_inserter(names), [](const std::string& cell) {
+    return !cell.empty() && !HasNumberOrLink(cell);
+  });
+  return names;
+}
+
+}  // namespace
+
+absl::StatusOr<IdList> ParseIdList(std::string_view text, const IdListForm& form) {
+  return Parse(absl::StrCat(text, "\n"), form);
+}
+
+std::vector<IdListForm> FormsThatRead(std::string_view text, const IdListForm& form) {
+  const std::string ended = absl::StrCat(text, "\n");
+  std::vector<IdListForm> forms;
+  const auto try_column = [&](const std::string& column) {
+    for (const bool ignore_notes : {form.ignore_notes, true}) {
+      if (Parse(ended, {column, ignore_notes}).value_or(IdList()).ids.empty()) continue;
+      return forms.push_back({column, ignore_notes});
+    }
+  };
+  try_column(form.column);
+  CsvRows rows(ended);
+  for (size_t line = 0; forms.empty() && !rows.done() && line < kMostTitleLines; ++line) {
+    const absl::StatusOr<CsvRow> row = rows.Next(rows.CommonestDelimiter());
+    if (!row.ok()) break;
+    // If the column that was meant has a fault, another is no way out.
+    const bool is_header = !PlacesOf(form.column.empty() ? kItemId : form.column, row->cells).empty();
+    if (is_header && (!form.column.empty() || std::ranges::any_of(row->cells, IsItemId))) break;
+    for (const std::string& name : NamesIn(*row)) try_column(name);
+  }
+  return forms;
 }
 
 absl::StatusOr<std::vector<int64_t>> ParseIdArgument(std::string_view text) {

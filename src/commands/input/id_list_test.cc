@@ -4,10 +4,14 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <array>
+#include <random>
+
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "commands/input/text_file.h"
+#include "search/filter/spelling.h"
 
 namespace genpin {
 namespace {
@@ -16,13 +20,13 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 std::vector<int64_t> Ids(const std::string& text, const std::string& column = "") {
-  const absl::StatusOr<IdList> list = ParseIdList(text, column);
+  const absl::StatusOr<IdList> list = ParseIdList(text, {column});
   EXPECT_EQ(list.status(), absl::OkStatus()) << text;
   return list.value_or(IdList{}).ids;
 }
 
 void ExpectRefused(const std::string& text, const std::string& cause) {
-  EXPECT_THAT(ParseIdList(text, "").status().message(), testing::ContainsRegex(cause)) << text;
+  EXPECT_THAT(ParseIdList(text, {}).status().message(), testing::ContainsRegex(cause)) << text;
 }
 
 // Ways in which people and spreadsheets write an item.
@@ -42,13 +46,13 @@ TEST(ParseIdList, ReadsListsAsSpreadsheetsSaveThem) {
   for (const char* text : {
            "12\n\n -3 \n9007199254740993",
            "12.0,,\n\"-3\",,\n,,\n9007199254740993,,\n",
-           "clip\n12\n18446744073709551613\n9007199254740993\n",
-           ",clip,\n,12,\n,-3,\n,9007199254740993,\n",
+           "ITEM_ID\n12\n18446744073709551613\n9007199254740993\n",
+           ",itemId,\n,12,\n,-3,\n,9007199254740993,\n",
            "views,item_id,why\n5,12,\"spam, and\n\"\"more\"\"\"\n,,\n6,-3,5\" nails\n7,9007199254740993,\n",
-           "sep=;\nRemoved in May\n\nwhy;video_id\na,b;12\na;-3\nwhy;video_id\nb;9007199254740993",
+           "sep=;\nRemoved in May\n\nwhy;Item ID\na,b;12\na;-3\nwhy;Item ID\nb;9007199254740993",
            "id\titem_id\n1\t12\n2\t-3\n3\t9007199254740993\n",
            "Item ID|item_id\n1|12\n2|-3\n3|9007199254740993\n",
-           "\"ID\",\"why it\ngoes\"\n\"12\",\"Best\" of all\n\"-3\",\"\"\n9007199254740993,\n",
+           "\"Item_Id\",\"why it\ngoes\"\n\"12\",\"Best\" of all\n\"-3\",\"\"\n9007199254740993,\n",
        }) {
     EXPECT_THAT(Ids(text), ElementsAre(12, -3, 9007199254740993)) << text;
   }
@@ -57,10 +61,10 @@ TEST(ParseIdList, ReadsListsAsSpreadsheetsSaveThem) {
 TEST(ParseIdList, ATitlePassesOnlyWithoutNumbersAndLinks) {
   for (const std::string& title : kMentions) {
     ExpectRefused(title + "\nitem_id\n7\n", "line 1: it is above the header");
-    ExpectRefused("clip\n\nAlso:;" + title + "\nvideo_id,why\n7,spam\n", "line 3: it is above the header");
+    ExpectRefused("clip\n\nAlso:;" + title + "\nitem_id,why\n7,spam\n", "line 3: it is above the header");
   }
   for (const std::string& title : kWords) EXPECT_THAT(Ids(title + "\nitem_id,why\n7,spam"), ElementsAre(7));
-  EXPECT_EQ(ParseIdList("Removals\n\nWeek:,W01\nid\n7\n", "")->title_lines, 2);
+  EXPECT_EQ(ParseIdList("Removals\n\nWeek:,W01\nitem_id\n7\n", {})->title_lines, 2);
 }
 
 TEST(ParseIdList, SoDoesACellOverSeveralLines) {
@@ -75,78 +79,75 @@ TEST(ParseIdList, SoDoesACellOverSeveralLines) {
     EXPECT_THAT(Ids("item_id,note,views\n7,\"see mail\n" + note + "\",300\n8,,"), ElementsAre(7, 8));
 }
 
-TEST(ParseIdList, AndAColumnBesideIdsOfAnotherName) {
-  for (const std::string name : {"Item ID", "ITEM_ID", "video_id", "Video IDs", "id"}) {
+TEST(ParseIdList, AndAColumnBesideIdsOfAnotherSpelling) {
+  for (const std::string name : {"Item ID", "itemId", "ITEM-ID"}) {
     for (const std::string& video : kMentions) {
       const std::string rest = ",What\n14,\n15," + video;
       ExpectRefused(name + rest, "line 3: column \"What\".*--id-column");
       EXPECT_THAT(Ids(name + rest, name), ElementsAre(14, 15));
       EXPECT_THAT(Ids("item_id" + rest), ElementsAre(14, 15));
+      EXPECT_THAT(Ids("ITEM_ID" + rest), ElementsAre(14, 15));
     }
     for (const std::string& note : kWords)
       EXPECT_THAT(Ids(absl::StrCat(name, ",note\n7,", note)), ElementsAre(7));
   }
 }
 
-TEST(ParseIdList, NeverChoosesBetweenColumnsThatCouldBeTheIds) {
+TEST(ParseIdList, NeverChoosesAColumn) {
   for (const char* text :
        {"url,reports\nx,3\n", ",movie_id\n0,5077\n", "\"\",\"movieId\"\n\"1\",5077\n", "clip,\n1,5077\n",
-        "id,video_id\n1,3\n", "Tickets\nID;movieId\n31;abc\n", "item_id,item_id\n1,2\n",
-        "Video IDs,,\n1,5001,spam\n", "creator_id\n7\n", "Banned users\n7\n"}) {
+        "id,video_id\n1,3\n", "Tickets\nID;movieId\n31;abc\n", "Video IDs,,\n1,5001,spam\n"}) {
     ExpectRefused(text, "--id-column");
   }
+  ExpectRefused("item_id,item_id\n1,2\n", "several columns");
   EXPECT_THAT(Ids("id,clip\n1,3\n", "clip"), ElementsAre(3));
-  EXPECT_FALSE(ParseIdList("item_id\n1\n", "clip").ok());
+  EXPECT_THAT(Ids("id,Video ID\n1,3\n", "video_id"), ElementsAre(3));
+  EXPECT_FALSE(ParseIdList("item_id\n1\n", {"clip"}).ok());
+  EXPECT_FALSE(ParseIdList("1\n2\n", {"clip"}).ok());
 }
 
-TEST(ParseIdList, TakesNoIdsOfSomethingElse) {
-  for (const std::string name : {"creator_uid",
-                                 "sound_id",
-                                 "uid",
-                                 "UUID",
-                                 "videoSoundId",
-                                 "hashtagids",
-                                 "Sound IDs to remove",
-                                 "Creators to ban",
-                                 "id_creator",
-                                 "user_key",
-                                 "Sounds",
-                                 "creator_id_x",
-                                 "user_id_str",
-                                 "creatorIdsToBan",
-                                 "Creator IDs banned",
-                                 "usersToBan",
-                                 "Creators banned",
-                                 "accounts_suspended",
-                                 "soundsMuted",
-                                 "creatorid_x",
-                                 "userid_str",
-                                 "CreatorIDList"}) {
-    ExpectRefused(name + "\n7\n", "--id-column");
-    EXPECT_THAT(Ids(name + "\n7\n", name), ElementsAre(7));
+// Whatever a header says, in whatever language.
+TEST(ParseIdList, TakesAnotherHeaderOnlyIfItIsNamedAndSaysSo) {
+  const std::vector<std::string> words =
+      absl::StrSplit("video id ids uid creator Advertisers to ban Löschungen 広告主 List item sound", ' ');
+  std::mt19937 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::string name = words[random() % words.size()];
+    for (int more = round % 3; more > 0; --more)
+      absl::StrAppend(&name, std::array{"", " ", "_"}[random() % 3], words[random() % words.size()]);
+    if (PlainName(name) == "itemid") continue;
+    const std::string text = round % 2 == 0 ? name + "\n7\n8" : "Sheet1\nwhy;" + name + "\nspam;7\n;8\n";
+    ExpectRefused(text, "--id-column");
+    ASSERT_THAT(FormsThatRead(text, {}), ElementsAre(IdListForm{name})) << text;
+    EXPECT_THAT(Ids(text, name), ElementsAre(7, 8));
   }
-  for (const std::string name : {"movieId",
-                                 "clip_uid",
-                                 "vid",
-                                 "content_id",
-                                 "blocked_ids",
-                                 "IDs to remove",
-                                 "Reported videos",
-                                 "user_video_id",
-                                 "id_video",
-                                 "Löschungen",
-                                 "takedowns",
-                                 "video_id_x",
-                                 "videoIDsToRemove",
-                                 "IDs banned",
-                                 "Videos removed",
-                                 "user_reported",
-                                 "videoid_x",
-                                 "VideoIDList",
-                                 "IDList",
-                                 "user_identified_videos",
-                                 "valid_videos"})
-    EXPECT_THAT(Ids(name + "\n7\n"), ElementsAre(7));
+}
+
+TEST(FormsThatRead, HasOneForEachColumnThatCouldBeMeant) {
+  using Form = IdListForm;
+  EXPECT_THAT(FormsThatRead("Item ID,Video,why\n1,7,spam\n", {}), ElementsAre(Form{"Item ID"}, Form{"Video"}));
+  EXPECT_THAT(FormsThatRead("video\n7\n", {"clip"}), ElementsAre(Form{"video"}));
+  EXPECT_THAT(FormsThatRead("Top 10\nitem_id\n7\n", {}), ElementsAre(Form{"", true}));
+  EXPECT_THAT(FormsThatRead("clip,why\n7,\"see\nticket 12\"\n", {}), ElementsAre(Form{"clip", true}));
+}
+
+TEST(FormsThatRead, HasNoneThatWouldSkipAnIdOrTakeOtherNumbers) {
+  for (const char* text : {"7\nitem_id\n8\n", "7\nclip\n8\n", "#7\n8\n", "7 8\n9\n", "item_id,views\n7x,300\n"})
+    EXPECT_THAT(FormsThatRead(text, {}), testing::IsEmpty()) << text;
+}
+
+TEST(ReadText, ReadsUtf16ByItsMark) {
+  using std::string_view_literals::operator""sv;
+  const Path path = Path(testing::TempDir()) / absl::StrCat("genpin-utf16-", getpid());
+  const auto read = [&](std::string_view bytes) {
+    EXPECT_EQ(WriteFileAtomically(path, bytes), absl::OkStatus());
+    return ReadText(path);
+  };
+  EXPECT_EQ(read("\xFF\xFE\xE4\0\r\0\n\0\x37\0"sv).value_or(""), "ä\n7");
+  EXPECT_EQ(read("\xFE\xFF\0\xE4\0\r\0\n\0\x37"sv).value_or(""), "ä\n7");
+  EXPECT_THAT(read("\xFF\xFE\x37\0\x38"sv).status().message(), HasSubstr("begins as UTF-16"));
+  EXPECT_THAT(read("\x37\0\n\0"sv).status().message(), HasSubstr("zero bytes"));
+  std::filesystem::remove(path);
 }
 
 TEST(ParseIdList, NeitherSkipsNorAltersAnId) {
@@ -157,14 +158,14 @@ TEST(ParseIdList, NeitherSkipsNorAltersAnId) {
            {",12\n7,\n", "line 1: \"\""},
            {"7\nitem_id\n8\n", "line 1: it is above the header"},
            {"1,234,567\n", "line 1: it has several values"},
-           {"id\n1.000\n", "line 2: \"1.000\""},
-           {"id\n1,234\n", "line 2: it has 2 cells"},
-           {"id;why\n1,23457E+18;a\n", "lost digits"},
+           {"item_id\n1.000\n", "line 2: \"1.000\""},
+           {"item_id\n1,234\n", "line 2: it has 2 cells"},
+           {"item_id;why\n1,23457E+18;a\n", "lost digits"},
            {"9007199254740992.0\n", "lost digits"},
-           {"id,why\n1,\"a\nb\"\n,c\n", "line 4: \"\""},
-           {"id,why\n1,\"a\n2,b\n3,c\n", "line 2: a quote is never closed"},
+           {"item_id,why\n1,\"a\nb\"\n,c\n", "line 4: \"\""},
+           {"item_id,why\n1,\"a\n2,b\n3,c\n", "line 2: a quote is never closed"},
        }) {
-    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr(cause)) << text;
+    EXPECT_THAT(ParseIdList(text, {}).status().message(), HasSubstr(cause)) << text;
   }
 }
 

@@ -5,10 +5,14 @@
 #include <arrow/io/file.h>
 #include <arrow/io/memory.h>
 #include <arrow/util/compression.h>
+#include <arrow/util/utf8.h>
 #include <re2/re2.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
+#include <optional>
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
@@ -47,7 +51,7 @@ absl::Status Tidy(const Path& path, size_t lines_before, std::string& text) {
   if (absl::StrContains(text, '\0')) {
     return absl::InvalidArgumentError(
         absl::StrCat(NameOfText(path),
-                     " holds zero bytes, as UTF-16, a workbook or an archive does; save it as UTF-8 text"));
+                     " holds zero bytes, as a workbook, an archive or UTF-16 without a byte-order mark does; save it as UTF-8 text"));
   }
   absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &text);
   // Files that were joined have byte-order marks in the middle too.
@@ -61,6 +65,21 @@ absl::Status Tidy(const Path& path, size_t lines_before, std::string& text) {
   return absl::OkStatus();
 }
 
+// As PowerShell's > and a spreadsheet's "Unicode text" write it.
+bool IsUtf16(std::string_view start) { return start.starts_with("\xFF\xFE") || start.starts_with("\xFE\xFF"); }
+
+absl::StatusOr<std::string> FromUtf16(const Path& path, std::string_view bytes) {
+  std::u16string units(bytes.size() / 2, 0);
+  std::memcpy(units.data(), bytes.data(), 2 * units.size());
+  if (units[0] != u'\uFEFF') {
+    for (char16_t& unit : units) unit = std::rotl<uint16_t>(unit, 8);
+  }
+  arrow::Result<std::string> text = arrow::util::UTF16StringToUTF8(units);
+  if (text.ok() && bytes.size() % 2 == 0) return *std::move(text);
+  return absl::DataLossError(
+      absl::StrCat(NameOfText(path), " begins as UTF-16, but is not that throughout; write or copy it again"));
+}
+
 }  // namespace
 
 absl::Status ReadTextInPieces(const Path& path, VisitText visit) {
@@ -71,6 +90,7 @@ absl::Status ReadTextInPieces(const Path& path, VisitText visit) {
   std::shared_ptr<arrow::io::InputStream> stream = bytes;
   if (gzipped) stream = arrow::io::CompressedInputStream::Make(codec.get(), bytes).ValueOrDie();
   size_t lines = 0;
+  std::optional<bool> utf16;
   for (std::string rest;;) {
     const auto read = stream->Read(1 << 20);
     if (!read.ok()) {
@@ -78,8 +98,12 @@ absl::Status ReadTextInPieces(const Path& path, VisitText visit) {
                                               ": ", read.status().message(), "; write or copy it again"));
     }
     const std::string_view more(**read);
-    const size_t whole = more.rfind('\n') + 1;
+    utf16 = utf16.value_or(IsUtf16(more));
+    const size_t whole = *utf16 ? 0 : more.rfind('\n') + 1;
     rest += more.substr(0, whole);
+    if (*utf16 && more.empty()) {
+      ASSIGN_OR_RETURN(rest, FromUtf16(path, rest));
+    }
     if (whole > 0 || more.empty()) {
       RETURN_IF_ERROR(Tidy(path, lines, rest));
       RETURN_IF_ERROR(visit(rest, lines));
