@@ -60,11 +60,8 @@ absl::Status Settle(const boost::json::value& json, Ambiguities refused, Message
   for (const auto& [key, value] : json.get_object()) {
     const Field* field = FieldNamed(message, key);
     if (field == nullptr || value.is_null()) continue;
-    if (refused.routing_keys && value.is_string() && IsUnencodedKey(*field, value.get_string())) {
-      return absl::InvalidArgumentError(
-          "routing_key is not standard base64 with padding; give a key that is text, such as a user's id, as "
-          "routing_id");
-    }
+    if (refused.routing_keys && value.is_string() && IsUnencodedKey(*field, value.get_string()))
+      return UnencodedKeyError();
     if (field->message_type() == nullptr || field->is_map()) continue;
     if (!field->is_repeated()) {
       RETURN_IF_ERROR(Settle(value, refused, *of.MutableMessage(&message, field)));
@@ -96,6 +93,12 @@ bool IsUnencodedKey(const Field& field, std::string_view text) {
     return false;
   std::string bytes;
   return !absl::Base64Unescape(text, &bytes) || absl::Base64Escape(bytes) != text;
+}
+
+absl::Status UnencodedKeyError() {
+  return absl::InvalidArgumentError(
+      "routing_key is not standard base64 with padding; give a key that is text, such as a user's id, as "
+      "routing_id");
 }
 
 absl::Status SettleAmbiguities(std::string_view json, Ambiguities refused, Message& message) {

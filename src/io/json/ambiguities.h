@@ -19,6 +19,7 @@ bool IsLongBound(const google::protobuf::FieldDescriptor& field, int64_t number)
 // Whether `field` is `routing_key`, and `text` is not what proto3 JSON's encoder makes of any bytes. Parsers
 // take far more, such as "user-17" and any UUID.
 bool IsUnencodedKey(const google::protobuf::FieldDescriptor& field, std::string_view text);
+absl::Status UnencodedKeyError();
 
 // Which of them to refuse.
 struct Ambiguities {

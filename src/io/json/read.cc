@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
@@ -69,7 +70,10 @@ absl::Status ReadJson(std::string_view json, UnknownFields unknown, Message& mes
   // Otherwise a null in a list, which is how JavaScript and pandas write NaN, would be read as 0.
   options.allow_legacy_nonconformant_behavior = false;
   message.Clear();
-  RETURN_IF_ERROR(google::protobuf::json::JsonStringToMessage(json, &message, options));
+  const absl::Status parsed = google::protobuf::json::JsonStringToMessage(json, &message, options);
+  if (absl::StrContains(parsed.message(), "base64") && absl::StrContains(parsed.message(), "routing"))
+    return UnencodedKeyError();
+  RETURN_IF_ERROR(parsed);
   RETURN_IF_ERROR(SettleAmbiguities(json, refused, message));
   return CheckNothingRounded(json, message);
 }
