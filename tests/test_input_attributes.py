@@ -212,6 +212,33 @@ def test_a_bad_table_is_refused(tmp_path, columns, message):
     assert not (tmp_path / "index").exists()
 
 
+class Period(pa.ExtensionType):
+    """As pandas saves period[D]."""
+
+    def __init__(self):
+        super().__init__(pa.int64(), "pandas.period")
+
+    def __arrow_ext_serialize__(self):
+        return b'{"freq": "D"}'
+
+    @classmethod
+    def __arrow_ext_deserialize__(cls, *_):
+        return cls()
+
+
+@pytest.mark.parametrize("write", [pq.write_table, feather.write_feather])
+def test_an_unknown_extension_type_is_not_read_as_what_it_is_stored_as(tmp_path, write):
+    days = pa.ExtensionArray.from_storage(Period(), pa.array(IDS))
+    for columns, name in [
+        ({"a": days}, "pandas.period"),
+        ({"a": pa.ListArray.from_arrays(range(5), days)}, "pandas.period"),
+        ({"item_id": days, "a": IDS}, "pandas.period"),
+        ({"a": pa.ExtensionArray.from_storage(pa.opaque(pa.int64(), "money", "db"), pa.array(IDS))}, "arrow.opaque"),
+    ]:
+        write(pa.table({"item_id": IDS} | columns), tmp_path / "table")
+        assert f"has the extension type {name}" in build(tmp_path, tmp_path / "table").stderr
+
+
 @pytest.mark.parametrize(
     ("name", "columns", "message"),
     [

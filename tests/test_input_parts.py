@@ -134,6 +134,34 @@ def test_the_table_above_a_partition_is_heeded(tmp_path, above, cause):
         assert build(tmp_path, "--vectors", table / "day=2") == WHOLE
 
 
+UUID = "9f92aa5b-28eb-4490-b006-d87652dca0d9"
+
+
+@pytest.mark.parametrize(
+    "part, log",
+    [
+        ("data/a.parquet", f"metadata/00002-{UUID}.metadata.json"),
+        ("data/0110/day=2/a.parquet", "metadata/v3.metadata.json"),
+        ("4f/a.parquet", "_delta_log/0.json"),
+        ("2027/01/a.parquet", ".hoodie/hoodie.properties"),
+        ("bucket-0/a.parquet", "schema/schema-0"),
+        (f"main/ducklake-{UUID}.parquet", "_SUCCESS"),
+        ("delta_0000002_0000002_0000/000000_0", "_SUCCESS"),
+    ],
+)
+def test_no_piece_of_a_table_with_a_log_is_read_as_plain_parquet(tmp_path, part, log):
+    top = tree(tmp_path / "table", {part: TABLE, log: None})
+    for path in top / part, (top / part).parent, top / part.split("/")[0]:
+        assert "table's log" in refusal(tmp_path, "--vectors", path)
+
+
+def test_a_log_of_an_unknown_format_is_not_passed_over(tmp_path):
+    table = tree(tmp_path / "table", {"data/a.parquet": TABLE, "metadata/notes.json": None})
+    assert build(tmp_path, "--vectors", table / "data") == WHOLE
+    tree(table, {"data/_versions/1.manifest": None})
+    assert "_versions could be a table's log" in refusal(tmp_path, "--vectors", table / "data")
+
+
 def test_a_partition_that_spark_has_overwritten_needs_no_mark(tmp_path):
     name = "day=2/" + spark("{:05}").replace("-c000", ".c000")
     table = tree(tmp_path / "table", parts(name, 4))

@@ -4,6 +4,7 @@ import io
 import threading
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, unquote, urlsplit
 from urllib.request import Request, urlopen
 
 import numpy as np
@@ -12,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 from pipeline import PART, NumpyModel, catalog, run_job, write_items
 from test_input import refusal
-from test_input_attributes import build
+from test_input_attributes import build, stored
 from test_sealed_items import proved
 
 from harness.cluster import local_cluster
@@ -78,6 +79,40 @@ def test_hidden_signs_count_as_they_do_on_a_disk(tmp_path, endpoint, sign, cause
     assert build(tmp_path, partition).returncode == 0
     send(endpoint, "PUT", f"{table}/{sign}", part.getvalue())
     assert cause in build(tmp_path, partition).stderr
+
+
+def test_an_iceberg_tables_log_is_seen_from_its_data(tmp_path, endpoint):
+    pq.write_table(pa.table({"item_id": [0], "a": [1]}), part := io.BytesIO())
+    send(endpoint, "PUT", "iceberg/data/a.parquet", part.getvalue())
+    send(endpoint, "PUT", "iceberg/metadata/v2.metadata.json", b"{}")
+    assert "is a table's log" in build(tmp_path, f"s3://genpin/iceberg/data?endpoint={endpoint}").stderr
+
+
+def test_a_partition_is_read_from_minio_though_its_folders_have_markers(tmp_path):
+    pq.write_table(pa.table({"item_id": [0], "a": [1]}), part := io.BytesIO())
+    objects = dict.fromkeys(["t", "t/day=1", "t/day=1/b=2"], b"") | {"t/day=1/b=2/a": part.getvalue()}
+
+    class Minio(BaseHTTPRequestHandler):
+        def do_GET(self):
+            url = urlsplit(self.path)
+            prefix = parse_qs(url.query).get("prefix", [""])[0]
+            listed = "".join(
+                f"<Contents><Key>{key}</Key><Size>{len(data)}</Size></Contents>"
+                for key, data in objects.items()
+                if key.startswith(prefix)
+            )
+            listing = f"<ListBucketResult><Name>b</Name>{listed}</ListBucketResult>".encode()
+            body = objects.get(unquote(url.path).removeprefix("/b/"), listing)
+            self.send_response(400 if "." in prefix.split("/") else 200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Minio) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        result = build(tmp_path, f"s3://b/t/day=1?endpoint=http://127.0.0.1:{server.server_port}")
+        server.shutdown()
+    assert stored(tmp_path, result, [0]) == {"a": ("INT64", [[1]]), "b": ("INT64", [[2]])}
 
 
 def test_ids_that_are_replaced_while_the_vectors_are_copied_are_refused(tmp_path, endpoint):

@@ -15,6 +15,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_format.h"
+#include "base/status.h"
 #include "base/text.h"
 #include "commands/input/ids.h"
 #include "commands/input/table.h"
@@ -194,6 +195,7 @@ ArrayPtr ParseJsonLists(const ArrayPtr& cells) {
 }
 
 absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field) {
+  RETURN_IF_ERROR(CheckMeaningIsKnown(field));
   if (IsJson(*field.type())) return std::nullopt;
   const arrow::DataType& outer = Plain(*field.type());
   const arrow::DataType& inner = IsList(outer) ? Plain(*outer.field(0)->type()) : outer;

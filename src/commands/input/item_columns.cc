@@ -10,6 +10,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "base/status.h"
 #include "commands/input/ids.h"
 #include "commands/input/table.h"
 
@@ -94,6 +95,7 @@ absl::StatusOr<std::string> ChooseIdColumn(const arrow::Schema& schema, const st
     found = Where(schema, MayBeIds);
     if (found.size() == 1 && names[found[0]] == kRowLabels) found.clear();
   }
+  if (found.size() == 1) RETURN_IF_ERROR(CheckMeaningIsKnown(*schema.fields()[found[0]]));
   return TheOnly(found, schema, wanted, kRole);
 }
 

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "commands/input/file_stamp.h"
 #include "commands/input/table_files.h"
+#include "commands/input/table_logs.h"
 #include "io/store/s3_store.h"
 
 namespace genpin {
@@ -18,14 +19,26 @@ namespace {
 
 constexpr size_t kMostDownloads = 16;
 
+// Tools mark a folder with an empty object: Hadoop's has an ending, and others have the folder's own name.
+absl::StatusOr<std::vector<StoredObject>> ListFiles(Store& store, std::string_view prefix) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store.List(prefix));
+  std::vector<StoredObject> files;
+  std::ranges::copy_if(objects, std::back_inserter(files), [&](const StoredObject& object) {
+    const std::string folder = object.key + "/";
+    const auto below = std::ranges::lower_bound(objects, folder, {}, &StoredObject::key);
+    const bool has_files = below != objects.end() && below->key.starts_with(folder);
+    return !object.key.ends_with("_$folder$") && (object.bytes > 0 || !has_files);
+  });
+  return files;
+}
+
 // The objects that have one of `names`, or lie under it.
 absl::StatusOr<std::vector<StoredObject>> ListNamed(Store& store, const std::vector<Path>& names) {
   std::vector<StoredObject> found;
   for (const std::string name : names) {
-    ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store.List(name));
+    ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, ListFiles(store, name));
     std::ranges::copy_if(objects, std::back_inserter(found), [&](const StoredObject& object) {
-      // Hadoop marks a folder with an empty object of that ending.
-      return (object.key + "/").starts_with(name + "/") && !object.key.ends_with("_$folder$");
+      return (object.key + "/").starts_with(name + "/");
     });
   }
   return found;
@@ -41,14 +54,20 @@ absl::StatusOr<std::unique_ptr<Store>> OpenFolder(const Path& folder, std::strin
   return OpenS3Inputs(absl::StrCat("s3://", folder.string(), settings));
 }
 
-// A table's log, and the signs of an unfinished job, lie above its partitions. Only their names count.
-absl::Status CopyNamesAbove(const Path& partition, std::string_view settings, const Path& directory) {
-  for (Path below = partition; IsPartition(below); below = below.parent_path()) {
+// A table's log may lie anywhere above its files, and the signs of an unfinished job above its partitions. Only
+// their names count.
+absl::Status CopyNamesAbove(const Path& table, std::string_view settings, const Path& directory) {
+  bool is_partition = true;
+  for (Path below = table; below.has_parent_path(); below = below.parent_path()) {
+    std::vector<std::string_view> starts = LogsBeside(below);
+    is_partition &= IsPartition(below);
+    // MinIO refuses a prefix that ends with a bare dot.
+    if (is_partition) starts.insert(starts.end(), {"_", ".spark-staging", ".hive-staging"});
     ASSIGN_OR_RETURN(const std::unique_ptr<Store> store, OpenFolder(below.parent_path(), settings));
-    for (const char* start : {"_", "."}) {
-      const absl::StatusOr<std::vector<StoredObject>> objects = store->List(start);
+    for (const std::string_view start : starts) {
+      const absl::StatusOr<std::vector<StoredObject>> objects = ListFiles(*store, start);
       if (absl::IsPermissionDenied(objects.status()))
-        return absl::OkStatus();  // A job may be shown only its partition.
+        return absl::OkStatus();  // A job may be shown only its own folder.
       RETURN_IF_ERROR(objects.status());
       for (const StoredObject& object : *objects)
         RETURN_IF_ERROR(Create(directory / below.parent_path() / object.key).status());
@@ -90,7 +109,7 @@ absl::StatusOr<Path> S3Copies::Fetch(const Path& input, Companions companions,
   names.push_back(place.filename());
   ASSIGN_OR_RETURN(const std::vector<StoredObject> before, ListNamed(*store, names));
   RETURN_IF_ERROR(Download(*store, before, copy.parent_path(), progress));
-  RETURN_IF_ERROR(CopyNamesAbove(place, url.substr(settings), directory_));
+  if (IsTable(copy)) RETURN_IF_ERROR(CopyNamesAbove(place, url.substr(settings), directory_));
   unchanged_.emplace_back([store, names, before, copy]() -> absl::Status {
     ASSIGN_OR_RETURN(const std::vector<StoredObject> after, ListNamed(*store, names));
     const auto version = [](const StoredObject& object) {

@@ -5,9 +5,11 @@
 #include <arrow/compute/cast.h>
 #include <arrow/extension_type.h>
 #include <arrow/record_batch.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/exception.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <numeric>
 
@@ -33,6 +35,21 @@ absl::StatusOr<TablePart> OpenPart(const Path& file) try {
 }
 
 size_t RowsOf(const TablePart& part) { return std::reduce(part.group_rows.begin(), part.group_rows.end()); }
+
+// Empty if there is none.
+std::string UnknownExtension(const arrow::Field& field) {
+  static constexpr auto kKnown = std::to_array<std::string_view>(
+      {"", "arrow.bool8", "arrow.json", "arrow.fixed_shape_tensor", "google:sqlType:datetime"});
+  const auto* registered = dynamic_cast<const arrow::ExtensionType*>(field.type().get());
+  std::string name = registered != nullptr ? registered->extension_name()
+                     : field.HasMetadata() ? field.metadata()->Get("ARROW:extension:name").ValueOr("")
+                                           : "";
+  if (!absl::c_linear_search(kKnown, name)) return name;
+  for (const auto& member : StorageOf(*field.type()).fields()) {
+    if (name = UnknownExtension(*member); !name.empty()) return name;
+  }
+  return "";
+}
 
 }  // namespace
 
@@ -151,6 +168,15 @@ absl::Status Table::VisitAll(Visit visit) const {
   return ParallelTry(groups_.size(), [&](size_t i) {
     return Annotate(VisitGroup(groups_[i], groups_[i].rows, visit), groups_[i].source->file.string());
   });
+}
+
+absl::Status CheckMeaningIsKnown(const arrow::Field& column) {
+  const std::string name = UnknownExtension(column);
+  if (name.empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "column %s has the extension type %s, whose meaning genpin does not know; convert it to a plain type, as "
+      "pandas does with to_timestamp() or astype(str), or drop it",
+      column.name(), name));
 }
 
 bool IsJson(const arrow::DataType& type) {

@@ -11,6 +11,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "commands/input/table_logs.h"
 
 namespace genpin {
 namespace {
@@ -74,14 +75,6 @@ bool IsMarkedWhole(const Path& directory) {
          (IsPartition(directory) && IsMarkedWhole(directory.parent_path()));
 }
 
-absl::Status CheckIsNoTableLog(const Path& path) {
-  static const LazyRE2 kTableLog = {R"(_delta_log|\.hoodie(_partition_metadata.*)?|_spark_metadata)"};
-  if (!RE2::FullMatch(path.filename().string(), *kTableLog)) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat(
-      path.string(),
-      " is a table's log, which alone says which rows count; export the table as plain Parquet"));
-}
-
 bool IsStaging(const Path& path) {
   static const LazyRE2 kStaging = {R"(_temporary|__magic.*|\.(?:spark|hive)-staging.*)"};
   return RE2::FullMatch(path.filename().string(), *kStaging);
@@ -130,7 +123,6 @@ absl::Status CheckAbove(const Path& partition) {
     const std::string own =
         absl::StrCat("/", partition.lexically_relative(below.parent_path()).string(), "/");
     for (const Path& entry : fs::directory_iterator(below.parent_path())) {
-      RETURN_IF_ERROR(CheckIsNoTableLog(entry));
       if (!IsStaging(entry) || !fs::is_directory(entry)) continue;
       for (const Path& staged : fs::recursive_directory_iterator(entry)) {
         if (absl::StrContains("/" + staged.lexically_relative(entry).string(), own))
@@ -209,6 +201,7 @@ absl::StatusOr<std::vector<Path>> ListParts(const Path& path) try {
 }
 
 absl::Status CheckLooksFinished(const Path& path) try {
+  if (IsTable(path)) RETURN_IF_ERROR(CheckIsUnderNoTableLog(path));
   if (!fs::is_directory(path)) return absl::OkStatus();
   Listing listing;
   RETURN_IF_ERROR(listing.Add(path));
@@ -218,7 +211,10 @@ absl::Status CheckLooksFinished(const Path& path) try {
     RETURN_IF_ERROR(CheckName(part));
     folders[part.parent_path()].push_back(part);
   }
-  for (const Path& entry : listing.hidden) RETURN_IF_ERROR(CheckHidden(entry, listing));
+  for (const Path& entry : listing.hidden) {
+    RETURN_IF_ERROR(CheckHidden(entry, listing));
+    if (!IsStaging(entry)) RETURN_IF_ERROR(CheckIsNoUnknownLog(entry));
+  }
   for (const auto& [folder, parts] : folders) RETURN_IF_ERROR(CheckNumbers(folder, parts));
   return CheckAbove(fs::canonical(path));
 } catch (const fs::filesystem_error& error) {

@@ -109,6 +109,7 @@ absl::StatusOr<std::vector<std::string>> RequestColumns(const arrow::Schema& sch
     const FieldDescriptor* field = request.FindFieldByName(column->name());
     if (field == nullptr) field = request.FindFieldByCamelcaseName(column->name());
     if (field == nullptr) continue;
+    RETURN_IF_ERROR(CheckMeaningIsKnown(*column));
     const arrow::DataType& type = StorageOf(*column->type());
     const auto element = type.num_fields() == 1 ? type.field(0)->type() : column->type();
     if (field->cpp_type() == FieldDescriptor::CPPTYPE_INT64 && arrow::is_floating(element->id()) &&
