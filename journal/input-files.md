@@ -1,5 +1,7 @@
 # Files that were misread in silence
 
+The rules below for a takedown list's header and for the types of CSV have given way to [declared-inputs.md](declared-inputs.md).
+
 With `item_id` stored as a decimal, a category or a float, `index build` passed over it and took the only other integer
 column, a rank, as the ids. The cause was the order of two steps: it kept the columns that it could read, and then chose among
 them. Now it chooses first, among all columns, and then reads or refuses. A new Arrow type can thus cause a refusal, never a

@@ -19,7 +19,7 @@ SECTION = np.dtype([("name", "S40"), ("flags", "<u8"), ("offset", "<u8"), ("size
 NOON = datetime(2027, 1, 8, 12, 0, 0, 500_000, UTC)
 
 
-def build(directory, attributes, *flags, ids=IDS):
+def build(directory, attributes, *flags, ids=IDS, schema=None):
     np.save(directory / "ids.npy", ids)
     np.save(directory / "vectors.npy", np.random.default_rng(0).random((len(ids), 4), np.float32))
     items = flags or ["--vectors", directory / "vectors.npy", "--ids", directory / "ids.npy"]
@@ -27,6 +27,7 @@ def build(directory, attributes, *flags, ids=IDS):
         pq.write_table(attributes, directory / "attributes.parquet")
         attributes = directory / "attributes.parquet"
     out = ["--training-run", "run", "--shards", 1, "--out", directory / "index"]
+    out += ["--schema", schema] if schema else []
     return program.genpin("index", "build", *items, "--attributes", attributes, *out, check=False)
 
 
@@ -43,6 +44,7 @@ def stored(directory, result, ids=IDS):
         values = np.frombuffer(sections[f"values.{number}"], "<f8" if kind == "FLOAT" else "<i8").tolist()
         starts = np.frombuffer(sections[f"starts.{number}"], "<u4").tolist() or range(len(rows) + 1)
         cells = [values[starts[rows[item]] : starts[rows[item] + 1]] for item in ids]
+        kind = "TIME" if each.get("time") else kind
         found[each["name"]] = kind + "S" * each.get("list", False), cells
     return found
 
@@ -56,7 +58,7 @@ def test_every_type_reads_as_the_plain_one(tmp_path):
     as_words = "STRING", [text("é"), [], text(""), text("é")]
     as_lists = "STRINGS", [text("a", "b"), [], [], text("a")]
     as_numbers = "INT64", [[1], [], [0], [1]]
-    at_noon = "FLOAT", [[NOON.timestamp()], [], [], []]
+    at_noon = "TIME", [[NOON.timestamp()], [], [], []]
     strings = pa.string(), pa.large_string(), pa.string_view(), pa.dictionary(pa.int8(), pa.string())
     integers = pa.int8(), pa.uint16(), pa.int32(), pa.uint64(), pa.decimal128(38, 0)
     cases = [
@@ -76,7 +78,7 @@ def test_every_type_reads_as_the_plain_one(tmp_path):
         (pa.array([Decimal("4.70"), None, None, None]), ("FLOAT", [[4.7], [], [], []])),
         *((pa.array([NOON, None, None, None], pa.timestamp(unit)), at_noon) for unit in ("ms", "us", "ns")),
         (pa.array([NOON, None, None, None], pa.timestamp("us", "Asia/Tokyo")), at_noon),
-        (pa.array([date(1970, 1, 2), None, None, None]), ("FLOAT", [[86_400], [], [], []])),
+        (pa.array([date(1970, 1, 2), None, None, None]), ("TIME", [[86_400], [], [], []])),
         (pa.array([timedelta(milliseconds=1500), None, None, None]), ("FLOAT", [[1.5], [], [], []])),
         (pa.array([None] * 4, pa.int32()), ("INT64", [[]] * 4)),
     ]
@@ -117,17 +119,28 @@ def test_sparks_partitions_and_times_are_attributes(tmp_path):
     assert stored(tmp_path, build(tmp_path, f"{tmp_path}/table/")) == {
         "day": ("INT64", [[1], [1], [-2], [3]]),
         "lang": ("STRING", [text("a/b"), [], text("7"), text("7")]),
-        "ends": ("FLOAT", [[never.timestamp()], [], [never.timestamp()], [never.timestamp()]]),
+        "ends": ("TIME", [[never.timestamp()], [], [never.timestamp()], [never.timestamp()]]),
     }
 
 
-def test_ids_that_pandas_saved_as_floats_are_integers(tmp_path):
-    floats = {name: [1.0] * 4 for name in ("bid", "ctr_ID", "ctr_by_creator_id")}
-    table = pa.table({"item_id": IDS, "creator_id": [5.0, None, 6.0, 5.0]} | floats)
-    assert stored(tmp_path, build(tmp_path, table)) == {
-        "creator_id": ("INT64", [[5], [], [6], [5]]),
-        **{name: ("FLOAT", [[1]] * 4) for name in floats},
-    }
+@pytest.mark.parametrize("name", ["creator", "creator_id"])
+def test_integers_with_gaps_are_integers_under_any_name_once_declared(tmp_path, name):
+    columns = {"item_id": IDS, name: [5.0, None, 6.0, 5.0], "bid": [1.0] * 4, "ctr": [1.0, None, 0.5, 0]}
+    by_pandas, cells = pa.table(columns, metadata={"pandas": "{}"}), [[5], [], [6], [5]]
+    assert (
+        f"add --schema {name}=int64, and otherwise add --schema {name}=float"
+        in build(tmp_path, by_pandas).stderr
+    )
+    assert stored(tmp_path, build(tmp_path, by_pandas, schema=f"{name}=int64"))[name] == ("INT64", cells)
+    assert stored(tmp_path, build(tmp_path, by_pandas, schema=f"{name}=float"))[name] == ("FLOAT", cells)
+    assert stored(tmp_path, build(tmp_path, pa.table(columns)))[name] == ("FLOAT", cells)
+
+
+def test_declarations_may_be_in_a_file_and_give_the_name(tmp_path):
+    (tmp_path / "schema").write_text("age_rating=float\r\n\r\nunused=time\r\n", "utf-8-sig")
+    result = build(tmp_path, pa.table({"item_id": IDS, "AgeRating": [6] * 4}), schema=tmp_path / "schema")
+    assert stored(tmp_path, result) == {"age_rating": ("FLOAT", [[6]] * 4)}
+    assert "NAME=TYPE" in build(tmp_path, tmp_path / "attributes.parquet", schema="age_rating").stderr
 
 
 def test_the_vectors_id_column_does_not_override_the_attributes_own(tmp_path):
@@ -152,7 +165,8 @@ def test_ordinary_text_is_not_doubted(tmp_path):
     (tmp_path / "a.csv").write_text(
         "item_id,title,end_time,rating\n0,May the 4th,43831,none\n77,Mars 2020,51136,PG\n-1,may.99,3,G"
     )
-    assert stored(tmp_path, build(tmp_path, tmp_path / "a.csv"), [77]) == {
+    schema = "title=string,end_time=int64"
+    assert stored(tmp_path, build(tmp_path, tmp_path / "a.csv", schema=schema), [77]) == {
         "title": ("STRING", [text("Mars 2020")]),
         "end_time": ("INT64", [[51136]]),
         "rating": ("STRING", [text("PG")]),
@@ -167,10 +181,19 @@ def test_ordinary_text_is_not_doubted(tmp_path):
         ["(1.5, 2)"] * 4,
         ["{A-1}"] * 4,
         ["{}", '{"a": 1}'] * 2,
-        ["[Live] Don't stop [HD]", "[MV] Song [4K]"] * 2,
     ],
 )
-def test_other_text_may_have_brackets(tmp_path, texts):
+def test_a_string_in_brackets_is_one_once_declared_as_text(tmp_path, texts):
+    table = pa.table({"item_id": IDS, "a": texts})
+    assert "add --schema a=text" in build(tmp_path, table, schema="a=string").stderr
+    assert stored(tmp_path, build(tmp_path, table, schema="a=text"))["a"] == (
+        "STRING",
+        list(map(text, texts)),
+    )
+
+
+def test_other_text_may_have_brackets(tmp_path):
+    texts = ["[Live] Don't stop [HD]", "[MV] Song [4K]", "(untitled)", "[a"]
     assert stored(tmp_path, build(tmp_path, pa.table({"item_id": IDS, "a": texts})))["a"][0] == "STRING"
 
 
@@ -192,6 +215,8 @@ def test_one_table_may_hold_the_vectors_too(tmp_path):
         ({"item_id": IDS, "a": ["set()", "{'DE', 'FR'}", "set()", "set()"]}, "the text of a list"),
         ({"item_id": IDS, "a": ["{}", "{DE}", "{}", "{}"]}, "the text of a list"),
         ({"item_id": IDS, "a": ["[]", "[DE]", "[]", "[]"]}, "the text of a list"),
+        ({"item_id": IDS, "a": ["{DE}", "{FR}", None, "{DE}"]}, "the text of a list"),
+        ({"item_id": IDS, "age": IDS, "AGE": IDS}, "name one attribute"),
         ({"item_id": [0, None], "a": [1, 2]}, "row 1 has no id"),
         ({"item_id": [5, 6], "a": [1, 2]}, "has none of the items"),
         ({"item_id": IDS}, "no attribute"),
@@ -202,7 +227,7 @@ def test_one_table_may_hold_the_vectors_too(tmp_path):
         ({"item_id": IDS, "a": [{"b": 1}] * 4}, "column a is struct"),
         ({"item_id": IDS, "a": [b"\xff"] * 4}, "column a cannot be read as a string"),
         ({"item_id": IDS, "a": [Decimal(2**70)] * 4}, "column a cannot be read as an int64"),
-        ({"item_id": IDS, "creator_id": [None] + [2.0**60] * 3}, "the dtype Int64"),
+        ({"item_id": IDS, "creator": [None] + [2.0**60] * 3}, "the dtype Int64"),
         ({"item_id": IDS} | {f"a{n}": IDS for n in range(65)}, "there are 65 attributes"),
     ],
 )
@@ -233,7 +258,10 @@ def test_an_unknown_extension_type_is_not_read_as_what_it_is_stored_as(tmp_path,
         ({"a": days}, "pandas.period"),
         ({"a": pa.ListArray.from_arrays(range(5), days)}, "pandas.period"),
         ({"item_id": days, "a": IDS}, "pandas.period"),
-        ({"a": pa.ExtensionArray.from_storage(pa.opaque(pa.int64(), "money", "db"), pa.array(IDS))}, "arrow.opaque"),
+        (
+            {"a": pa.ExtensionArray.from_storage(pa.opaque(pa.int64(), "money", "db"), pa.array(IDS))},
+            "arrow.opaque",
+        ),
     ]:
         write(pa.table({"item_id": IDS} | columns), tmp_path / "table")
         assert f"has the extension type {name}" in build(tmp_path, tmp_path / "table").stderr
@@ -292,46 +320,58 @@ def test_a_range_index_of_pandas_is_the_ids_only_while_it_fits_the_rows(tmp_path
     assert "save it after reset_index()" in build(tmp_path, path, ids=ids).stderr
 
 
-def test_csv_has_the_types_that_its_cells_leave_no_doubt_of(tmp_path):
+def test_csv_needs_a_declaration_only_for_its_digits(tmp_path):
     (tmp_path / "a.csv").write_text(
         "\ufeff;item_id;region;creator;score;ok;at;tags\r\n"
         f'0;77;NA;{2**60 + 1};0.5;True;2027-01-08 13:00:00.5+01:00;"[""a"", ""b""]"\r\n'
         '1;-1;"D;E";;3;false;;\r\n'
         ";;;;;;;\r\n"
     )
-    assert stored(tmp_path, build(tmp_path, tmp_path / "a.csv"), [77, -1]) == {
+    schema = "creator=int64,score=float"
+    assert build(tmp_path, tmp_path / "a.csv").stderr.endswith(f"add --schema {schema}\n")
+    assert stored(tmp_path, build(tmp_path, tmp_path / "a.csv", schema=schema), [77, -1]) == {
         "region": ("STRING", [text("NA"), text("D;E")]),
         "creator": ("INT64", [[2**60 + 1], []]),
         "score": ("FLOAT", [[0.5], [3]]),
         "ok": ("INT64", [[1], [0]]),
-        "at": ("FLOAT", [[NOON.timestamp()], []]),
+        "at": ("TIME", [[NOON.timestamp()], []]),
         "tags": ("STRINGS", [text("a", "b"), []]),
     }
 
 
 @pytest.mark.parametrize(
+    ("cells", "schema", "message"),
+    [
+        (["[]", "['DE']"], "a=strings", "line 3: \"['DE']\" in column a is no list"),
+        (["12", "PG"], "a=int64", 'line 3: "PG" in column a is no whole number'),
+        (["0,5"], "a=float", 'line 2: "0,5" in column a is no number'),
+        (["12.000", "5"], "a=float", "a fraction or thousands"),
+        *(([it], "a=int64", "is no whole number") for it in ["9007199254740993.0", "4.81516E+11", "12.000"]),
+        *((["G", it], "a=string", "could be text or no value") for it in ["NULL", "None", "N/A"]),
+        *(
+            (["2027-01-31", it], "a=time", f'line 3: "{it}" in column a is no ISO time')
+            for it in ["43831", "51136.5", "0", "01/02/2027", "01-Jan-2020", "Monday, March 2nd, 2020"]
+        ),
+    ],
+)
+def test_a_cell_that_is_not_of_its_declared_type_is_refused(tmp_path, cells, schema, message):
+    (tmp_path / "a.csv").write_text("item_id;a\n" + "".join(f"{i};{cell}\n" for i, cell in enumerate(cells)))
+    result = build(tmp_path, tmp_path / "a.csv", schema=schema)
+    assert (result.returncode, message in result.stderr) == (1, True), result.stderr
+
+
+@pytest.mark.parametrize(
     ("content", "message"),
     [
-        (b"item_id,a\n0,[]\n77,['DE']", "line 3: \"['DE']\" in column a is no list"),
-        (b"item_id,a\n0,12\n\n77,PG", 'line 4: "PG" in column a should be a number'),
-        (b"item_id;a\n0;0,5", 'line 2: "0,5" in column a should be a number'),
-        (b"item_id,a\n0,01/02/2027", "should be a number or a time"),
-        (b"item_id,a\n0,007", "would lose digits"),
-        (b"item_id,a\n0,9007199254740993.0", "would lose digits"),
-        (b"item_id,a\n0,DE\n77,NULL", "could be text or no value"),
-        (b"item_id,a\n0,G\n77,None\n", "could be text or no value"),
-        (b"item_id,a\n0,G\n77,N/A\n", "could be text or no value"),
-        (b"item_id,a\n0,4.81516E+11\n", "may have lost digits"),
-        (b"item_id,creator_id\n0,4.81516e+11\n", "may have lost digits"),
-        (b"item_id;a\n0;12.000\n77;5\n", "a fraction or thousands"),
-        (b"item_id,releaseDate\n0,43831\n77,\n-1,51136.5\n", "count of days"),
-        (b"item_id,embargo_until\n0,0\n77,0\n-1,51136\n", "count of days"),
-        (b"item_id,date\n0,43831\n77,23800\n-1,51136\n", "count of days"),
-        (b"item_id,a\n0,ann\n77,bo\n-1,1999\n", 'line 4: "1999" in column a is a number among texts'),
+        (b"item_id,a\n0,[]\n77,['DE']", 'line 2: "[]" in column a could be a list'),
+        (b"item_id,premiere\n0,47484\n77,43831\n", "Dates must be ISO"),
+        (b"item_id,a,b c\n0,007,0.5\n", "add --schema 'a=string,b c=float'"),
         *(
-            (b'item_id,a\n0,"%b"\n' % cell, "should be a number or a time")
-            for cell in (b"01-Jan-2020", b"Monday, March 2nd, 2020", b"1/5/27 9:30 PM", b"0 days 00:00:20")
+            (b'item_id,a\n0,ann\n77,"%b"\n' % cell, "add --schema a=string")
+            for cell in (b"1999", b"0,5", b"01/02/2027", b"Monday, March 2nd, 2020", b"0 days 00:00:20")
         ),
+        (b"item_id,a\n0,DE\n77,NULL", "could be text or no value"),
+        (b"item_id,a\n0,G\n77,None\n", "add --schema a=text"),
         (b'item_id, a\n0, "D E"\n', "line 2: a quote follows a space"),
         (b"item_id,,a\n0,18,1\n", "column 2 has values, but no name"),
         (b"item_id,a\n0,18\n77,1", "line 3 has no line end"),

@@ -44,7 +44,10 @@ def test_a_routing_id_is_the_same_key_by_every_way(start_cluster, exports, tmp_p
     assert [answer.model for answer in answers] == sides
     user = str(sides.index("exp"))
     path.write_text(json.dumps({"item_ids": [1], "model": "feed", "routing_id": user}))
-    for command in [("query", "--model", "feed", "--routing-id", user), ("explain", "--request", path, "--item", 2)]:
+    for command in [
+        ("query", "--model", "feed", "--routing-id", user),
+        ("explain", "--request", path, "--item", 2),
+    ]:
         assert json.loads(cluster.run(*command, "--json").stdout)["model"] == "exp"
     load = "load", "--requests", path, "--rate", 50, "--seconds", 1, "--routing-keys", 1000
     cluster.run(*load, "--record", tmp_path / "record")

@@ -1,4 +1,4 @@
-# B1601: attributes in partition folders, or under names in capitals, were misread (open)
+# B1601: attributes in partition folders, or under names in capitals, were misread
 
 **Found by** a model that saved one table in 32 ways with PyArrow, pandas, Polars, DuckDB and fastparquet, for `index build`, `items add` and `items set`, and then read the code for folders. It was never released.
 
@@ -12,7 +12,7 @@
 **Test.** `AttributeFile.*`, which all failed before.
 
 **Left for later.** CSV, Feather, fastparquet's JSON lists and ids that pandas keeps only as a range were refused with their cause. They are [read now](../input-files.md#attributes-in-other-formats).
-pandas saves integers with gaps as floats, which made five long creator ids one. `items add` and `items set` refuse that. `index build` reads a float column that is named as ids are, such as `creator_id`, as integers, and refuses lost digits (`test_ids_that_pandas_saved_as_floats_are_integers`).
-Under another name it cannot tell them from real floats, and going by the values would change a type from one export to the next. So it prints the type, and a request that lists or caps them is refused.
+pandas saves integers with gaps as floats, which made five long creator ids one. At first `index build` read such a column as integers if it was named as ids are, and missed `creator`.
+Now the name does not count. The column is read as its declared type, and without one it is refused with both declarations (`test_integers_with_gaps_are_integers_under_any_name_once_declared`). See [declared-inputs.md](../declared-inputs.md#attributes).
 
 122 variants of the seals, the holdout, filtered requests and `explain`'s request showed no misreading. Neither did those requests as four libraries save them.

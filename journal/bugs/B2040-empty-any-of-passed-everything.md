@@ -1,4 +1,4 @@
-# B2040: an empty `any_of` beside another test passed everything, fixed in part (open)
+# B2040: an empty `any_of` beside another test passed everything, fixed for JSON (a limit of gRPC)
 
 **Found by** models testing the clients and the search.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A message cannot tell an empty list from none, and the JSON readers forgot which they had seen.
 
-**Fix.** `io/json/conditions.cc` refuses it for both readers. A condition with all four lists written out passes, since a printer that writes every field means nothing by an empty one. gRPC's wire has no trace of an empty list, so there `any_of` needs a condition of its own, which is refused if it tests nothing.
+**Fix.** `io/json/ambiguities.cc` refuses it for both readers. At first a condition with all four lists written out passed, since a printer that writes every field means nothing by an empty one. But such a printer writes a user who follows nobody in the same way, so that is refused too (B2501). gRPC's wire has no trace of an empty list, so there `any_of` needs a condition of its own, which is refused if it tests nothing.
 
 **Test.** `RefusesAConditionThatWouldArriveAsAnother`, and `tests/test_awkward_values.py`.
 

@@ -1,4 +1,4 @@
-# B2433: a spreadsheet's serial dates passed an embargo, fixed in part (open)
+# B2433: a spreadsheet's serial dates passed an embargo
 
 **Found by** a model testing the clients and input files.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The fix of B2049 needed all rows to look like days, and a name from a short list.
 
-**Fix.** Half of the rows are enough, counting zeros. We also added names such as `valid_to` and `end_time`. That refused sound files, and was undone.
+**First fix.** Half of the rows were enough, counting zeros. We also added names such as `valid_to` and `end_time`. That refused sound files, and was undone. Under any other name, the file was byte for byte one of counts.
 
-**What is left.** Under any other name, the file is byte for byte one of counts.
+**Fix.** Names no longer count. Digits in CSV need a declared type, and a `time` must be ISO. See [declared-inputs.md](../declared-inputs.md#attributes). An attribute that is declared as a number takes any number, so declare dates as `time`.
 
-**Test.** A case of `test_text_that_could_be_misread_is_refused`, which failed before. `test_serial_dates_are_refused_under_any_name` is expected to fail.
+**Test.** The case `premiere` of `test_text_that_could_be_misread_is_refused`, and `ATimeInCsvIsIsoUnlessItIsDeclaredAsSeconds`.
 
-**Cost.** None.
+**Cost.** `index build` needs `--schema` or `--store` for numbers in CSV. Unix seconds for a `time` need `--schema NAME=float`.

@@ -1,4 +1,4 @@
-# B2500: a takedown list headed `sound_id` or `uid` was taken for videos, fixed in part (open)
+# B2500: a takedown list headed `sound_id` or `uid` was taken for videos
 
 **Found by** a model reading the code.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The fix of B2049 refused only a list of nouns, and only at a name's end.
 
-**Fix.** A name that ends as ids, keys or numbers do needs `--id-column`, unless it calls them items, videos, clips or the like. A purpose such as "to ban" is set aside first.
+**First fix.** A name that ended as ids, keys or numbers do needed `--id-column`, unless it called them items, videos or the like. We did not refuse every unknown name, since jobs that take videos down would stop. So `Advertisers`, `uid_list` and `UIDList` still passed, and B2513 and B2634 followed.
 
-**What remains.** We did not refuse every unknown name, since 0.6.0 documents any header above one column, and jobs that take videos down would stop. So a noun or phrase that we do not know passes, whether it is `Löschungen` or `Advertisers`, and the command prints it. So do `uid_list` and `UIDList`.
+**Fix.** Only `item_id` is taken without the flag, and a refusal prints the command that reads the list. See [declared-inputs.md](../declared-inputs.md#takedown-lists).
 
-**Test.** `ParseIdList.TakesNoIdsOfSomethingElse`, which failed before. `test_a_list_under_an_unknown_noun_takes_no_video_down` shows the rest.
+**Test.** `TakesAnotherHeaderOnlyIfItIsNamedAndSaysSo`, and `test_a_list_under_another_header_is_refused_with_the_command_that_takes_it`.
 
-**Cost.** A list of videos under a name such as `uid` needs the flag. Since B2513 and B2634, so does one under `BannedIDList` or `Videos users reported`.
+**Cost.** A job whose list has another header, even `video_id`, must add the flag.

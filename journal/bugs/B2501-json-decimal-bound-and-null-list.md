@@ -1,4 +1,4 @@
-# B2501: JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null, fixed in part (open)
+# B2501: JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null
 
 **Found by** a model reading the code.
 
@@ -6,12 +6,10 @@
 
 **Cause.** The fixes of B2040 and B2041 looked only at integers and at lists.
 
-**Fix.** Such a bound is judged as the whole number that it is. A null counts as an empty list.
+**First fix.** Such a bound was judged as the whole number that it is, and a null counted as an empty list. A bound with an exponent was still rounded. A null passed in a condition that had a null bound or wrote four tests, since some printers write every unused field.
 
-**What remains.** A bound with an exponent is still rounded, since that is how a double is printed.
-Some printers write null for each unused test, so it passes in a condition that has a null bound or writes four tests. So does an empty `any_of` if all four lists are written, as in B2040.
-In each case the two meanings have the same bytes, so a refusal would stop sound callers.
+**Fix.** An int64 attribute refuses every double from 2^53 on but for its two ends, and `min_int` and `max_int` are exact. An `any_of` that is empty or null is refused, however the rest is written. See [declared-inputs.md](../declared-inputs.md#bounds).
 
-**Test.** New cases of `RefusesAConditionThatWouldArriveAsAnother`, which failed before. `test_json_that_could_mean_another_condition_is_refused` shows the rest.
+**Test.** `test_json_that_could_mean_another_condition_is_refused`, `RefusesAConditionThatWouldArriveAsAnother` and `AnIntegerBoundPartsValuesExactlyWhereItSays`.
 
-**Cost.** A request with either form goes to protobuf's slower parser, and what goes there is copied once more.
+**Cost.** Printers must leave out unused fields. A gRPC caller that bounds nanoseconds with a double must send the integer.

@@ -1,4 +1,4 @@
-# B2514: `index build` took sets, and lists of at most one member, as text for strings, fixed in part (open)
+# B2514: `index build` took sets, and lists of at most one member, as text for strings
 
 **Found by** a model testing the fixes to the clients and input files.
 
@@ -6,10 +6,10 @@
 
 **Cause.** In the fix of B2503, `set()` voted against lists, and some cell needed a comma or a quote.
 
-**Fix.** `set()` is an empty list, and beside an empty list a bare word in brackets is a list too.
+**First fix.** `set()` was an empty list, and beside an empty list a bare word in brackets was a list too. A column of only such words stayed strings, since codes are written `{A-1}`, and a refusal would have left no way to store those.
 
-**What remains.** A column of only such words stays strings, so `none_of: ["DE"]` passes `{DE}`. It is ambiguous, since codes are written `{A-1}`, and a refusal would leave no way to store those.
+**Fix.** Every string in brackets is refused, unless its attribute is declared as `text`. See [declared-inputs.md](../declared-inputs.md#attributes).
 
-**Test.** New cases of `test_a_bad_table_is_refused`, which failed before. `test_lists_as_text_are_refused_though_each_has_one_bare_member` shows the rest.
+**Test.** `test_a_bad_table_is_refused` and `test_a_string_in_brackets_is_one_once_declared_as_text`.
 
-**Cost.** None.
+**Cost.** Titles such as `[Live]` need that declaration once.

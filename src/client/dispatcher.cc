@@ -53,7 +53,8 @@ bool HasBrokenText(const google::protobuf::Message& message) {
   return false;
 }
 
-// A gateway before 0.8.0 drops `min_int` and `max_int` in silence. It goes by an equal double, and refuses NaN.
+// A gateway before 0.8.0 drops `min_int` and `max_int` in silence. It goes by an equal double, and refuses
+// NaN.
 void GuardIntegerBounds(v1::CandidatesRequest& request) {
   const auto twin = [](int64_t whole) {
     const auto real = static_cast<double>(whole);

@@ -7,6 +7,7 @@
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
 #include "commands/cli/progress_bar.h"
+#include "commands/cli/schema_flag.h"
 #include "commands/input/attribute_file.h"
 #include "commands/input/s3_copies.h"
 #include "commands/publish/as_of.h"
@@ -15,6 +16,7 @@
 #include "commands/publish/stored_index.h"
 #include "commands/seal/checked_items.h"
 #include "commands/seal/export_files.h"
+#include "search/filter/declaration.h"
 #include "search/format/description.h"
 #include "search/format/limits.h"
 
@@ -24,6 +26,8 @@ namespace {
 struct Arguments {
   ItemFiles files;
   Path attributes;
+  Flags<Schema> read_schema;
+  AttributeFile::Options types;  // of the attributes
   BuildOptions build;
   std::vector<std::string> positions;
   std::optional<std::string> as_of;
@@ -41,7 +45,11 @@ absl::StatusOr<Attributes> AttributesOf(const Arguments& arguments, const ItemFi
                                         ? files.vectors
                                         : copies.Fetch(arguments.attributes, NoCompanions, bar.AsProgress()));
   bar.Show("Reading the attributes", 0);
-  ASSIGN_OR_RETURN(AttributeFile file, AttributeFile::Read(path, {files.id_column, holds_vectors}));
+  AttributeFile::Options options = arguments.types;
+  options.id_column = files.id_column;
+  options.holds_vectors = holds_vectors;
+  ASSIGN_OR_RETURN(AttributeFile file, AttributeFile::Read(path, options));
+  RETURN_IF_ERROR(Annotate(CheckDeclarable(file.attributes().schema), path.string()));
   const std::vector<std::string> untyped = file.untyped();
   ASSIGN_OR_RETURN(AttributeFile::Aligned aligned, std::move(file).For(ids));
   bar.Show("Reading the attributes", 1);
@@ -110,6 +118,7 @@ absl::Status Build(Arguments arguments) {
   if (arguments.as_of) {
     ASSIGN_OR_RETURN(arguments.build.as_of, ParseAsOf(*arguments.as_of, absl::Now()));
   }
+  ASSIGN_OR_RETURN(arguments.types.declared, arguments.read_schema());
   const StopSignal stop;
   std::unique_ptr<Store> store;
   if (!arguments.store.empty()) {
@@ -153,6 +162,7 @@ const Command kIndex(20, [](CLI::App& app) {
                   "Parquet, Feather or CSV with item_id, and a column for each attribute that requests "
                   "filter or cap by")
       ->check(input);
+  arguments->read_schema = AddSchemaFlag(build);
   build.add_option("--vector-column", arguments->files.vector_column, "In Parquet, if several could be it");
   build.add_option("--id-column", arguments->files.id_column, "In Parquet, if several could be it");
   build

@@ -46,7 +46,8 @@ std::string CommandWith(const IdListForm& form) {
   if (!form.column.empty()) words.push_back(absl::StrCat(kColumnFlag, "=", form.column));
   if (form.ignore_notes) words.emplace_back(kNotesFlag);
   words.insert(words.end(), last_flag, given.end());
-  return absl::StrJoin(words, " ", [](std::string* out, const std::string& word) { *out += ShellWord(word); });
+  return absl::StrJoin(words, " ",
+                       [](std::string* out, const std::string& word) { *out += ShellWord(word); });
 }
 
 // Whoever reads a refusal is in a hurry, so it ends with each command that would take the list.
@@ -58,7 +59,8 @@ absl::StatusOr<IdList> ReadIdList(const Path& file, const IdListForm& form) {
   for (const IdListForm& other : FormsThatRead(text, form)) {
     std::vector<std::string> terms;
     if (other.column != form.column)
-      terms.push_back(absl::StrFormat("column \"%s\" has the ids of items, and of nothing else", other.column));
+      terms.push_back(
+          absl::StrFormat("column \"%s\" has the ids of items, and of nothing else", other.column));
     if (other.ignore_notes != form.ignore_notes)
       terms.emplace_back("no title and no cell of several lines names an item");
     absl::StrAppendFormat(&message, "\nIf %s, %s:\n  %s", absl::StrJoin(terms, ", and "),
@@ -187,8 +189,9 @@ void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::v
                    "Skip a title, and cells of several lines, even if they have numbers or links");
   OnCluster(command, [=](Operator& cluster) -> absl::Status {
     const absl::StatusOr<std::vector<int64_t>> ids = IdsOf(*arguments);
-    RETURN_IF_ERROR(Annotate(ids.status(), change == Remove ? "nothing was changed"
-                                                            : "NO ITEM WAS TAKEN DOWN, and nothing was changed"));
+    RETURN_IF_ERROR(Annotate(ids.status(), change == Remove
+                                               ? "nothing was changed"
+                                               : "NO ITEM WAS TAKEN DOWN, and nothing was changed"));
     return change(cluster, *ids);
   });
 }

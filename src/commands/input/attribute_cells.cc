@@ -17,6 +17,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "base/text.h"
+#include "commands/input/declared_types.h"
 #include "commands/input/ids.h"
 #include "commands/input/table.h"
 
@@ -150,28 +151,15 @@ Cells Scalars(const ArrayPtr& stored, pb::Attribute::Type type) {
                                         : Floats(array);
 }
 
-// Among plain strings, a few titles may be in brackets, and all may be objects or points.
-bool HoldsListsAsText(const arrow::LargeStringArray& texts, bool is_list) {
-  static const LazyRE2 kNoValue = {R"((?i)\s*(null|none|nan|<na>|n/a|\\N|-)?\s*)"};
-  static const LazyRE2 kObjectOrPoint = {R"(^\s*(\{\s*("[^"]*"|'[^']*')\s*:|\([^'")]))"};
-  const auto any = [&](auto test) {
-    return std::any_of(texts.begin(), texts.end(), [&](const auto& text) { return text && test(*text); });
-  };
-  if (is_list) return any(CouldBeList);
-  // Beside an empty list, {DE} is one too.
-  const auto is_empty = [](std::string_view text) { return text == "[]" || text == "{}" || text == "set()"; };
-  const auto is_one = any(is_empty) ? CouldBeList : LooksLikeList;
-  if (!any([&](std::string_view text) {
-        return is_one(text) && !is_empty(text) && !RE2::PartialMatch(text, *kObjectOrPoint);
-      }))
-    return false;
-  int64_t majority = 0;
-  for (const std::optional<std::string_view> text : texts) {
-    if (text && !RE2::FullMatch(*text, *kNoValue)) majority += CouldBeList(*text) ? 1 : -1;
+// As one string, ["DE"] would pass a none_of for DE.
+void RefuseListsAsText(const ArrayPtr& cells, const pb::Attribute& as) {
+  const auto texts = std::static_pointer_cast<arrow::LargeStringArray>(Cast(cells, arrow::large_utf8()));
+  for (const std::optional<std::string_view> text : *texts) {
+    if (!text || !CouldBeList(*text)) continue;
+    throw std::invalid_argument(
+        absl::StrFormat("%s could be the text of a list; parse that first, or if it is one value, %s",
+                        QuotedCell(*text), as.list() ? "put it in a list" : "add " + FlagToTakeAsText(as)));
   }
-  const bool has_quote =
-      any([](std::string_view text) { return text.starts_with("[\"") || text.starts_with("['"); });
-  return majority >= (has_quote ? 1 : 2);
 }
 
 }  // namespace
@@ -209,9 +197,8 @@ absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& fie
   }
   pb::Attribute attribute;
   attribute.set_name(field.name());
-  // pandas saves integers with gaps as floats.
-  attribute.set_type(arrow::is_floating(inner.id()) && NamesAnId(field.name()) ? pb::Attribute::INT64
-                                                                               : *type);
+  attribute.set_type(*type);
+  attribute.set_time(inner.id() == arrow::Type::TIMESTAMP || arrow::is_date(inner.id()));
   attribute.set_list(IsList(outer));
   return attribute;
 }
@@ -229,11 +216,10 @@ std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, s
         Cast(members, arrow::large_list(members->type()->field(0))));
     members = lists->values();
   }
-  if (!lists && as.type() == pb::Attribute::STRING && members->null_count() < members->length()) {
-    const auto texts = std::static_pointer_cast<arrow::LargeStringArray>(Cast(members, arrow::large_utf8()));
-    if (HoldsListsAsText(*texts, as.list()))
-      throw std::invalid_argument("a value is the text of a list; parse that first");
-  }
+  const bool takes_any_text = as.text() && !as.list();
+  if (!lists && as.type() == pb::Attribute::STRING && !takes_any_text &&
+      members->null_count() < members->length())
+    RefuseListsAsText(members, as);
   const Cells decoded = Scalars(members, as.type());
   std::vector<Value> values;
   values.reserve(decoded.size());

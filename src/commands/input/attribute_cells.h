@@ -17,9 +17,9 @@ namespace genpin {
 // Null unless the texts are all lists of strings, or all lists of integers.
 std::shared_ptr<arrow::Array> ParseJsonLists(const std::shared_ptr<arrow::Array>& cells);
 
-// Booleans, and decimals without a fraction, are int64s. Times, dates and durations are floats, in seconds.
-// Null for a column of no type, as writers save one that has only nulls or empty lists, and for JSON, whose
-// type only its cells tell.
+// Booleans, and decimals without a fraction, are int64s. Timestamps and dates are times, and durations are
+// floats, in seconds. Null for a column of no type, as writers save one that has only nulls or empty lists,
+// and for JSON, whose type only its cells tell.
 absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field);
 
 // Whether DecodeCells can try to read the one as the other. Numbers are converted where that is exact, and a

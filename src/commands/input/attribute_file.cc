@@ -5,8 +5,10 @@
 #include <arrow/record_batch.h>
 #include <arrow/scalar.h>
 #include <arrow/type.h>
+#include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <numeric>
 #include <set>
@@ -18,6 +20,7 @@
 #include "base/status.h"
 #include "commands/input/attribute_cells.h"
 #include "commands/input/csv_attributes.h"
+#include "commands/input/declared_types.h"
 #include "commands/input/file_stamp.h"
 #include "commands/input/ids.h"
 #include "commands/input/item_columns.h"
@@ -44,6 +47,7 @@ class Layout {
   // Returns the columns to read from the part.
   absl::StatusOr<std::vector<std::string>> AddPart(const arrow::Schema& part) {
     ASSIGN_OR_RETURN(id_column_, IdColumnOf(part));
+    by_pandas_ |= part.HasMetadata() && part.metadata()->Contains("pandas");
     std::set<std::string> names;
     for (const auto& field : part.fields()) {
       if (field->name() == id_column_ || IsBookkeeping(field->name())) continue;
@@ -65,6 +69,8 @@ class Layout {
     const bool known = in_cluster != nullptr;
     if (!type) type = known ? *in_cluster : stored;
     if (type) type->set_name(field.name());
+    if (stored && stored->time() && type->type() == pb::Attribute::FLOAT) type->set_time(true);
+    if (!known && arrow::is_floating(field.type()->id())) plain_floats_.insert(field.name());
     // The cluster's type is compared only with cells that have values.
     if (!stored || !type || known || Alike(*stored, *type)) return absl::OkStatus();
     return OtherType(*stored, "in an earlier part", *type);
@@ -85,6 +91,30 @@ class Layout {
       }));
     }
     return absl::OkStatus();
+  }
+
+  // pandas saves integers with gaps as floats. As a float, an attribute can never be listed or capped.
+  absl::Status CheckIsNoIntegerWithGaps(pb::Attribute attribute, const Column& column) const {
+    const std::span<const Value> values = column.values();
+    if (!plain_floats_.contains(attribute.name()) || values.empty() || values.size() == column.size())
+      return absl::OkStatus();
+    const auto is_long = [](Value value) {
+      return std::abs(value) >= FloatValue(0x1p53) && std::abs(value) <= FloatValue(0x1p64);
+    };
+    const auto is_whole = [&](Value value) {
+      return is_long(value) || Converted(value, pb::Attribute::FLOAT, pb::Attribute::INT64);
+    };
+    const bool lost_digits = std::ranges::any_of(values, is_long);
+    if (!(by_pandas_ || lost_digits) || !std::ranges::all_of(values, is_whole)) return absl::OkStatus();
+    const std::string as_floats = FlagToDeclare(attribute);
+    attribute.set_type(pb::Attribute::INT64);
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "column %s has gaps and only whole floats, as pandas saves integers; if they are integers, %s, and "
+        "otherwise add %s",
+        attribute.name(),
+        lost_digits ? "they have lost digits, so give them the dtype Int64"
+                    : "add " + FlagToDeclare(attribute),
+        as_floats));
   }
 
   const std::string& id_column() const { return id_column_; }
@@ -120,7 +150,9 @@ class Layout {
 
   const AttributeFile::Options& options_;
   std::string id_column_;
-  std::set<std::string> json_;  // columns
+  std::set<std::string> json_;          // columns
+  std::set<std::string> plain_floats_;  // columns that nobody has declared
+  bool by_pandas_ = false;
   std::map<std::string, std::optional<pb::Attribute>> types_;
 };
 
@@ -138,7 +170,7 @@ class ColumnReader {
     const bool fits = ReadsAs(stored, attribute_);
     std::vector<Value> values =
         DecodeCells(typed, fits ? attribute_ : stored, std::span(starts_).subspan(first + 1));
-    if (!fits && !values.empty()) return OtherType(stored, "in the cluster", attribute_);
+    if (!fits && !values.empty()) return OtherType(stored, "in the cluster or in --schema", attribute_);
     const absl::MutexLock lock(mutex_);
     total_ += values.size();
     batches_[first] = std::move(values);
@@ -240,7 +272,9 @@ absl::StatusOr<std::vector<uint32_t>> RowsById(std::span<const int64_t> ids) {
 
 }  // namespace
 
-absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Options& options) {
+absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Options& given) {
+  Options options = given;
+  ASSIGN_OR_RETURN(options.known, WithDeclared(given.known, given.declared));
   if (!options.holds_vectors) RETURN_IF_ERROR(CheckLooksFinished(path));
   AttributeFile file;
   file.path_ = path;
@@ -273,7 +307,9 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
     file.by_id_ = *std::move(by_id);
     ASSIGN_OR_RETURN(file.attributes_.columns, ReadColumns(table, *partitions, schema));
     Schema meant;
-    for (pb::Attribute& attribute : schema) {
+    for (size_t number = 0; pb::Attribute& attribute : schema) {
+      const Column& column = file.attributes_.columns[number++];
+      RETURN_IF_ERROR(Annotate(layout.CheckIsNoIntegerWithGaps(attribute, column), path.string()));
       const pb::Attribute* const known = KnownAttribute(options.known, attribute.name());
       if (known == nullptr) continue;
       *meant.Add() = *known;

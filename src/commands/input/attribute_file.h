@@ -27,6 +27,7 @@ class AttributeFile {
     std::function<bool(std::string_view column, std::string_view name)> may_rename = [](auto...) {
       return true;
     };
+    Schema declared;  // by --schema, besides `known`
   };
 
   // Attributes in the order of some ids.

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "commands/input/csv_column.h"
 #include "commands/input/csv_rows.h"
+#include "commands/input/declared_types.h"
 #include "commands/input/ids.h"
 #include "search/filter/spelling.h"
 
@@ -57,6 +58,18 @@ absl::Status CheckNotCut(const CsvColumn& last) {
                       last.lines.back()));
 }
 
+// A column whose type is in doubt stays text, and is added to `undeclared`.
+absl::StatusOr<ArrayPtr> TypedCells(const CsvColumn& column, const Schema& known, Schema& undeclared) {
+  const int64_t rows = column.cells->length();
+  if (column.cells->null_count() == rows) return std::make_shared<arrow::NullArray>(rows);
+  if (const pb::Attribute* declared = KnownAttribute(known, column.name))
+    return ConvertCells(column, *declared);
+  const FittingType fitting = TypeThatFits(column);
+  if (fitting.is_sure) return ConvertCells(column, fitting.attribute);
+  *undeclared.Add() = fitting.attribute;
+  return column.cells;
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::string text,
@@ -97,6 +110,7 @@ absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::stri
   }
   arrow::FieldVector fields;
   arrow::ArrayVector columns;
+  Schema undeclared;
   for (size_t i = 0; i < builders.size(); ++i) {
     const std::string& name = header.cells[i];
     // The first may be the row numbers of pandas.
@@ -110,10 +124,17 @@ absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::stri
     const CsvColumn column{name, cells, lines, delimiter};
     if (!ended && !lines.empty() && i + 1 == builders.size()) RETURN_IF_ERROR(CheckNotCut(column));
     if (!holds_ids(name)) {
-      ASSIGN_OR_RETURN(cells, TypedCells(column, KnownAttribute(known, name)));
+      ASSIGN_OR_RETURN(cells, TypedCells(column, known, undeclared));
     }
     fields.push_back(arrow::field(name, cells->type()));
     columns.push_back(std::move(cells));
+  }
+  if (!undeclared.empty()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("CSV has no types, and digits could be a count, a fraction, a code or a date in any "
+                     "form. Dates must be ISO. "
+                     "If the types that follow are right, add ",
+                     FlagToDeclare(undeclared)));
   }
   return arrow::RecordBatch::Make(arrow::schema(fields), std::ssize(lines), columns);
 }

@@ -12,8 +12,7 @@
 namespace genpin {
 
 // The first line names the columns, and an empty cell is null. The ids stay text, and a KnownAttribute has
-// its type. Any other column must be all numbers, booleans, ISO times or JSON lists, or else have no cell
-// that looks like a number, a time or a list. An error names the line and the cell.
+// its type. Any other column needs a sure TypeThatFits, or the error has the --schema to add.
 absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::string text,
                                                                        std::string_view id_column,
                                                                        const Schema& known);

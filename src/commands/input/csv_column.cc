@@ -1,18 +1,23 @@
 #include "commands/input/csv_column.h"
 
 #include <arrow/array.h>
+#include <arrow/array/builder_primitive.h>
 #include <arrow/compute/cast.h>
+#include <arrow/type_traits.h>
 #include <re2/re2.h>
 
 #include <algorithm>
 #include <ranges>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
-#include "absl/strings/numbers.h"
+#include "absl/log/check.h"
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "base/text.h"
 #include "commands/input/attribute_cells.h"
+#include "commands/input/declared_types.h"
 #include "commands/input/ids.h"
 
 namespace genpin {
@@ -20,166 +25,167 @@ namespace {
 
 using ArrayPtr = std::shared_ptr<arrow::Array>;
 
-ArrayPtr AsNumbers(const ArrayPtr& cells) {
-  using arrow::TimeUnit;
-  for (const auto& type : {arrow::int64(), arrow::uint64(), arrow::boolean(), arrow::float64(),
-                           arrow::timestamp(TimeUnit::MICRO), arrow::timestamp(TimeUnit::MICRO, "UTC"),
-                           arrow::timestamp(TimeUnit::NANO), arrow::timestamp(TimeUnit::NANO, "UTC")}) {
+const arrow::LargeStringArray& Texts(const ArrayPtr& cells) {
+  return static_cast<const arrow::LargeStringArray&>(*cells);
+}
+
+// These give null unless they can convert all the cells.
+ArrayPtr AsFirstOf(const ArrayPtr& cells, const arrow::DataTypeVector& types) {
+  for (const auto& type : types) {
     if (const auto cast = arrow::compute::Cast(*cells, type); cast.ok()) return *cast;
+  }
+  return nullptr;
+}
+
+ArrayPtr AsTimes(const ArrayPtr& cells) {
+  using arrow::TimeUnit;
+  return AsFirstOf(cells, {arrow::timestamp(TimeUnit::MICRO), arrow::timestamp(TimeUnit::MICRO, "UTC"),
+                           arrow::timestamp(TimeUnit::NANO), arrow::timestamp(TimeUnit::NANO, "UTC")});
+}
+
+ArrayPtr AsBooleans(const ArrayPtr& cells) { return AsFirstOf(cells, {arrow::boolean()}); }
+
+// As ids are read, since a cast through floats would take 4.81516E+11, and 12.000 for 12.
+ArrayPtr AsIntegers(const ArrayPtr& cells) {
+  arrow::Int64Builder integers;
+  for (const std::optional<std::string_view> cell : Texts(cells)) {
+    const absl::StatusOr<Id> id = cell ? ParseId(*cell) : Id();
+    if (!id.ok()) return nullptr;
+    CHECK((cell ? integers.Append(id->value) : integers.AppendNull()).ok());
+  }
+  return integers.Finish().ValueOrDie();
+}
+
+// As integers if they are, so that one that no double holds is noticed.
+ArrayPtr AsFloats(const ArrayPtr& cells) {
+  return AsFirstOf(cells, {arrow::int64(), arrow::uint64(), arrow::float64()});
+}
+
+// A number may be given as a boolean or a time, as it may in Parquet.
+template <ArrayPtr (*kAsNumbers)(const ArrayPtr&)>
+ArrayPtr AsAnyNumbers(const ArrayPtr& cells) {
+  for (const auto as : {kAsNumbers, AsBooleans, AsTimes}) {
+    if (ArrayPtr converted = as(cells)) return converted;
   }
   return nullptr;
 }
 
 ArrayPtr AsText(const ArrayPtr& cells) { return cells->ValidateFull().ok() ? cells : nullptr; }
 
-using CellTest = absl::FunctionRef<bool(std::string_view)>;
-
-auto Matches(const RE2& pattern) {
-  return [&pattern](std::string_view cell) { return RE2::FullMatch(cell, pattern); };
+std::optional<int64_t> FindIf(const CsvColumn& column, absl::FunctionRef<bool(std::string_view)> test) {
+  for (int64_t row = 0; row < column.cells->length(); ++row) {
+    if (column.cells->IsValid(row) && test(Texts(column.cells).Value(row))) return row;
+  }
+  return std::nullopt;
 }
 
-class TextColumn {
- public:
-  explicit TextColumn(const CsvColumn& column)
-      : name_(column.name), cells_(column.cells), lines_(column.lines), delimiter_(column.delimiter) {}
+std::optional<int64_t> Find(const CsvColumn& column, const RE2& pattern) {
+  return FindIf(column, [&](std::string_view cell) { return RE2::FullMatch(cell, pattern); });
+}
 
-  absl::StatusOr<ArrayPtr> Typed(const pb::Attribute* known) const {
-    static const LazyRE2 kList = {R"(\[.*\]|\{.*\}|\('.*\))"};
-    static const LazyRE2 kNumber = {
-        R"([-+(\x{2212}\p{Sc}\p{Zs}.']*\d[-+\d.,:/'%)\p{Sc}\p{Zs}]*([eET][-+]?\d[-+\d:.Z]*)?)"};
-    static const LazyRE2 kTimeInWords = {
-        R"((?i)(\pL+,? )?(\d\d?(st|nd|rd|th|\.)?[-/ ]?)?)"
-        R"((jan(uary?)?|feb(ruary?)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?))"
-        R"([-/., ]+(\d\d?(st|nd|rd|th)?[-/, ]+)?\d\d(\d\d)?([,: ] ?\d.*)?)"
-        R"(|\d\d?-\pL{3}-\d{2,4}|[-/.\d]+[ T]\d\d?:[\d:.]+ ?([AP]M|UTC|GMT)|-?\d+ days?,? \+?\d+:[\d:.]+)"};
-    static const LazyRE2 kCode = {R"(0[\dx]\w*)"};
-    static const LazyRE2 kLong = {R"([-+]?\d{16,}(\.0*)?)"};
-    if (cells_->null_count() == cells_->length()) return std::make_shared<arrow::NullArray>(cells_->length());
-    if (known != nullptr) {
-      if (known->list()) return Lists();
-      return known->type() == pb::Attribute::STRING ? Text() : Numbers(known->type() == pb::Attribute::INT64);
-    }
-    const ArrayPtr numbers = AsNumbers(cells_);
-    if (numbers == nullptr) {
-      if (Find(*kList)) return Lists();
-      if (Most(Matches(*kNumber)) || Most(Matches(*kTimeInWords))) return Numbers(false);
-      if (const auto row = Find(*kNumber))
-        return Bad(*row, "is a number among texts; make them all one or the other");
-      return Text();
-    }
-    std::optional<int64_t> code = Find(*kCode);
-    if (!code && numbers->type_id() == arrow::Type::DOUBLE) code = Find(*kLong);
-    if (code) return Bad(*code, "would lose digits as a number; write it plainly");
-    RETURN_IF_ERROR(CheckNumbersAreExact(NamesAnId(name_)));
-    return numbers;
+absl::Status Bad(const CsvColumn& column, int64_t row, std::string_view problem) {
+  return absl::InvalidArgumentError(absl::StrFormat("line %d: %s in column %s %s", column.lines[row],
+                                                    QuotedCell(Texts(column.cells).Value(row)), column.name,
+                                                    problem));
+}
+
+absl::StatusOr<ArrayPtr> Convert(const CsvColumn& column, ArrayPtr (*as)(const ArrayPtr&),
+                                 std::string_view problem) {
+  if (ArrayPtr converted = as(column.cells)) return converted;
+  const auto rows = std::views::iota(int64_t{0}, column.cells->length());
+  const auto converts_up_to = [&](int64_t row) { return as(column.cells->Slice(0, row + 1)) != nullptr; };
+  return Bad(column, *std::ranges::partition_point(rows, converts_up_to), problem);
+}
+
+// What programs and spreadsheets print for a missing value. NA is Namibia, and none may be a rating.
+bool IsPrintedNull(std::string_view cell) {
+  static const auto& kNulls = *new absl::flat_hash_set<std::string_view>{
+      "NULL",    "null",  "Null",   "(null)", "(NULL)", "N/A",      "n/a",  "\\N",
+      "nan",     "NaN",   "NaT",    "None",   "<NA>",   "<nil>",    "#N/A", "#VALUE!",
+      "#DIV/0!", "#REF!", "#NAME?", "#NUM!",  "#NULL!", "undefined"};
+  return kNulls.contains(cell);
+}
+
+// A string that another program has put in place of the true one would pass a none_of for that.
+absl::Status CheckStringsAreOriginal(const CsvColumn& column, const pb::Attribute& to) {
+  static const LazyRE2 kShortened = {R"(-?\d([.,]\d+)?[eE]\+\d\d+)"};
+  static const LazyRE2 kWholeFloat = {R"(-?\d+\.0)"};
+  static const LazyRE2 kLongFloat = {R"(-?\d{5,}\.0)"};  // Beside 2.1.3, 2.0 is a version.
+  const auto refuse = [&](int64_t row, std::string_view problem) {
+    return Bad(column, row,
+               absl::StrCat(problem, ", or if it is meant as written, add ", FlagToTakeAsText(to)));
+  };
+  if (const auto row = FindIf(column, CouldBeList)) return refuse(*row, "could be a list; write one string");
+  if (const auto row = FindIf(column, IsPrintedNull))
+    return refuse(*row, "could be text or no value; leave the cell empty");
+  for (const RE2* form : {&*kShortened, AsFloats(column.cells) ? &*kWholeFloat : &*kLongFloat}) {
+    if (const auto row = Find(column, *form))
+      return refuse(*row, "was saved as a float, but the attribute is a string; write it as it was");
   }
+  return absl::OkStatus();
+}
 
- private:
-  absl::StatusOr<ArrayPtr> Lists() const {
-    return Convert(ParseJsonLists, R"(is no list like the others in JSON; write such as ["DE", "FR"])");
-  }
-
-  absl::StatusOr<ArrayPtr> Numbers(bool whole) const {
-    RETURN_IF_ERROR(CheckNumbersAreExact(whole));
-    return Convert(AsNumbers,
-                   "should be a number or a time, all in one form; write such as 1234.5 or 2027-01-31 "
-                   "12:00:00, and nothing for no value");
-  }
-
-  // What spreadsheets make of long numbers, thousands and dates would read as other numbers.
-  absl::Status CheckNumbersAreExact(bool whole) const {
-    static const LazyRE2 kExponent = {R"([-+]?[\d.]+[eE][-+]?\d+)"};
-    static const LazyRE2 kShortened = {R"(-?\d(\.\d{1,5})?E\+0?1\d)"};
-    static const LazyRE2 kThousands = {R"(-?[1-9]\d{0,2}\.\d{3})"};
-    static const LazyRE2 kFraction = {R"(.*\.(\d{0,2}|\d{4,})|-?(0?|\d{4,})\.\d+)"};
-    if (const auto row = Find(whole ? *kExponent : *kShortened))
-      return Bad(*row, "may have lost digits, as in a spreadsheet; write it in full");
-    if (const auto row = Find(*kThousands); row && (whole || (delimiter_ == ';' && !Find(*kFraction))))
-      return Bad(*row, "could be a fraction or thousands; write thousands without a point");
-    if (!HoldsSerialDates()) return absl::OkStatus();
-    return Bad(Find(RE2(".+")).value_or(0),
-               "could be a spreadsheet's count of days; write dates such as 2027-01-31");
-  }
-
-  bool HoldsSerialDates() const {
-    static const LazyRE2 kDateName = {
-        R"((?i:(^|[^a-z])(date(time)?|timestamp|expir(es|y|ation)|embargo)($|[^a-z])|[-_ ](at|on|from|until)$)"
-        R"(|^(publish|releas|creat|upload|updat)(ed|e?[-_ ]?time)$)|[a-z](Date|At$))"};
-    constexpr double k1970 = 25'569;
-    constexpr double k2100 = 73'051;
-    constexpr double kNever = 2'958'465;  // 9999-12-31
-    const auto is_day = [&](std::string_view cell) {
-      double day = 0;
-      return absl::SimpleAtod(cell, &day) && ((day >= k1970 && day <= k2100) || day == kNever);
-    };
-    return RE2::PartialMatch(name_, *kDateName) && FindIf(is_day) &&
-           Most([&](std::string_view cell) { return cell == "0" || is_day(cell); });
-  }
-
-  absl::StatusOr<ArrayPtr> Text() const {
-    // NA is Namibia, and none may be a rating.
-    static const LazyRE2 kNull = {
-        R"((?i:\(?null\)?|#?n/a)|\\N|nan|NaN|NaT|None|<NA>|<nil>|undefined|#[A-Z/0]+[!?])"};
-    static const LazyRE2 kStrings = {R"(\[\s*(".*"|'.*')\s*\])"};
-    if (const auto row = Find(*kStrings))
-      return Bad(*row, "is a list, but the attribute is one string; write that alone");
-    static const LazyRE2 kRewritten = {R"(-?\d([.,]\d+)?[eE]\+\d\d+)"};
-    static const LazyRE2 kWholeFloat = {R"(-?\d+\.0)"};
-    static const LazyRE2 kLongFloat = {R"(-?\d{5,}\.0)"};  // A version may be 2.0.
-    const bool has_ids = NamesAnId(name_) && AsNumbers(cells_) != nullptr;
-    for (const RE2* form : {&*kRewritten, has_ids ? &*kWholeFloat : &*kLongFloat}) {
-      if (const auto row = Find(*form))
-        return Bad(*row, "was saved as a float, but the attribute is a string; write it as it was");
-    }
-    if (const auto row = Find(*kNull)) return Bad(*row, "could be text or no value; leave the cell empty");
-    return Convert(AsText, "is not UTF-8; save the file as that");
-  }
-
-  // `as` gives null unless it can convert all the cells.
-  absl::StatusOr<ArrayPtr> Convert(ArrayPtr (*as)(const ArrayPtr&), std::string_view problem) const {
-    if (ArrayPtr converted = as(cells_)) return converted;
-    const auto rows = std::views::iota(int64_t{0}, cells_->length());
-    const auto converts_up_to = [&](int64_t row) { return as(cells_->Slice(0, row + 1)) != nullptr; };
-    return Bad(*std::ranges::partition_point(rows, converts_up_to), problem);
-  }
-
-  std::optional<int64_t> Find(const RE2& pattern) const { return FindIf(Matches(pattern)); }
-
-  std::optional<int64_t> FindIf(CellTest test) const {
-    for (int64_t row = 0; row < cells_->length(); ++row) {
-      if (test(At(row))) return row;
-    }
-    return std::nullopt;
-  }
-
-  // Whether at least half of the filled cells pass.
-  bool Most(CellTest test) const {
-    int64_t passed = 0;
-    for (int64_t row = 0; row < cells_->length(); ++row) passed += test(At(row)) ? 1 : 0;
-    return 2 * passed >= cells_->length() - cells_->null_count();
-  }
-
-  absl::Status Bad(int64_t row, std::string_view problem) const {
-    constexpr size_t kMostQuoted = 60;
-    return absl::InvalidArgumentError(
-        absl::StrFormat("line %d: \"%s\" in column %s %s, or use Parquet, whose columns have types",
-                        lines_[row], ValidUtf8(At(row).substr(0, kMostQuoted)), name_, problem));
-  }
-
-  std::string_view At(int64_t row) const {
-    return static_cast<const arrow::LargeStringArray&>(*cells_).Value(row);
-  }
-
-  const std::string_view name_;
-  const ArrayPtr cells_;
-  const std::span<const size_t> lines_;
-  const char delimiter_;
-};
+// Where semicolons part the cells, a point may part the thousands.
+std::optional<int64_t> FindThousands(const CsvColumn& column) {
+  static const LazyRE2 kThousands = {R"(-?[1-9]\d{0,2}\.\d{3})"};
+  static const LazyRE2 kFraction = {R"(.*\.(\d{0,2}|\d{4,})|-?(0?|\d{4,})\.\d+)"};
+  return column.delimiter == ';' && !Find(column, *kFraction) ? Find(column, *kThousands) : std::nullopt;
+}
 
 }  // namespace
 
-absl::StatusOr<ArrayPtr> TypedCells(const CsvColumn& column, const pb::Attribute* known) {
-  return TextColumn(column).Typed(known);
+absl::StatusOr<ArrayPtr> ConvertCells(const CsvColumn& column, const pb::Attribute& to) {
+  if (to.list())
+    return Convert(column, ParseJsonLists,
+                   R"(is no list like the others in JSON; write such as ["DE", "FR"])");
+  if (to.time()) {
+    pb::Attribute seconds = to;
+    seconds.set_time(false);
+    return Convert(
+        column, AsTimes,
+        absl::StrCat("is no ISO time like the others; write such as 2027-01-31 12:00:00, or if they are "
+                     "Unix seconds, and no spreadsheet's counts of days, add ",
+                     FlagToDeclare(seconds)));
+  }
+  if (to.type() == pb::Attribute::INT64) {
+    return Convert(
+        column, AsAnyNumbers<AsIntegers>,
+        "is no whole number like the others; write all its digits without separators, and nothing for "
+        "no value");
+  }
+  if (to.type() == pb::Attribute::FLOAT) {
+    if (const auto row = FindThousands(column))
+      return Bad(column, *row, "could be a fraction or thousands; write thousands without a point");
+    return Convert(column, AsAnyNumbers<AsFloats>,
+                   "is no number like the others; write such as 1234.5, and nothing for no value");
+  }
+  if (!to.text()) RETURN_IF_ERROR(CheckStringsAreOriginal(column, to));
+  return Convert(column, AsText, "is not UTF-8; save the file as that");
+}
+
+FittingType TypeThatFits(const CsvColumn& column) {
+  const auto has_digit = [](std::string_view cell) { return std::ranges::any_of(cell, absl::ascii_isdigit); };
+  const auto is_code = [](std::string_view cell) {
+    return cell.size() > 1 && cell[0] == '0' && cell[1] != '.';
+  };
+  FittingType fitting{.is_sure = !FindIf(column, has_digit)};
+  pb::Attribute& attribute = fitting.attribute;
+  attribute.set_name(column.name);
+  if (AsTimes(column.cells)) {
+    attribute.set_type(pb::Attribute::FLOAT);
+    attribute.set_time(true);
+    fitting.is_sure = true;
+  } else if (const ArrayPtr lists = ParseJsonLists(column.cells)) {
+    const bool has_integers = arrow::is_integer(lists->type()->field(0)->type()->id());
+    attribute.set_type(has_integers ? pb::Attribute::INT64 : pb::Attribute::STRING);
+    attribute.set_list(true);
+    fitting.is_sure = true;
+  } else if (AsBooleans(column.cells) || (AsIntegers(column.cells) && !FindIf(column, is_code))) {
+    attribute.set_type(pb::Attribute::INT64);
+  } else if (!fitting.is_sure && AsFloats(column.cells) && !FindIf(column, is_code)) {
+    attribute.set_type(pb::Attribute::FLOAT);
+  }
+  return fitting;
 }
 
 }  // namespace genpin

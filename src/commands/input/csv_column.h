@@ -1,4 +1,4 @@
-// The type of a column of CSV, as far as its cells leave no doubt of it.
+// A column of CSV, converted to the type that it is declared to have.
 #pragma once
 
 #include <arrow/type_fwd.h>
@@ -19,7 +19,16 @@ struct CsvColumn {
   char delimiter = ',';
 };
 
-// `known` is the cluster's attribute, or null.
-absl::StatusOr<std::shared_ptr<arrow::Array>> TypedCells(const CsvColumn& column, const pb::Attribute* known);
+// An error names the line and the cell.
+absl::StatusOr<std::shared_ptr<arrow::Array>> ConvertCells(const CsvColumn& column, const pb::Attribute& to);
+
+// For a column that nobody has declared.
+struct FittingType {
+  pb::Attribute attribute;  // the narrowest that holds its cells
+  // They are all ISO times, all lists in JSON or all true or false, or else have no digit. Any other digits
+  // could be a count, a fraction, a code or a spreadsheet's date.
+  bool is_sure = false;
+};
+FittingType TypeThatFits(const CsvColumn& column);
 
 }  // namespace genpin

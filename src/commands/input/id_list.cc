@@ -162,9 +162,8 @@ absl::StatusOr<IdList> Parse(std::string_view ended, const IdListForm& form) {
 // The cells of one line that could name a column. A mistyped id could not, since it would be skipped.
 Cells NamesIn(const CsvRow& row) {
   Cells names;
-  std::ranges::copy_if(row.cells, std::back_inserter(names), [](const std::string& cell) {
-    return !cell.empty() && !HasNumberOrLink(cell);
-  });
+  std::ranges::copy_if(row.cells, std::back_inserter(names),
+                       [](const std::string& cell) { return !cell.empty() && !HasNumberOrLink(cell); });
   return names;
 }
 

@@ -125,14 +125,16 @@ TEST(ParseIdList, TakesAnotherHeaderOnlyIfItIsNamedAndSaysSo) {
 
 TEST(FormsThatRead, HasOneForEachColumnThatCouldBeMeant) {
   using Form = IdListForm;
-  EXPECT_THAT(FormsThatRead("Item ID,Video,why\n1,7,spam\n", {}), ElementsAre(Form{"Item ID"}, Form{"Video"}));
+  EXPECT_THAT(FormsThatRead("Item ID,Video,why\n1,7,spam\n", {}),
+              ElementsAre(Form{"Item ID"}, Form{"Video"}));
   EXPECT_THAT(FormsThatRead("video\n7\n", {"clip"}), ElementsAre(Form{"video"}));
   EXPECT_THAT(FormsThatRead("Top 10\nitem_id\n7\n", {}), ElementsAre(Form{"", true}));
   EXPECT_THAT(FormsThatRead("clip,why\n7,\"see\nticket 12\"\n", {}), ElementsAre(Form{"clip", true}));
 }
 
 TEST(FormsThatRead, HasNoneThatWouldSkipAnIdOrTakeOtherNumbers) {
-  for (const char* text : {"7\nitem_id\n8\n", "7\nclip\n8\n", "#7\n8\n", "7 8\n9\n", "item_id,views\n7x,300\n"})
+  for (const char* text :
+       {"7\nitem_id\n8\n", "7\nclip\n8\n", "#7\n8\n", "7 8\n9\n", "item_id,views\n7x,300\n"})
     EXPECT_THAT(FormsThatRead(text, {}), testing::IsEmpty()) << text;
 }
 

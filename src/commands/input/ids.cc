@@ -53,12 +53,6 @@ std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const
   return where([](const std::string& column) { return RE2::PartialMatch(column, *kIdWord); });
 }
 
-bool NamesAnId(std::string_view name) {
-  static const LazyRE2 kId = {"([-_ ]id|[A-Z]_ID|[a-z] ?I[dD])$"};
-  static const LazyRE2 kOfAnId = {"(?i:[-_ ](by|per|for|of)[-_ ])|[a-z](By|Per|For|Of)[A-Z]"};
-  return RE2::PartialMatch(name, *kId) && !RE2::PartialMatch(name, *kOfAnId);
-}
-
 bool NamesItems(std::string_view name) {
   static const LazyRE2 kNames = {"(item|video)ids?"};
   return RE2::FullMatch(PlainName(name), *kNames);

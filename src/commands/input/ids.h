@@ -26,7 +26,4 @@ std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const
 // Whether `name` says what its ids are of. If it does not, any other column of numbers could be the items'.
 bool NamesItems(std::string_view name);
 
-// Of anything, as creator_id does. Neither ctr_by_creator_id does, nor Indonesia's ctr_ID.
-bool NamesAnId(std::string_view name);
-
 }  // namespace genpin

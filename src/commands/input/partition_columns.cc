@@ -49,6 +49,9 @@ std::shared_ptr<arrow::Array> ArrayOf(std::span<const std::string> texts, const 
     CHECK((IsNull(text) ? builder.AppendNull() : builder.Append(text)).ok());
   std::shared_ptr<arrow::Array> strings = builder.Finish().ValueOrDie();
   if (known != nullptr && known->type() == pb::Attribute::STRING) return strings;
+  if (known != nullptr && known->time()) {
+    return arrow::compute::Cast(*strings, arrow::timestamp(arrow::TimeUnit::MICRO)).ValueOr(strings);
+  }
   const auto all = [&](bool (*is)(std::string_view)) {
     return std::ranges::all_of(texts, [&](const std::string& text) { return IsNull(text) || is(text); });
   };

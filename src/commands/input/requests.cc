@@ -44,7 +44,8 @@ std::string CauseOf(const absl::Status& parsed) {
   return cause;
 }
 
-absl::Status ParseLine(std::string_view line, Ambiguities refused, const RequestCheck& check, v1::CandidatesRequest& request) {
+absl::Status ParseLine(std::string_view line, Ambiguities refused, const RequestCheck& check,
+                       v1::CandidatesRequest& request) {
   const absl::Status parsed = ReadJson(line, UnknownFields::kIgnore, request, refused);
   if (parsed.message().starts_with("routing_key")) return parsed;
   if (!parsed.ok()) {
@@ -56,8 +57,9 @@ absl::Status ParseLine(std::string_view line, Ambiguities refused, const Request
 }
 
 // The `most` requests whose numbers times `factor` are lowest, in that order.
-absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, Ambiguities refused, const RequestCheck& check,
-                                                        uint64_t factor, size_t most) {
+absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, Ambiguities refused,
+                                                        const RequestCheck& check, uint64_t factor,
+                                                        size_t most) {
   absl::Mutex mutex;
   std::map<uint64_t, v1::CandidatesRequest> kept;
   // Unknown keys are ignored, so a misspelt key would otherwise read as a file of empty histories.

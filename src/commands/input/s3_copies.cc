@@ -54,8 +54,8 @@ absl::StatusOr<std::unique_ptr<Store>> OpenFolder(const Path& folder, std::strin
   return OpenS3Inputs(absl::StrCat("s3://", folder.string(), settings));
 }
 
-// A table's log may lie anywhere above its files, and the signs of an unfinished job above its partitions. Only
-// their names count.
+// A table's log may lie anywhere above its files, and the signs of an unfinished job above its partitions.
+// Only their names count.
 absl::Status CopyNamesAbove(const Path& table, std::string_view settings, const Path& directory) {
   bool is_partition = true;
   for (Path below = table; below.has_parent_path(); below = below.parent_path()) {

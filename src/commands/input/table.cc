@@ -173,10 +173,11 @@ absl::Status Table::VisitAll(Visit visit) const {
 absl::Status CheckMeaningIsKnown(const arrow::Field& column) {
   const std::string name = UnknownExtension(column);
   if (name.empty()) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "column %s has the extension type %s, whose meaning genpin does not know; convert it to a plain type, as "
-      "pandas does with to_timestamp() or astype(str), or drop it",
-      column.name(), name));
+  return absl::InvalidArgumentError(
+      absl::StrFormat("column %s has the extension type %s, whose meaning genpin does not know; convert it "
+                      "to a plain type, as "
+                      "pandas does with to_timestamp() or astype(str), or drop it",
+                      column.name(), name));
 }
 
 bool IsJson(const arrow::DataType& type) {

@@ -71,8 +71,8 @@ class Table {
   size_t rows_ = 0;
 };
 
-// Refuses a column with an extension type, at any depth, whose meaning we do not know. What it is stored as may
-// mean anything: pandas keeps a Period as a count of days or months.
+// Refuses a column with an extension type, at any depth, whose meaning we do not know. What it is stored as
+// may mean anything: pandas keeps a Period as a count of days or months.
 absl::Status CheckMeaningIsKnown(const arrow::Field& column);
 
 // As fastparquet saves lists. Read as a string, ["DE"] would pass a none_of for DE.

@@ -49,9 +49,9 @@ size_t LineOfOpenJoint(std::string_view text) {
 
 absl::Status Tidy(const Path& path, size_t lines_before, std::string& text) {
   if (absl::StrContains(text, '\0')) {
-    return absl::InvalidArgumentError(
-        absl::StrCat(NameOfText(path),
-                     " holds zero bytes, as a workbook, an archive or UTF-16 without a byte-order mark does; save it as UTF-8 text"));
+    return absl::InvalidArgumentError(absl::StrCat(NameOfText(path),
+                                                   " holds zero bytes, as a workbook, an archive or UTF-16 "
+                                                   "without a byte-order mark does; save it as UTF-8 text"));
   }
   absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &text);
   // Files that were joined have byte-order marks in the middle too.
@@ -66,7 +66,9 @@ absl::Status Tidy(const Path& path, size_t lines_before, std::string& text) {
 }
 
 // As PowerShell's > and a spreadsheet's "Unicode text" write it.
-bool IsUtf16(std::string_view start) { return start.starts_with("\xFF\xFE") || start.starts_with("\xFE\xFF"); }
+bool IsUtf16(std::string_view start) {
+  return start.starts_with("\xFF\xFE") || start.starts_with("\xFE\xFF");
+}
 
 absl::StatusOr<std::string> FromUtf16(const Path& path, std::string_view bytes) {
   std::u16string units(bytes.size() / 2, 0);
@@ -76,8 +78,8 @@ absl::StatusOr<std::string> FromUtf16(const Path& path, std::string_view bytes) 
   }
   arrow::Result<std::string> text = arrow::util::UTF16StringToUTF8(units);
   if (text.ok() && bytes.size() % 2 == 0) return *std::move(text);
-  return absl::DataLossError(
-      absl::StrCat(NameOfText(path), " begins as UTF-16, but is not that throughout; write or copy it again"));
+  return absl::DataLossError(absl::StrCat(
+      NameOfText(path), " begins as UTF-16, but is not that throughout; write or copy it again"));
 }
 
 }  // namespace

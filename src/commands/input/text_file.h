@@ -16,8 +16,8 @@ inline constexpr std::string_view kStandardInput = "-";
 // The file is UTF-8, or UTF-16 if it begins with that mark.
 absl::StatusOr<std::string> ReadText(const Path& path);
 
-// The same text in pieces of whole lines, each with the number of lines before it. Only a pipe or UTF-16 is held whole.
-// A fault may show after earlier pieces have been visited.
+// The same text in pieces of whole lines, each with the number of lines before it. Only a pipe or UTF-16 is
+// held whole. A fault may show after earlier pieces have been visited.
 using VisitText = absl::FunctionRef<absl::Status(std::string_view piece, size_t lines_before)>;
 absl::Status ReadTextInPieces(const Path& path, VisitText visit);
 

@@ -29,6 +29,7 @@ struct Ambiguities {
 
 // `message` was parsed from `json`. Refuses those at any depth, but for a long bound that its double holds
 // exactly, which is repeated in `min_int` or `max_int`.
-absl::Status SettleAmbiguities(std::string_view json, Ambiguities refused, google::protobuf::Message& message);
+absl::Status SettleAmbiguities(std::string_view json, Ambiguities refused,
+                               google::protobuf::Message& message);
 
 }  // namespace genpin

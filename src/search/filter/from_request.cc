@@ -13,8 +13,8 @@ absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, cons
                            .any_of_ints = asked.any_of_ints(),
                            .none_of_ints = asked.none_of_ints(),
                            .allow_missing = asked.allow_missing(),
- .min_int = asked.has_min_int() ? std::optional(asked.min_int()) : std::nullopt,
- .max_int = asked.has_max_int() ? std::optional(asked.max_int()) : std::nullopt});
+                           .min_int = asked.has_min_int() ? std::optional(asked.min_int()) : std::nullopt,
+                           .max_int = asked.has_max_int() ? std::optional(asked.max_int()) : std::nullopt});
   }
   if (request.has_cap()) view.cap = {request.cap().attribute(), request.cap().most()};
   return Selection::Check(view, schema);

@@ -63,7 +63,8 @@ absl::StatusOr<std::optional<long double>> BoundOf(std::string_view field, std::
                                                    std::optional<int64_t> whole,
                                                    const pb::Attribute& attribute) {
   const auto refuse = [&](std::string_view problem) {
-    return absl::InvalidArgumentError(absl::StrFormat("the %s of \"%s\" %s", field, attribute.name(), problem));
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the %s of \"%s\" %s", field, attribute.name(), problem));
   };
   if (whole) {
     const auto exact = static_cast<long double>(*whole);
