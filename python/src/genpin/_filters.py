@@ -43,7 +43,7 @@ def _all_of(values: Any) -> list[Any]:
     return as_list(values)
 
 
-def _listed(name: str, values: Values | None) -> dict[str, list[Any]]:
+def _listed(name: str, values: Values | None) -> dict[str, Any]:
     single = plain_value(values) if getattr(values, "ndim", 0) == 0 else values
     members = [single] if isinstance(single, str | int) else _all_of(single)
     if values is not None and not members and name == "any_of":
