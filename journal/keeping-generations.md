@@ -8,12 +8,14 @@ The options were judged by their failures, and none was timed.
 
 ## Where the word lies
 
+Since 0.8.0 it lies in the [inventory](inventory.md). These were the options before that.
+
 | Option | Outcome |
 |---|---|
 | In etcd's record | A wipe or a restore loses it, and the next clean-up deletes the model. |
 | A reservation that never expires | It keeps the files, but not the marker that shows that the generation has served, so `rollback` would refuse it. |
 | `kept/ID` in the store | A clean-up that listed the marks just before may still delete the marker. Reservations guard files only. |
-| **`kept/ID-SHARDS-MANIFEST`** | The name stands in for the marker, so that race does no harm. `Retention.KeepingWinsARaceWithTheCleanUp` runs 38 publishes inside it. |
+| **`kept/ID-SHARDS-MANIFEST`** | The name stands in for the marker, so that race does no harm. |
 
 `forgotten/ID` needs only the id, and is never deleted. If a race leaves both marks, the generation is kept, and `forget` fails.
 

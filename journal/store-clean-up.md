@@ -30,6 +30,8 @@ Age is measured against the newest object in the store, so a controller whose wa
 
 ## Which models stay
 
+Since 0.8.0 this choice is made from the [inventory](inventory.md), and recorded there six hours before a deletion.
+
 With only the last four, a job that built one bad run again and again pushed out every other, since each build has new files. Nobody tells the
 cluster which model is good, so two signs stand for that: an operator rolled back to it, or it served for six hours. The last such model stays, and the last of
 another training run. Four bad runs in a row still push out a model that served only briefly.

@@ -9,6 +9,7 @@ from contextlib import ExitStack
 
 import numpy as np
 import pytest
+from arms import model
 
 from harness.cluster import Cluster, local_cluster
 from harness.program import ENVIRONMENT, GENPIN, ROOT, finish, genpin, wait_until
@@ -16,8 +17,8 @@ from harness.uploads import add_items, items_of, without
 
 
 def steps(language="sh"):
-    """The manual's commands: one list to take a backup, and one to restore it. A bucket's are in bash."""
-    section = (ROOT / "docs/tasks/back-up.md").read_text()
+    """The manual's commands: one list to take a copy, and one to restore it. A bucket's are in bash."""
+    section = (ROOT / "docs/tasks/back-up.md").read_text().partition("## With your own tools")[2]
     return [block.splitlines() for block in re.findall(rf"```{language}\n(.*?)```", section, re.DOTALL)]
 
 
@@ -40,7 +41,7 @@ def follow(step, directory):
 
 
 def test_a_backup_has_every_model(tmp_path):
-    keys = ["default/floors/1", "default/lineups/1", "exp/floors/2", "exp/kept/2"]
+    keys = ["default/floors/1", "default/lineups/1", "default/inventory/1", "exp/floors/2"]
     for path in (tmp_path / "out/cluster/store" / key for key in keys):
         path.parent.mkdir(parents=True)
         path.touch()
@@ -100,6 +101,25 @@ def test_a_backup_that_is_taken_during_a_publish_is_restored_by_the_runbook(tmp_
     assert int(after["generation"]) > seen
     assert (after["itemIds"], after["userVector"]) == (before["itemIds"], before["userVector"])
     assert item not in after["itemIds"]
+
+
+def test_a_copy_without_a_hold_has_what_served_during_its_first_pass(tmp_path):
+    *early, last = passes()
+    with local_cluster(tmp_path / "out/cluster", 1, 1) as lost:
+        lost.publish(model(tmp_path, 0))
+        before = answer(lost)
+        follow(early[0], tmp_path)
+        for seed in range(1, 5):
+            lost.publish(model(tmp_path, seed))
+        lost.wait_for_status("the release", lambda status: status["rollback_targets"] == [4, 3, 2])
+        for step in *early[1:], last:
+            follow(step, tmp_path)
+    with ExitStack() as stack:
+        restored = Cluster(tmp_path / "out/restored", 1)
+        stack.callback(restored.down)
+        for step in steps()[1]:
+            follow(step, tmp_path)
+        assert answer(restored)["userVector"] == before["userVector"]
 
 
 def test_a_copy_with_a_marker_and_nothing_else_of_it_names_its_newest_whole_generation(

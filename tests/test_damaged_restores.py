@@ -4,6 +4,7 @@ import json
 
 import pytest
 from arms import model
+from small_jobs import Jobs
 from test_backup_beside_commands import add, attributed_model
 
 from harness import faults
@@ -90,9 +91,8 @@ def test_a_marker_that_is_lost_with_etcd_costs_no_rollback_target(start_cluster,
     cluster = start_cluster(1, 1)
     for seed in range(2):
         cluster.publish(model(tmp_path, seed))
-    store = cluster.directory / "store/default"
-    wait_until(lambda: list(store.glob("past/0000000001-brief-*")), "the first to be logged")
     lose_with_etcd(cluster, "floors/0000000001-*")
+    cluster.run("keep", 2)  # It calls for a clean-up.
     cluster.wait_for_status("the target", lambda status: 1 in status["rollback_targets"])
     assert cluster.rollback(1) == 3
 
@@ -103,9 +103,16 @@ def test_a_later_models_marker_that_is_lost_with_etcd_costs_no_rollback_target(s
     cluster.run("model create", "wide")
     for seed in 1, 2:
         cluster.publish(model(tmp_path, seed), "--model", "wide")
-    store = cluster.directory / "store/wide"
-    wait_until(lambda: list(store.glob("past/0000000002-brief-*")), "its first to be logged")
     lose_with_etcd(cluster, "floors/0000000002-*", "wide")
-    wait_until(lambda: list(store.glob("floors/0000000002-*")), "the marker")
+    cluster.run("keep", 1)  # It calls for a clean-up.
     rollback = ("rollback", "--to", 2, "--model", "wide")
     wait_until(lambda: cluster.run(*rollback, check=False).returncode == 0, "the rollback")
+
+
+def test_a_rollback_whose_claim_is_lost_with_etcd_holds_what_it_undid(start_cluster, tmp_path):
+    jobs = Jobs(start_cluster(1, 1), tmp_path)
+    jobs.go_live(*jobs.export("a"))
+    jobs.go_live(*(bad := jobs.export("b")))
+    jobs.cluster.run("rollback", "--to", 1)
+    lose_with_etcd(jobs.cluster, "claims/0000000003")
+    assert "rolled-back" in jobs.publish(*bad, "--dry-run")["holds"]

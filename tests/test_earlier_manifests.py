@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 
 from test_stored_formats import STORED, publish_flags, unpack
@@ -27,9 +28,10 @@ def test_no_sample_users_weights_outlast_the_forgetting_of_their_generations(tmp
         cluster.run("keep", serving)
         assert cluster.status()["kept"] == [serving]
         assert len(copies()) > len(digests), "nodes have them too"
-        for earlier in cluster.status()["rollback_targets"]:
+        [problem] = cluster.status()["problems"]
+        for earlier in re.search(r"sample users' values: ([\d, ]+)", problem)[1].split(", "):
             cluster.run("forget", earlier)
-        assert not cluster.status()["rollback_targets"]
+        cluster.wait_for_status("no problem", lambda now: not now["problems"] and not now["rollback_targets"])
         wait_until(lambda: not copies(), "the nodes to delete their copies")
     manifests = [json.loads(path.read_text()) for path in stored.glob("cluster/store/*/manifests/*")]
     known = [answer["request"]["weights"] for manifest in manifests for answer in manifest["tower_answers"]]

@@ -75,30 +75,23 @@ def trim(cluster, run, through):
     etcdctl(cluster, "put", f"/genpin/.items/queue/tickets/{digest}", "")
 
 
-def outlive_its_listing(jobs):
-    """Generation 1 keeps its files unlisted. Returns its additions' position, and the serving id."""
+def test_a_generation_is_either_a_rollback_target_or_has_its_additions_trimmed(jobs):
     cluster, position = jobs.cluster, jobs.add("a", NEW)
-    manifests = cluster.directory / "store/default/manifests"
-    before = set(manifests.iterdir())
-    cluster.run("model create", "wide")
-    jobs.go_live(*jobs.export("w", position=position), "--model", "wide")
-    [lost] = set(manifests.iterdir()) - before
-    lost.unlink()  # The clean-up then deletes no files.
-    for run in "bcde":
-        last = jobs.go_live(*jobs.export(run, position=position), "--accept-cost")
-    cluster.wait_for_status("run a to go", lambda status: status["rollback_targets"] == [5, 4, 3])
-    return position, last
-
-
-def test_a_generation_whose_additions_are_trimmed_is_neither_kept_nor_rolled_back_to(jobs):
-    cluster, (position, last) = jobs.cluster, outlive_its_listing(jobs)
+    for run in "bcd":
+        jobs.go_live(*jobs.export(run, position=position), "--accept-cost")
     trim(cluster, "a", position)
-    assert jobs.add("e", NEW) == position + 2  # It queues behind the trim.
+    assert jobs.add("d", NEW) == position + 1  # It queues behind the trim, which is refused.
+
+    last = jobs.go_live(*jobs.export("e", position=position + 1), "--accept-cost")
+    cluster.wait_for_status("run a to go", lambda status: status["rollback_targets"] == [4, 3, 2])
+    assert len(list(cluster.directory.glob("store/default/manifests/*"))) == 5
     for command in ("keep", 1), ("rollback", "--to", 1, "--no-wait"):
         done = cluster.run(*command, check=False)
-        assert done.returncode == 1 and 'added to training run "a" have been cleaned up' in done.stderr, done
+        assert done.returncode == 1 and "generation 1 has been cleaned up" in done.stderr, done
     status = cluster.status()
     assert (status["serving"], status["staged"]) == (last, None)
+    trim(cluster, "a", f"{position} forget: true")
+    assert jobs.add("e", NEW) == position + 3
 
 
 def test_a_leader_keeps_little_more_of_a_large_gap_than_its_ids(jobs, tmp_path):

@@ -95,6 +95,7 @@ def test_each_arm_has_its_own_cutovers_and_keeps_its_keys(start_cluster, exports
         "one generation", lambda now: all(len(node["generations"]) == 1 for node in now["nodes"])
     )
     manifests = cluster.directory / "store/default/manifests"
+    manifests.with_name("full").touch()  # As an upload does that lacks room. Deletions would else wait hours.
     wait_until(lambda: len(list(manifests.iterdir())) == 1, "the clean-up")
 
 

@@ -186,7 +186,6 @@ def test_a_bad_calibration_is_held_though_the_good_one_serves_again(start_cluste
 def test_a_rolled_back_model_is_known_among_other_items_once_its_files_are_gone(start_cluster, tmp_path):
     cluster = rolled_back(start_cluster, tmp_path, tower(run="bad"))
     store = cluster.directory / "store"
-    wait_until(lambda: list(store.glob("*/past/*2-brief-*")), "the rollback to be logged")
     manifests = store.glob("*/manifests/*")
     (manifest,) = (it for it in manifests if json.loads(it.read_text())["training_run"] == "bad")
     manifest.unlink()

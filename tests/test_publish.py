@@ -38,9 +38,11 @@ def publish(cluster, export, *flags):
 
 
 def stored(cluster):
-    """But for the list of replicas, which the leader writes in its own time."""
-    program.wait_until((cluster.directory / "store/default/upgraded").exists, "the leader's own first write")
-    return sorted(path for path in (cluster.directory / "store").rglob("*") if "rosters" not in path.parts)
+    """But for what the leader writes in its own time."""
+    store = cluster.directory / "store"
+    program.wait_until((store / "default/ballast").exists, "the leader's first clean-up")
+    own = {"rosters", "inventory", "inventory-spares", "room-check"}
+    return sorted(path for path in store.rglob("*") if not own & set(path.parts))
 
 
 def test_a_name_keeps_its_vector_space_after_its_files_are_gone(start_cluster, tmp_path):
@@ -52,6 +54,7 @@ def test_a_name_keeps_its_vector_space_after_its_files_are_gone(start_cluster, t
     for later in "bcde":
         cluster.publish(export_of(tmp_path / later, later))
     manifests = cluster.directory / "store/default/manifests"
+    manifests.with_name("full").touch()  # As an upload does that lacks room. Deletions would else wait hours.
     wait_until(lambda: len(list(manifests.iterdir())) == 4, "the clean-up")
 
     other = export_of(tmp_path / "other", "a/run", tower("user_vector = Add(pooled, pooled)", run="a/run"))

@@ -80,13 +80,12 @@ def test_sizes_are_compared_alike_if_the_serving_files_are_lost(jobs):
         assert ("small" in report.get("holds", [])) == is_small, report
 
 
-def test_a_canarys_flags_stay_out_once_it_is_logged(jobs):
+def test_a_canarys_flags_stay_out_once_it_is_deleted(jobs):
     export = jobs.export("a")
     jobs.go_live(*export)
     assert jobs.publish(*export, "--exact", "--canary", 50)["outcome"] == "canary"
     jobs.cluster.run("rollback", "--to", 1)
-    past = jobs.cluster.directory / "store/default/past"
-    wait_until(lambda: any(past.glob("*02-brief-*")), "the clean-up to log it")
+    jobs.cluster.run("forget", 2)
     assert jobs.publish(*export, "--exact", "--dry-run").get("holds") == ["rolled-back"]
 
 
@@ -136,7 +135,6 @@ def test_wrong_attributes_stay_out_once_their_manifest_is_gone(jobs):
     jobs.go_live(*wrong)
     [manifest] = set(manifests.iterdir()) - before
     jobs.cluster.run("rollback", "--to", 1)
-    wait_until(lambda: any(manifests.with_name("past").glob("*02-brief-*")), "the clean-up to log it")
     manifest.unlink(missing_ok=True)
     assert jobs.held_for(*wrong) == ["rolled-back"]
 
@@ -148,7 +146,6 @@ def test_a_later_export_may_return_to_earlier_attributes(jobs):
         jobs.go_live(*jobs.export("a", VIDEOS, jobs.position(), ages))
 
 
-@pytest.mark.xfail(strict=True, reason="B2233: nothing tells which additions a lost catalog has")
 def test_another_models_addition_holds_no_replacement_of_a_lost_manifest(start_cluster, tmp_path):
     jobs = Jobs(start_cluster(1, 1), tmp_path)
     export = jobs.export("a", VIDEOS[1:])
@@ -178,7 +175,6 @@ def test_a_lost_catalog_may_have_what_was_added_before_its_model(jobs):
     assert jobs.publish(*jobs.export("x", VIDEOS[1:]), "--model", "wide")["outcome"] == "held"
 
 
-@pytest.mark.xfail(strict=True, reason="B2233: nothing tells which additions a lost catalog has")
 def test_a_lost_catalog_has_nothing_that_another_model_got_later(jobs):
     jobs.go_live(*jobs.export("a", VIDEOS[1:]))
     lose_a_later_models_manifest(jobs)

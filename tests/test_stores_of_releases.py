@@ -83,3 +83,16 @@ def has_what_was_confirmed_after_the_restore(cluster):
 def test_what_a_restored_cluster_of_0_6_0_confirmed_and_ignored_comes_back(tmp_path):
     with opened(unpack(STORED / "restored-by-0.6.0.tar.xz", tmp_path)) as cluster:
         assert has_what_was_confirmed_after_the_restore(cluster)
+
+
+@pytest.mark.parametrize("field", ["cluster_id", "shards", "permit_ms"])
+def test_a_wrong_digit_in_an_old_backup_is_set_right(tmp_path, field):
+    config = unpack(STORED / "store-0.6.0.tar.xz", tmp_path) / "store/default/cluster.json"
+    sound = json.loads(config.read_text())
+    wrong = {"cluster_id": sound["cluster_id"][:-1] + "0", "shards": 3, "permit_ms": 1000}
+    config.write_text(json.dumps(sound | {field: wrong[field]}))
+    with opened(tmp_path) as cluster:
+        assert cluster.status()["serving"] == 3 and taken_down(cluster) == made.TAKEN_DOWN
+        # The conversion ends by giving the settings a format that earlier releases refuse.
+        wait_until(config.with_name("converted-0.8").exists, "the conversion")
+        assert json.loads(config.read_text()) == sound | {"format": 2}

@@ -1,4 +1,4 @@
-# B87: manifests of releases before 0.4.0 keep sample users' features, fixed in part (open)
+# B87: manifests of releases before 0.4.0 keep sample users' features
 
 **Found by** a model reading the project's records.
 
@@ -16,4 +16,4 @@ the clean-up deletes them.
 **What failed**. A manifest cannot be scrubbed in place. Its digest is its name in claims, in markers, in etcd and on every node,
 and each reader checks it. Deleting it at the upgrade would take away the only models to roll back to.
 
-**Still open.** `test_no_sample_users_weights_outlast_the_first_publish_after_an_upgrade` shows what remains, and is expected to fail.
+**Since 0.8.0** the [conversion](../conversion.md) finds such manifests, and `status` lists their generations as a problem until they are forgotten. The test goes by that list.

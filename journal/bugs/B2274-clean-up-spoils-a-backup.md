@@ -1,4 +1,4 @@
-# B2274: the clean-up deleted what a backup under way still needed, fixed for the manual's steps (open)
+# B2274: the clean-up deleted what a backup under way still needed
 
 **Found by** two models, one testing the operator's tools and one the fixes to the store.
 
@@ -11,7 +11,7 @@ The clean-up looks for holds after it has decided what is unused, so the two nee
 
 **Test**. `tests/test_backup_beside_commands.py`, for a directory and a bucket, the `SweepBesideBackups` tests and `NothingIsTrimmedDuringABackupHoweverLongItTakes`. With holds ignored they failed, but for the one about a hold that must be ignored.
 
-**Cost**. Two more steps in a backup, and room for what is published during it. `forget` meanwhile succeeds, and says that the files go when the backup ends. A copy without those steps is as exposed as before, and `recover` says what it lacks: `tests/known_bugs/test_open_restores.py`.
+**Cost**. Two more steps in a backup, and room for what is published during it. `forget` meanwhile succeeds, and says that the files go when the backup ends. A copy without those steps is as exposed as before, and `recover` says what it lacks.
 
 **What failed**. At first holds were only counted, and a model testing the fix had one backup's `end` succeed on another's hold. Now `end` takes the id that `begin` prints.
 It also found that a store with room for a byte, but not for a publish, kept its hold, and that both commands succeeded under a leader of 0.6.0. An upload that lacks room now ends the holds, and such a controller is refused.
@@ -20,3 +20,6 @@ It also found that a store with room for a byte, but not for a publish, kept its
 
 **What was tried for a copy without those steps**. A trial kept every generation's files for six hours after it had retired. Then nothing bounds the store: it keeps all that is published in that time, and a full store takes no takedown.
 Thirteen of the clean-up's 46 tests failed, among them those on how many generations stay, so it was taken out. No delay can help after `forget`, which promises to delete at once, and a copy only reads, so the store cannot tell that one is under way.
+
+**Fixed in 0.8.0** by the [inventory](../inventory.md). Files now wait six hours after their release, and a full store ends the wait, which is what that trial lacked. `genpin backup --to` needs no steps.
+`test_a_copy_without_a_hold_has_what_served_during_its_first_pass` and `tests/test_backup_command.py` show both. A copy by other tools without `backup begin` can still lack what `forget` or a full store deletes meanwhile, which the manual says.

@@ -1,4 +1,4 @@
-# B2422: an old index of a forgotten run went live without its additions, fixed in part (open)
+# B2422: an old index of a forgotten run went live without its additions
 
 **Found by** a model testing the operator's tools.
 
@@ -8,7 +8,8 @@
 
 **Fix.** `publish` and the hold also ask the lasting records of trimmed ids.
 
-**What is left.** A model testing the fix showed the same for a run that 0.6.0 has forgotten. That release left no trace of its additions, so the store is exactly that of a run that had none, and no check can tell them apart. Refusing every index with an early position would refuse sound new models. The upgrade steps say to export such a run anew. `tests/known_bugs/test_open_retention.py` shows it.
+A model testing the fix showed the same for a run that 0.6.0 has forgotten. That release left no trace of its additions, so the store is exactly that of a run that had none. Refusing every index with an early position would refuse sound new models.
+So the [conversion](../conversion.md) bars only the runs whose generations 0.6.0 has all logged, up to the furthest trim. `OldGenerations.AnOldIndexOfARunThatMayHaveBeenForgottenIsRefused` shows that.
 
 **Test.** `ARunThatIsForgottenIsStillTrimmed`, which failed before.
 

@@ -1,4 +1,4 @@
-# B2465: after the loss of one claim or marker, the clean-up deleted a generation's files, fixed in part (open)
+# B2465: after the loss of one claim or marker, the clean-up deleted a generation's files
 
 **Found by** a model testing the operator's tools.
 
@@ -17,6 +17,9 @@ The leader also stores again the claim of any served generation that is not logg
 
 **Cost**. Five more listings and a few reads for each model in a clean-up, and at most one more empty object for each generation.
 
-**What is left**. A marker still costs its generation if it is lost in the midst of a clean-up, or together with etcd before 0.7.0 has logged the generation: `tests/known_bugs/test_open_markers.py`. The log follows the next cutover within seconds, but has no such word on what 0.6.0 logged.
+**What was left in 0.7.0**. A marker still cost its generation if it is lost in the midst of a clean-up, or together with etcd before 0.7.0 has logged the generation. The log follows the next cutover within seconds, but has no such word on what 0.6.0 logged.
 A claim that is cleared and has no marker is also what a leader leaves that died before its commit, and 0.6.0 logged an ended canary as it did a floor. Marking those would make a model that never went live the target of a plain `rollback`.
-The `rolled-back` hold misses the last rollback from the loss of its claim until the next clean-up, and for good if etcd is lost meanwhile. The same file shows that.
+The `rolled-back` hold misses the last rollback from the loss of its claim until the next clean-up, and for good if etcd is lost meanwhile.
+
+**Fixed in 0.8.0** by the [inventory](../inventory.md), which has each generation before it is acknowledged, and replaces all that mending. `Releases.AloneDeleteAndOnlyAfterSixHours` loses such records at random,
+and `tests/test_damaged_restores.py` has both former expected failures.

@@ -1,4 +1,4 @@
-# B2466: a wrong digit in a live store's `cluster.json` was copied over its spare, fixed in part (open)
+# B2466: a wrong digit in a live store's `cluster.json` was copied over its spare
 
 **Found by** a model testing the operator's tools.
 
@@ -12,4 +12,5 @@
 
 **Cost**. None.
 
-**What is left**. A store that no controller of 0.7.0 has led has no spare. If etcd is lost too, nothing tells which digit is right, and `recover` believes the file: `tests/known_bugs/test_open_restores.py`. With a wrong id, the takedown list is then refused as another cluster's.
+**Older stores**. One that no controller of 0.7.0 has led has no spare, and `recover` believed its file. With a wrong id, the takedown list was then refused as another cluster's.
+Now a recovery first [sets the file right](../conversion.md#what-cannot-be-converted) by the store's sealed objects: `test_a_wrong_digit_in_an_old_backup_is_set_right`. Nothing confirms `replicas`, on which no answer depends.

@@ -1,4 +1,4 @@
-# B2554: `keep` and `rollback` took a generation whose additions had been trimmed (open)
+# B2554: `keep` and `rollback` took a generation whose additions had been trimmed
 
 **Found by** a model testing the operator's tools.
 
@@ -12,8 +12,8 @@
 
 **Cost.** A few more reads of etcd. Such a refusal leaves a canary running.
 
-**What is left.** A trim that lands between the check and the staging is not seen, and the rollback then serves without those additions. `keep` has the same window.
-It takes a generation that has been unlisted for six hours and still has its files. `test_a_rollback_that_a_trim_overtakes_is_refused_or_whole` stretches the window with a clean-up's notice, and is expected to fail.
+**What was left in 0.7.0.** A trim that lands between the check and the staging is not seen, and the rollback then serves without those additions. `keep` has the same window.
+It takes a generation that has been unlisted for six hours and still has its files.
 
 | Option, not built | Why not |
 |---|---|
@@ -21,3 +21,6 @@ It takes a generation that has been unlisted for six hours and still has its fil
 | Holding the rollback in the controller | Every rollback would wait for the item log. |
 | Refusing each unlisted generation with additions | It refuses sound rollbacks. |
 | Writing a trim only if no model's record has changed since `CheckTrim`, and staging only if the log is not trimmed further | This would close it. It changes both transactions, and there was no time to test that. |
+
+**Fixed in 0.8.0** by the [inventory](../inventory.md). A trim needs a recorded release, and `rollback` and `keep` compete with that release for one version. The check above is gone.
+`Retention.ARollbackThatAReleaseOvertakesIsRefusedAndNeverServes` and its neighbours put the one inside the other. `test_a_generation_is_either_a_rollback_target_or_has_its_additions_trimmed` shows both sides on a cluster.

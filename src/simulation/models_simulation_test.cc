@@ -237,7 +237,7 @@ class ModelRun {
     const StoreLayout catalog(*store);
     TakedownKeeper keeper(catalog);
     TakedownWriter writer(*etcd, catalog, process, keeper);
-    SweepMemory swept;
+    SweepMemory swept{.wait = {}};
     WhileLeading(process, *etcd, [&](const ClusterState& state, Instant /*as_of*/) {
       keeper.Keep(*state.record, process.Now()).IgnoreError();
       writer.Advance(state).IgnoreError();

@@ -111,7 +111,8 @@ void SimulatedController::WriteTakedowns() {
 }
 
 void SimulatedController::Sweep() {
-  for (SweepMemory memory;;) {
+  // A run lasts minutes, and should see deletions.
+  for (SweepMemory memory{.wait = world_.scheduler.Chance(0.7) ? 0s : 20s};;) {
     process_->Sleep(world_.scheduler.UpTo(30s));
     if (leads_()) SweepStore(StoreLayout(*store_), *process_, memory).IgnoreError();
   }

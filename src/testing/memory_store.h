@@ -64,7 +64,7 @@ class MemoryStore : public Store {
   std::map<std::string, Object, std::less<>> objects_;
 };
 
-// Calls a hook before each read and each creation, to put another party's step there.
+// Calls a hook before each read, creation and deletion, to put another party's step there.
 class HookedStore final : public MemoryStore {
  public:
   using MemoryStore::MemoryStore;
@@ -79,6 +79,12 @@ class HookedStore final : public MemoryStore {
     return MemoryStore::Create(key, content);
   }
 
+  absl::Status Delete(std::string_view key) override {
+    before_delete(key);
+    return MemoryStore::Delete(key);
+  }
+
+  std::function<void(std::string_view)> before_delete = [](std::string_view) {};
   std::function<void(std::string_view)> before_read = [](std::string_view) {};
   std::function<void(std::string_view)> before_create = [](std::string_view) {};
 };

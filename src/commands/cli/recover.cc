@@ -2,6 +2,7 @@
 
 #include "commands/cli/operate.h"
 #include "commands/items/repair_items.h"
+#include "rollout/conversion/old_settings.h"
 #include "rollout/items/item_log.h"
 
 namespace genpin {
@@ -28,6 +29,8 @@ const Command kRecover(41, [](CLI::App& app) {
   const CLI::Option* adopt = command.add_flag(
       "--adopt-store", "This store is the one that all nodes use, though it is behind: bring it up to etcd");
   OnCluster(command, [adopt](Operator& cluster) -> absl::Status {
+    ASSIGN_OR_RETURN(const std::string mended, ConfirmOldSettings(cluster.catalog()));
+    if (!mended.empty()) std::cerr << mended << '\n';
     TellOfLostEntries(cluster).IgnoreError();  // Recover reports an outage.
     ASSIGN_OR_RETURN(const Recovery recovery, cluster.Recover(!adopt->empty()));
     std::cout << "Recovered generation " << recovery.record.floor().id() << " and takedown list "

@@ -1,7 +1,11 @@
+#include <cmath>
+#include <filesystem>
 #include <iostream>
 
+#include "absl/strings/match.h"
+#include "absl/strings/str_format.h"
 #include "commands/cli/operate.h"
-#include "rollout/items/trimmed_generation.h"
+#include "rollout/operator/backup.h"
 #include "rollout/record/fleet/roster.h"
 #include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/own_store.h"
@@ -17,7 +21,6 @@ const Command kKeep(34, [](CLI::App& app) {
       ->check(CLI::PositiveNumber);
   const CLI::Option* undo = command.add_flag("--undo", "Leave it to the usual clean-up again");
   OnCluster(AboutOneModel(command), [id, undo](Operator& cluster) -> absl::Status {
-    if (undo->empty()) RETURN_IF_ERROR(CheckUntrimmed(cluster, *id));
     RETURN_IF_ERROR(undo->empty() ? cluster.Keep(*id) : cluster.StopKeeping(*id));
     std::cout << "Generation " << *id
               << (undo->empty() ? " is kept.\n" : " is left to the usual clean-up.\n");
@@ -71,9 +74,35 @@ absl::Status CheckControllersHeedBackups(Operator& cluster) {
   return absl::OkStatus();
 }
 
+absl::Status BackUpTo(Operator& cluster, const std::string& url) {
+  RETURN_IF_ERROR(CheckControllersHeedBackups(cluster));
+  // If this fails, so does the next line, which says why.
+  if (std::error_code ignored; !absl::StrContains(url, "://"))
+    std::filesystem::create_directories(url, ignored);
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> to, OpenStore(url));
+  ASSIGN_OR_RETURN(const Backup backup, BackUp(cluster.catalog().store(), *to, cluster.environment()));
+  for (const std::string& problem : backup.problems) std::cerr << problem << '\n';
+  for (const auto& [model, id] : backup.serving) {
+    if (id != 0)
+      std::cout << "The model " << model.text() << " serves generation " << id << " in the copy.\n";
+  }
+  std::cout << absl::StrFormat("Copied %.0f MiB. The backup is whole.\n",
+                               std::ceil(static_cast<double>(backup.bytes) / (1 << 20)));
+  return absl::OkStatus();
+}
+
 const Command kBackup(42, [](CLI::App& app) {
-  CLI::App& backup = *app.add_subcommand("backup", "Hold back the store's clean-up while you copy the store")
-                          ->require_subcommand(1);
+  CLI::App& backup = *app.add_subcommand("backup", "Copy one whole state of the store, or let you copy it")
+                          ->require_subcommand(0, 1);
+  const auto to = std::make_shared<std::string>();
+  backup.add_option("--to", *to, "An empty directory or s3:// prefix for the copy");
+  OnRun(backup, [&backup, to, target = AddOperatorFlags(backup)] {
+    if (backup.get_subcommands().empty() == to->empty())
+      return absl::InvalidArgumentError(
+          "give either --to URL, or `begin` and `end` around a copy of your own");
+    if (to->empty()) return absl::OkStatus();
+    return WithCluster(target, [&](Operator& cluster) { return BackUpTo(cluster, *to); });
+  });
   OnCluster(*backup.add_subcommand("begin", "Run this before the copy. It prints the backup's id"),
             [](Operator& cluster) -> absl::Status {
               RETURN_IF_ERROR(CheckControllersHeedBackups(cluster));

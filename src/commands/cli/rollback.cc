@@ -6,7 +6,6 @@
 #include "commands/cli/follow_rollout.h"
 #include "io/store/deadline.h"
 #include "rollout/items/item_gap.h"
-#include "rollout/items/trimmed_generation.h"
 
 namespace genpin {
 namespace {
@@ -45,7 +44,6 @@ const Command kRollback(31, [](CLI::App& app) {
   RolloutCommand::Define(command, [to](Operator& cluster, RolloutCommand& rollout) {
     pb::Claim claim;
     const auto stage = [&]() -> absl::StatusOr<pb::Claim> {
-      RETURN_IF_ERROR(CheckUntrimmed(cluster, *to));
       ASSIGN_OR_RETURN(claim, cluster.StageRollback(*to, rollout.stage_options()));
       return claim;
     };

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <iostream>
 
 #include "absl/strings/match.h"
 #include "base/status.h"
@@ -14,6 +15,7 @@
 #include "io/store/store.h"
 #include "io/tls/address.h"
 #include "io/tls/certificates.h"
+#include "rollout/conversion/old_settings.h"
 #include "rollout/record/fleet/roster.h"
 #include "rollout/record/store/store_layout.h"
 
@@ -78,6 +80,11 @@ absl::Status StopInOrder(LocalNodes nodes) {
 }
 
 absl::Status StartOrUndo(Held& held, const LocalNodes& nodes) {
+  // Before a node can take the settings over. `recover` does this for a store that is elsewhere.
+  if (const auto own = OpenStore((held.directory / "store").string()); own.ok()) {
+    if (const std::string mended = ConfirmOldSettings(StoreLayout(**own)).value_or(""); !mended.empty())
+      std::cerr << mended << '\n';
+  }
   Launcher launcher(held.directory, held.ports, held.cluster);
   absl::Status status = launcher.Start(nodes);
   if (status.ok()) status = launcher.RecoverLostRecord();

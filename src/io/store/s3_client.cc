@@ -65,7 +65,11 @@ class ConfiguredKeys final : public Aws::Auth::AWSCredentialsProviderChain {
 absl::StatusCode CodeOf(const Aws::S3::S3Error& error) {
   using Http = Aws::Http::HttpResponseCode;
   if (error.GetErrorType() == Aws::S3::S3Errors::NO_SUCH_KEY) return absl::StatusCode::kNotFound;
+  // The names are Ceph's and MinIO's.
+  if (error.GetExceptionName().ends_with("QuotaExceeded")) return absl::StatusCode::kResourceExhausted;
   switch (error.GetResponseCode()) {
+    case Http::INSUFFICIENT_STORAGE:
+      return absl::StatusCode::kResourceExhausted;
     case Http::PRECONDITION_FAILED:
       return absl::StatusCode::kAlreadyExists;
     case Http::REQUESTED_RANGE_NOT_SATISFIABLE:

@@ -47,7 +47,7 @@ class Models : public TestCluster {
 
   RolloutDriver other_driver_{*etcd, other.catalog(), *this,
                               [this](const auto&, const auto&) { return OthersNodes(); }};
-  SweepMemory memory_;
+  SweepMemory memory_{.wait = {}};
 };
 
 TEST_F(Models, ShareTheIdsAndNothingOfTheirFloors) {
@@ -71,8 +71,8 @@ TEST_F(Models, ABusyOneCostsAQuietOneNothingAndBothAreCleanedUp) {
 
   for (uint64_t model = 42; model <= 80; ++model)
     ASSERT_TRUE(PublishOther(model).ok() && Sweep().ok()) << model;
-  EXPECT_THAT(DescribeRollbackTargets(catalog)->ids(), ElementsAre(40, 39, 38, 37));
-  EXPECT_THAT(DescribeRollbackTargets(other.catalog())->ids(), ElementsAre(80, 79, 78, 77, 41));
+  EXPECT_THAT(DescribeRollbackTargets(*ReadInventory(*store), {}).ids(), ElementsAre(40, 39, 38, 37));
+  EXPECT_THAT(DescribeRollbackTargets(*ReadInventory(*store), name).ids(), ElementsAre(80, 79, 78, 77, 41));
   EXPECT_EQ(store->List(StoreLayout::kManifests)->size(), 9);
   EXPECT_FALSE(catalog.ReadClaim(42).ok());
 }

@@ -4,6 +4,8 @@
 #include <array>
 
 #include "base/status.h"
+#include "rollout/conversion/old_generations.h"
+#include "rollout/conversion/old_settings.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
 
@@ -17,6 +19,9 @@ absl::Status NoteLockOut(const Conversion& conversion) {
 
 constexpr std::array kSteps = {
     ConversionStep{"the record's format", NoteLockOut},
+    ConversionStep{"the settings", LockSettings},
+    ConversionStep{"the generations", ConvertGenerations},
+    ConversionStep{"the runs that 0.6.0 has trimmed", BarForgottenRuns},
 };
 
 // A command with `--model` reads only that model's record.

@@ -95,7 +95,7 @@ absl::StatusOr<MarkedIds> ItemGap::FindMissing(const pb::ItemLogHead& head, uint
   }
   std::vector<PastGeneration> floors;
   std::ranges::copy_if(past_, std::back_inserter(floors),
-                       [](const PastGeneration& one) { return one.marked.has_value(); });
+                       [](const PastGeneration& one) { return one.was_floor; });
   MarkedIds added;
   RETURN_IF_ERROR(VisitTrimmed(head, through, [&](int64_t id) { added.Add(id, kUploaded); }));
   for (const pb::ItemStream& stream : head.entry().streams()) {

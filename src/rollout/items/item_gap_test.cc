@@ -16,7 +16,6 @@
 #include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
 #include "rollout/items/test_items.h"
-#include "rollout/items/trimmed_generation.h"
 #include "search/format/homes.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
@@ -336,21 +335,6 @@ TEST_F(ItemGapTest, ALostCatalogMayHaveWhatOnlyAnotherModelWasGiven) {
     ItemGap gap = Gap(serving, slow);
     CHECK_OK(gap.Update(Head()));
     EXPECT_THAT(gap.Missing(IdSet()).value(), ElementsAre(1)) << lost;
-  }
-}
-
-TEST_F(ItemGapTest, OnlyAGenerationWhoseOwnAdditionsAreTrimmedCannotServeAgain) {
-  const uint64_t position = Add("a", {1});
-  kept = {Export("c", kServing, Add("b", {2}))};
-  const auto passes = [&](const std::string& run, uint64_t exported) {
-    return CheckUntrimmed(ItemLog(StoreLayout(store)), Head(), Export(run, kStaged, exported).index).ok();
-  };
-  EXPECT_TRUE(passes("a", 0));
-  for (int sweep = 0; sweep < 2; ++sweep) {  // The second forgets the run.
-    Trim();
-    EXPECT_FALSE(passes("a", 0));
-    EXPECT_TRUE(passes("a", position));
-    EXPECT_TRUE(passes("c", 0));
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
@@ -10,78 +9,88 @@
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/lineup.h"
-#include "rollout/record/store/rollback_targets.h"
+#include "rollout/record/store/own_store.h"
 
 namespace genpin {
 namespace {
 
 constexpr std::chrono::seconds kEtcdTimeout{10};
 
-// Whether too few generations have come after it for the clean-up to have deleted its manifest.
-bool IsRecent(uint64_t id, std::string_view run, const std::vector<RollbackTarget>& targets) {
-  std::set<std::string_view> manifests;
-  std::set<std::string_view> runs;
-  for (const RollbackTarget& target : targets) {
-    if (target.id < id) continue;
-    manifests.insert(target.manifest);
-    runs.insert(target.training_run);
-  }
-  return manifests.size() < kModelsKept || (runs.size() < kModelsKept && !runs.contains(run));
-}
-
-// Empty if its claim is lost.
-absl::StatusOr<std::string> ClaimedRun(const StoreLayout& catalog, const pb::Record& record, uint64_t id) {
-  if (const pb::HistoryEntry* const entry = FindInHistory(record, id)) return entry->claim().training_run();
-  const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
-  if (!IsLost(claim.status())) RETURN_IF_ERROR(claim.status());
-  return claim.value_or(pb::Claim()).training_run();
-}
-
-// The rollback targets, and then the generations that may be none only because a manifest is lost.
-absl::StatusOr<std::vector<GenerationKey>> PossibleTargets(const StoreLayout& catalog,
-                                                           const pb::Record& record) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  const absl::StatusOr<std::vector<RollbackTarget>> read = RollbackTargets(catalog, markers);
-  if (!IsLost(read.status())) RETURN_IF_ERROR(read.status());
-  const std::vector<RollbackTarget> targets = read.value_or(std::vector<RollbackTarget>());
-  std::vector<GenerationKey> keys(targets.begin(), targets.end());
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> forgotten, ListForgotten(catalog));
-  std::set<uint64_t> settled(forgotten.begin(), forgotten.end());
-  for (const GenerationKey& key : keys) settled.insert(key.id);
-  for (const Fence& marker : markers | std::views::reverse) {
-    if (marker.floor.id == 0 || !settled.insert(marker.floor.id).second) continue;
-    ASSIGN_OR_RETURN(const std::string run, ClaimedRun(catalog, record, marker.floor.id));
-    if (IsRecent(marker.floor.id, run, targets)) keys.push_back(marker.floor);
-  }
-  ASSIGN_OR_RETURN(const std::vector<GenerationKey> by_operator, ListKept(catalog));
-  keys.insert(keys.end(), by_operator.begin(), by_operator.end());
-  return keys;
-}
-
-absl::Status AddKept(const StoreLayout& catalog, const pb::Record& record,
+absl::Status AddKept(const StoreLayout& catalog, const pb::Record& record, bool for_trimming,
                      std::vector<KeptGeneration>& kept) {
   using enum KeptGeneration::Role;
-  const auto add = [&](const GenerationKey& key, KeptGeneration::Role role) -> absl::Status {
-    if (key.id == 0 || std::ranges::count(kept, key.id, &KeptGeneration::id) > 0) return absl::OkStatus();
-    const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(key.manifest);
-    if (manifest.ok()) kept.emplace_back(key.id, role, manifest->index(), catalog.model());
-    if (!IsLost(manifest.status())) return manifest.status();
-    if (role == kStaged && !record.has_canary()) role = kRollbackTarget;
-    KeptGeneration one{.id = key.id, .role = role, .model = catalog.model(), .lost = true};
-    ASSIGN_OR_RETURN(*one.index.mutable_training_run(), ClaimedRun(catalog, record, key.id));
-    if (one.index.training_run().empty()) return role == kServing ? manifest.status() : absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(const pb::Inventory inventory, ReadInventory(catalog, markers));
+  if (for_trimming && !inventory.complete())
+    return absl::UnavailableError("the leader has yet to complete the store's inventory");
+  const auto add = [&](const pb::GenerationRef& generation, KeptGeneration::Role role) -> absl::Status {
+    const uint64_t id = generation.id();
+    if (id == 0 || std::ranges::count(kept, id, &KeptGeneration::id) > 0) return absl::OkStatus();
+    ASSIGN_OR_RETURN(KeptGeneration one, KeptAs(catalog, inventory, record, generation));
+    one.role = one.lost && role == kStaged && !record.has_canary() ? kRollbackTarget : role;
+    if (one.lost && one.index.training_run().empty())
+      return role == kServing ? LostManifest(one) : absl::OkStatus();
     kept.push_back(std::move(one));
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(add(KeyOf(record.staged()), kStaged));
-  RETURN_IF_ERROR(add(KeyOf(record.floor()), kServing));
-  RETURN_IF_ERROR(add(KeyOf(record.canary().generation()), kRollbackTarget));  // while it retreats
-  ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, PossibleTargets(catalog, record));
-  for (const GenerationKey& target : targets) RETURN_IF_ERROR(add(target, kRollbackTarget));
+  RETURN_IF_ERROR(add(record.staged(), kStaged));
+  RETURN_IF_ERROR(add(record.floor(), kServing));
+  RETURN_IF_ERROR(add(record.canary().generation(), kRollbackTarget));  // while it retreats
+  for (const pb::InventoryEntry& entry : inventory.generations() | std::views::reverse) {
+    const bool counts = for_trimming ? !IsReleased(entry) : entry.state() == pb::InventoryEntry::SERVED;
+    if (counts && entry.model() == catalog.model().stored())
+      RETURN_IF_ERROR(add(entry.generation(), kRollbackTarget));
+  }
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::vector<KeptGeneration>> ReadKept(Etcd& etcd, const StoreLayout& catalog,
+                                                     const pb::Record& record, bool for_trimming) {
+  std::vector<KeptGeneration> kept;
+  RETURN_IF_ERROR(AddKept(catalog, record, for_trimming, kept));
+  // A restored etcd may lack a model, and the store may have lost a lineup.
+  ASSIGN_OR_RETURN(const pb::Lineup stored, catalog.ReadLineup());
+  const pb::Lineup& lineup = std::ranges::max(stored, record.lineup(), {}, &pb::Lineup::version);
+  ASSIGN_OR_RETURN(auto records, ReadOtherRecords(etcd, lineup));
+  std::vector<ModelName> models = OtherModels(lineup);
+  if (for_trimming) {
+    // Both may have lost a model. Its generations are released if it was deleted.
+    ASSIGN_OR_RETURN(const pb::Inventory inventory, ReadInventory(catalog.store()));
+    for (const pb::InventoryEntry& entry : inventory.generations()) {
+      ASSIGN_OR_RETURN(const ModelName model, ModelName::Parse(entry.model()));
+      if (!IsReleased(entry) && !model.is_default() && std::ranges::count(models, model) == 0 &&
+          std::ranges::count(lineup.deleted(), entry.model()) == 0)
+        models.push_back(model);
+    }
+  }
+  for (const ModelName& model : models)
+    RETURN_IF_ERROR(AddKept(StoreLayout(catalog.store(), model), records[model], for_trimming, kept));
+  std::ranges::stable_sort(kept, {}, &KeptGeneration::lost);
+  return kept;
+}
+
+absl::StatusOr<pb::Record> ReadRecord(Etcd& etcd) {
+  ASSIGN_OR_RETURN(const Etcd::Result found, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
+  const std::optional<std::string> value = found.Find(keys::kRecord);
+  return value ? ParseRecord(*value) : NoRecordError();
+}
+
 }  // namespace
+
+absl::StatusOr<KeptGeneration> KeptAs(const StoreLayout& catalog, const pb::Inventory& inventory,
+                                      const pb::Record& record, const pb::GenerationRef& generation) {
+  pb::InventoryEntry entry;
+  *entry.mutable_generation() = generation;
+  entry.set_training_run(ClaimInHistory(record, generation).training_run());
+  const pb::InventoryEntry* const entered = FindEntry(inventory, generation.id());
+  if (entered != nullptr && entered->generation().manifest() == generation.manifest())
+    entry.MergeFrom(*entered);
+  if (!entry.has_index()) RETURN_IF_ERROR(Describe(catalog, entry));
+  KeptGeneration kept{
+      .id = generation.id(), .index = entry.index(), .model = catalog.model(), .lost = !entry.has_index()};
+  if (kept.lost) kept.index.set_training_run(entry.training_run());
+  return kept;
+}
 
 absl::Status LostManifest(const KeptGeneration& generation) {
   return absl::DataLossError(
@@ -91,23 +100,18 @@ absl::Status LostManifest(const KeptGeneration& generation) {
 
 absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, const StoreLayout& catalog,
                                                                 const pb::Record& record) {
-  std::vector<KeptGeneration> kept;
-  RETURN_IF_ERROR(AddKept(catalog, record, kept));
-  // The log is trimmed by these. A restored etcd may lack a model, and the store may have lost a lineup.
-  ASSIGN_OR_RETURN(const pb::Lineup stored, catalog.ReadLineup());
-  const pb::Lineup& lineup = std::ranges::max(stored, record.lineup(), {}, &pb::Lineup::version);
-  ASSIGN_OR_RETURN(auto records, ReadOtherRecords(etcd, lineup));
-  for (const ModelName& model : OtherModels(lineup))
-    RETURN_IF_ERROR(AddKept(StoreLayout(catalog.store(), model), records[model], kept));
-  std::ranges::stable_sort(kept, {}, &KeptGeneration::lost);
-  return kept;
+  return ReadKept(etcd, catalog, record, /*for_trimming=*/false);
 }
 
 absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, Store& store) {
-  ASSIGN_OR_RETURN(const Etcd::Result found, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
-  const std::optional<std::string> value = found.Find(keys::kRecord);
-  ASSIGN_OR_RETURN(const pb::Record record, value ? ParseRecord(*value) : NoRecordError());
+  ASSIGN_OR_RETURN(const pb::Record record, ReadRecord(etcd));
   return ReadKeptGenerations(etcd, StoreLayout(store), record);
+}
+
+absl::StatusOr<std::vector<KeptGeneration>> ReadUnreleased(Etcd& etcd, Store& store) {
+  ASSIGN_OR_RETURN(const pb::Record record, ReadRecord(etcd));
+  RETURN_IF_ERROR(CheckCurrentStore(StoreLayout(store), record));
+  return ReadKept(etcd, StoreLayout(store), record, /*for_trimming=*/true);
 }
 
 absl::StatusOr<const KeptGeneration*> FindRun(const std::vector<KeptGeneration>& kept,

@@ -8,7 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "io/etcd/etcd.h"
-#include "rollout/record/store/store_layout.h"
+#include "rollout/record/store/inventory.h"
 #include "search/filter/attributes.h"
 
 namespace genpin {
@@ -20,9 +20,12 @@ struct KeptGeneration {
   Role role = Role::kServing;
   pb::IndexDescription index;
   ModelName model;
-  bool lost = false;  // its manifest is missing or damaged, and `index` has only the run's name
+  bool lost = false;  // its manifest was lost before it was entered, and `index` has only the run's name
 };
 
+// One of the record's or of the inventory's, as if it served. The inventory stands in for a lost manifest.
+absl::StatusOr<KeptGeneration> KeptAs(const StoreLayout& catalog, const pb::Inventory& inventory,
+                                      const pb::Record& record, const pb::GenerationRef& generation);
 // DATA_LOSS.
 absl::Status LostManifest(const KeptGeneration& generation);
 
@@ -33,6 +36,8 @@ absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, cons
                                                                 const pb::Record& record);
 // The same, by the record that etcd has now.
 absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(Etcd& etcd, Store& store);
+// What the log may be trimmed by: those, and every other generation that the inventory has not released.
+absl::StatusOr<std::vector<KeptGeneration>> ReadUnreleased(Etcd& etcd, Store& store);
 
 // The newest of that run that is not lost. FAILED_PRECONDITION names the runs that there are.
 absl::StatusOr<const KeptGeneration*> FindRun(const std::vector<KeptGeneration>& kept,

@@ -266,6 +266,11 @@ absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, co
 
 absl::Status Operator::StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
                                   bool& overtaken) {
+  // Here a rollback and the release of its target compete. The leader enters any other claim.
+  const auto check = [&](const pb::Inventory& inventory) {
+    return CheckListed(inventory, {claim.rollback_of(), claim.generation().manifest()});
+  };
+  if (claim.rollback_of() != 0) RETURN_IF_ERROR(ChangeInventory(catalog(), check).status());
   std::optional<pb::Claim> superseded;
   const auto stage = [&](pb::Record& record) -> absl::Status {
     // It is there already if a first attempt's reply was lost.
@@ -299,6 +304,11 @@ absl::StatusOr<pb::Claim> Operator::StageRollback(uint64_t to, StageOptions opti
                                                         was_canary ? " all requests" : "",
                                                         "; `genpin status` lists those that have"));
     }
+    // An early look, which spares an id.
+    ASSIGN_OR_RETURN(const pb::Inventory inventory, ReadInventory(*store_));
+    if (const pb::InventoryEntry* const entry = FindEntry(inventory, to);
+        entry != nullptr && IsReleased(*entry) && to != record.floor().id())
+      RETURN_IF_ERROR(CheckListed(inventory, *served));
     ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(served->manifest));
     ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(catalog(), manifest, *environment_));
     return Stage(served->manifest, options);

@@ -7,7 +7,6 @@
 #include "base/status.h"
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
-#include "rollout/operator/spares.h"
 #include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/rollback_targets.h"
 
@@ -32,26 +31,56 @@ absl::StatusOr<GenerationKey> FindServed(const StoreLayout& catalog, const pb::R
                    " has never served, or has been cleaned up; `genpin status` lists those in the store"));
 }
 
-absl::Status CheckUnused(const GenerationKey& generation, const pb::Record& record, const Fence& marked,
-                         const std::vector<GenerationKey>& kept) {
-  const auto refuse = [&](const GenerationKey& user, std::string_view why) {
-    const std::string shared =
-        user.id == generation.id ? "" : absl::StrCat(" has the files of generation ", user.id, ", which");
-    return absl::FailedPreconditionError(absl::StrCat("generation ", generation.id, shared, " ", why));
-  };
-  std::vector serving = {KeyOf(record.floor()), marked.floor};
+// The entry of a generation that FindServed has found.
+absl::StatusOr<pb::InventoryEntry*> FindListed(pb::Inventory& inventory, uint64_t id) {
+  pb::InventoryEntry* const entry = FindEntry(inventory, id);
+  if (entry != nullptr && !IsReleased(*entry)) return entry;
+  return absl::NotFoundError("it is no rollback target any more");
+}
+
+absl::Status InUseError(uint64_t id, uint64_t user, std::string_view why) {
+  const std::string shared = user == id ? "" : absl::StrCat(" has the files of generation ", user, ", which");
+  return absl::FailedPreconditionError(absl::StrCat("generation ", id, shared, " ", why));
+}
+
+constexpr std::string_view kServes = "still serves; forget it once another is acknowledged";
+constexpr std::string_view kIsStaged = "is staged; withdraw that first with `genpin abort`";
+
+absl::Status CheckUnused(const GenerationKey& generation, const pb::Record& record) {
+  std::vector serving = {KeyOf(record.floor())};
   if (record.acknowledged() < record.floor().id()) serving.push_back(KeyOf(record.predecessor()));
   for (const GenerationKey& user : serving) {
-    if (user.manifest == generation.manifest)
-      return refuse(user, "still serves; forget it once another is acknowledged");
+    if (user.manifest == generation.manifest) return InUseError(generation.id, user.id, kServes);
   }
-  if (record.staged().manifest() == generation.manifest)
-    return refuse(KeyOf(record.staged()), "is staged; withdraw that first with `genpin abort`");
-  for (const GenerationKey& user : kept) {
-    if (user.manifest == generation.manifest)
-      return refuse(user, absl::StrFormat("is kept; first run `genpin keep --undo %d`", user.id));
-  }
-  return absl::OkStatus();
+  if (record.staged().manifest() != generation.manifest) return absl::OkStatus();
+  return InUseError(generation.id, record.staged().id(), kIsStaged);
+}
+
+// The same by the store, which also knows of a rollback that etcd has yet to hear of.
+absl::Status CheckUnused(const StoreLayout& catalog, uint64_t id, const pb::InventoryEntry& user) {
+  if (IsReleased(user)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const ModelName model, ModelName::Parse(user.model()));
+  ASSIGN_OR_RETURN(const Fence marked, StoreLayout(catalog.store(), model).ReadFence());
+  if (IdOf(user) == marked.floor.id) return InUseError(id, IdOf(user), kServes);
+  if (IsKept(user))
+    return InUseError(id, IdOf(user),
+                      absl::StrFormat("is kept; first run `genpin keep --undo %d`", IdOf(user)));
+  if (IdOf(user) < marked.floor.id || user.was_floor()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::optional<Verdict> verdict, catalog.ReadVerdict(IdOf(user)));
+  return verdict == Verdict::kDead ? absl::OkStatus() : InUseError(id, IdOf(user), kIsStaged);
+}
+
+// One that has served, or any that is released: it may have been aborted, or its model deleted.
+absl::StatusOr<GenerationKey> FindForgettable(const StoreLayout& catalog, const pb::Record& record,
+                                              uint64_t id) {
+  ASSIGN_OR_RETURN(const pb::Inventory inventory, ReadInventory(catalog.store()));
+  const pb::InventoryEntry* const entry = FindEntry(inventory, id);
+  const bool withdrawn = entry != nullptr && !entry->was_floor() &&
+                         entry->model() == catalog.model().stored() &&
+                         id != record.canary().generation().id();
+  if (entry != nullptr && (IsReleased(*entry) || withdrawn) && !entry->generation().manifest().empty())
+    return KeyOf(entry->generation());
+  return FindServed(catalog, record, id);
 }
 
 }  // namespace
@@ -80,19 +109,18 @@ absl::Status Operator::AwaitSweep(absl::FunctionRef<absl::StatusOr<bool>(const p
 
 absl::Status Operator::Keep(uint64_t id) {
   RETURN_IF_ERROR(ReadConfig().status());
-  RETURN_IF_ERROR(AwaitUpgrade("`keep`"));
+  RETURN_IF_ERROR(AwaitUpgrade("`keep`", kNewestRecordFormat));
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
   ASSIGN_OR_RETURN(const GenerationKey generation, FindServed(catalog(), record, id));
-  // It races with the clean-up just as a rollback does.
-  const auto mark = [&]() -> absl::Status {
+  const auto keep = [&](pb::Inventory& inventory) -> absl::Status {
+    ASSIGN_OR_RETURN(pb::InventoryEntry* const entry, FindListed(inventory, id));
     ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(generation.manifest));
-    ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(catalog(), manifest, *environment_));
-    RETURN_IF_ERROR(StoreSpares(catalog(), manifest, generation.manifest, *environment_));
-    RETURN_IF_ERROR(catalog().ReadManifest(generation.manifest).status());
     RETURN_IF_ERROR(catalog().CheckFilesStored(manifest));
-    return MarkKept(catalog(), generation, true);
+    if (entry->keeper() != pb::InventoryEntry::OPERATOR) inventory.set_keeps(inventory.keeps() + 1);
+    entry->set_keeper(pb::InventoryEntry::OPERATOR);
+    return absl::OkStatus();
   };
-  const absl::Status status = mark();
+  const absl::Status status = ChangeInventory(catalog(), keep).status();
   if (absl::IsNotFound(status)) {
     return absl::NotFoundError(absl::StrCat("generation ", id, " has been cleaned up (", status.message(),
                                             "); publish its export again"));
@@ -103,25 +131,35 @@ absl::Status Operator::Keep(uint64_t id) {
 
 absl::Status Operator::StopKeeping(uint64_t id) {
   RETURN_IF_ERROR(ReadConfig().status());
+  RETURN_IF_ERROR(AwaitUpgrade("`keep --undo`", kNewestRecordFormat));
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-  ASSIGN_OR_RETURN(const GenerationKey generation, FindServed(catalog(), record, id));
-  RETURN_IF_ERROR(MarkKept(catalog(), generation, false));
+  RETURN_IF_ERROR(FindServed(catalog(), record, id).status());
+  const auto undo = [&](pb::Inventory& inventory) {
+    if (pb::InventoryEntry* const entry = FindEntry(inventory, id)) entry->clear_keeper();
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(ChangeInventory(catalog(), undo).status());
   return AwaitSweep([&](const pb::GenerationIds& now) { return !absl::c_linear_search(now.kept(), id); });
 }
 
 absl::StatusOr<std::vector<uint64_t>> Operator::Forget(uint64_t id) {
   RETURN_IF_ERROR(ReadConfig().status());
-  RETURN_IF_ERROR(AwaitUpgrade("`forget`"));
+  RETURN_IF_ERROR(AwaitUpgrade("`forget`", kNewestRecordFormat));
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-  ASSIGN_OR_RETURN(const GenerationKey generation, FindServed(catalog(), record, id));
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog().ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<GenerationKey> kept, ListKept(catalog()));
-  RETURN_IF_ERROR(CheckUnused(generation, record, markers.empty() ? Fence() : markers.back(), kept));
+  ASSIGN_OR_RETURN(const GenerationKey generation, FindForgettable(catalog(), record, id));
+  RETURN_IF_ERROR(CheckUnused(generation, record));
   std::set ids = {id};
-  for (const Fence& marker : markers) {
-    if (marker.floor.manifest == generation.manifest) ids.insert(marker.floor.id);
-  }
-  for (const uint64_t one : ids) RETURN_IF_ERROR(MarkForgotten(catalog(), one));
+  const auto forget = [&](pb::Inventory& inventory) -> absl::Status {
+    for (pb::InventoryEntry& entry : *inventory.mutable_generations()) {
+      if (entry.generation().manifest() != generation.manifest) continue;
+      RETURN_IF_ERROR(CheckUnused(catalog(), id, entry));
+      entry.set_state(pb::InventoryEntry::RELEASED);
+      entry.set_forgotten(true);
+      if (entry.was_floor()) ids.insert(IdOf(entry));
+    }
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(ChangeInventory(catalog(), forget).status());
 
   const std::string manifest = StoreLayout::ManifestKey(generation.manifest);
   RETURN_IF_ERROR(AwaitSweep([&](const pb::GenerationIds& now) -> absl::StatusOr<bool> {

@@ -1,7 +1,7 @@
 // A cluster's models, and what they share.
 //
 // A model is one line of generations. Each model has its own record and wait in etcd (keys.h), and its own
-// markers, past, and kept and forgotten generations in the store (store_layout.h). They lie under its name.
+// markers in the store (store_layout.h). They lie under its name.
 // So it has its own floor, and the promises of the cutover hold for each model by itself.
 //
 // All models share the nodes and their plans, the leader, the takedowns, the artifacts, the names of training

@@ -26,16 +26,13 @@ absl::Status AddGeneration(const StoreLayout& catalog, uint64_t id, std::vector<
   return absl::OkStatus();
 }
 
-// The log and the runs' records outlast claims and files.
-absl::Status AddRolledBack(const StoreLayout& catalog, std::span<const PastGeneration> past,
-                           std::vector<EarlierRun>& runs) {
+// The inventory and the runs' records outlast claims and files.
+void AddRolledBack(std::span<const PastGeneration> past, std::vector<EarlierRun>& runs) {
   for (const PastGeneration& one : past) {
     if (one.undone_by == 0) continue;
-    ASSIGN_OR_RETURN(const std::string name, RunOf(catalog, one));
-    EarlierRun& earlier = Entry(runs, name);
+    EarlierRun& earlier = Entry(runs, one.training_run);
     earlier.served = earlier.rolled_back = true;
   }
-  return absl::OkStatus();
 }
 
 // What has served, and the vectors that serve now. Those are empty if their record is lost.
@@ -46,7 +43,7 @@ struct History {
 
 absl::Status ReadServing(const StoreLayout& catalog, History& history) {
   if (history.past.empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const std::string name, RunOf(catalog, history.past.front()));
+  const std::string& name = history.past.front().training_run;
   ASSIGN_OR_RETURN(const std::vector<pb::RunRecord> records, ReadRunRecords(catalog, name));
   for (const pb::RunRecord& record : records) {
     if (HadPair(history.past.front(), PairDigest(record))) history.serving = record.sketch();
@@ -108,7 +105,7 @@ absl::StatusOr<std::vector<EarlierRun>> ReadEarlierRuns(const StoreLayout& catal
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(history.past, ReadPast(catalog, markers));
   RETURN_IF_ERROR(UnlessLost(ReadServing(catalog, history)));
-  RETURN_IF_ERROR(AddRolledBack(catalog, history.past, runs));
+  AddRolledBack(history.past, runs);
   for (EarlierRun& earlier : runs)
     RETURN_IF_ERROR(UnlessLost(Compare(catalog, history, tower, run, earlier)));
   return runs;

@@ -135,7 +135,7 @@ TEST_F(Canary, ARetreatedModelIsHeldEvenAfterTheCleanUp) {
   EXPECT_EQ(Record().floor().id(), 4);
   EXPECT_THAT(cluster.Promote(3).status().message(), HasSubstr("an operator rolled back"));
   EXPECT_THAT(RollBack(3).message(), HasSubstr("never served all requests"));
-  SweepMemory memory;
+  SweepMemory memory{.wait = {}};
   for (uint64_t model = 10; model < 30; ++model) {
     ASSERT_EQ(SweepStore(catalog, *this, memory), absl::OkStatus());
     ASSERT_EQ(Publish(model), absl::OkStatus());

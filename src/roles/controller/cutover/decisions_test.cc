@@ -40,7 +40,7 @@ class Decisions : public TestCluster {
     ASSERT_FALSE(catalog.ReadClaim(2).ok());
   }
 
-  SweepMemory memory;
+  SweepMemory memory{.wait = {}};
 };
 
 TEST_F(Decisions, APublishDoesNotSupersedeARollback) {

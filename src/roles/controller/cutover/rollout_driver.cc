@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "rollout/record/canary.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/store/inventory.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
@@ -243,7 +244,14 @@ absl::Status RolloutDriver::Do(const step::WriteMarker& step) {
   if (step.fence.takedowns > record_.acknowledged_takedowns())
     RETURN_IF_ERROR(TakedownLog(catalog_).WriteHead(TakedownsInForce(record_)));
   RETURN_IF_ERROR(catalog_.WriteMarker(step.fence, config_.cluster_id()));
-  memory_.marks.push_back({step.fence, environment_.Now()});
+  const Instant marked = environment_.Now();
+  // So what is acknowledged is known to have served, whatever the store loses. Only an outage is waited out:
+  // a full store must take markers, and the clean-up enters the generation later.
+  if (step.fence.newest() > std::max(record_.acknowledged(), record_.announced_canary())) {
+    const absl::Status entered = ChangeInventory(catalog_).status();
+    if (absl::IsUnavailable(entered) || absl::IsDeadlineExceeded(entered)) return entered;
+  }
+  memory_.marks.push_back({step.fence, marked});
   return absl::OkStatus();
 }
 

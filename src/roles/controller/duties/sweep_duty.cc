@@ -1,11 +1,16 @@
 #include "roles/controller/duties/sweep_duty.h"
 
+#include <algorithm>
+#include <set>
 #include <utility>
 
 #include "absl/log/log.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "roles/controller/upkeep/mend_history.h"
 #include "roles/controller/upkeep/model_records.h"
+#include "roles/controller/upkeep/store_room.h"
 #include "rollout/conversion/conversion.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/own_store.h"
@@ -16,6 +21,23 @@ namespace {
 
 constexpr std::chrono::minutes kSweepInterval{10};
 constexpr std::chrono::minutes kSweepRetry{1};
+constexpr std::chrono::seconds kRoomCheckInterval{10};
+// The highest Inventory::keeps that a leader has seen, as text.
+constexpr char kKeepsKey[] = "/genpin/default/keeps";
+
+// Empty if no stored manifest has sample users' values.
+std::string DescribeSamples(const pb::Inventory& inventory) {
+  std::set<std::string> manifests;
+  std::vector<uint64_t> ids;
+  for (const pb::InventoryEntry& entry : inventory.generations()) {
+    if (entry.has_samples()) manifests.insert(entry.generation().manifest());
+    const bool stays = entry.state() != pb::InventoryEntry::DELETED && !entry.forgotten();
+    if (stays && manifests.contains(entry.generation().manifest())) ids.push_back(IdOf(entry));
+  }
+  if (ids.empty()) return "";
+  return absl::StrCat("these generations are from before 0.4.0, and hold sample users' values: ",
+                      absl::StrJoin(ids, ", "), ". Run `genpin forget` on each, once a newer one serves");
+}
 
 }  // namespace
 
@@ -25,28 +47,30 @@ void SweepDuty::Step(const ClusterState& state) {
   for (const ModelName& model : state.Models()) {
     const pb::Record& record = *state.Of(model).record;
     occasion.insert(occasion.end(), {record.acknowledged(), record.sweep_call()});
+    memory_.stopwatches.SawServing(record.floor().id(), context_.Now());
     if (!LacksHistory(record) || !may_mend) continue;
     // It is only shown to people, so a failure just waits for the next time.
     MendHistory(context_.etcd, StoreLayout(context_.store, model), record).IgnoreError();
     next_mending_ = context_.Now() + DutyContext::kMendingInterval;
   }
-  const bool called_for = std::exchange(swept_after_, occasion) != occasion || context_.Now() >= due_;
+  const bool called_for =
+      std::exchange(swept_after_, occasion) != occasion || context_.Now() >= due_ || NeedsRoom();
   // A command of 0.7.0 calls for a clean-up after it has written in its own way.
   const bool just_converted = (called_for || context_.Now() >= next_conversion_) && Convert(state);
   if (!called_for && !just_converted) return;
   absl::Status status = CheckCurrentStore(catalog_, state);
-  for (const ModelName& model : state.Models()) {
-    if (status.ok()) status = RestoreLostRecords(StoreLayout(context_.store, model), state.Of(model));
-  }
-  absl::Status announced;
-  if (status.ok()) {
-    for (const ModelName& model : state.Models()) {
-      const StoreLayout own(context_.store, model);
-      announced.Update(AnnounceForgotten(context_.etcd, own, *state.Of(model).record));
-      announced.Update(ListRollbackTargets(own));
-    }
+  // Before the inventory is read, which then has no fewer unless it has lost some.
+  const absl::StatusOr<uint64_t> keeps = ReadKeeps();
+  absl::Status announced = keeps.status();
+  if (status.ok() && keeps.ok()) {
+    for (const ModelName& model : state.Models())
+      KeepCanarysClaim(StoreLayout(context_.store, model), *state.Of(model).record).IgnoreError();
+    const auto announce = [&](const pb::Inventory& inventory) {
+      announced = Announce(inventory, *keeps, state);
+    };
     status = catalog_.KeepSpareConfig(state.record->config());
-    status.Update(SweepStore(catalog_, context_.environment, memory_, state.queued_takedowns));
+    status.Update(
+        SweepStore(catalog_, context_.environment, memory_, {state.queued_takedowns, *keeps, announce}));
   }
   // An outage, or any fault of etcd, shows in other ways, and may be over long before the next attempt.
   const bool lasting = !status.ok() && !absl::IsUnavailable(status);
@@ -73,9 +97,35 @@ void SweepDuty::StandBy() {
   problems_.clear();
 }
 
-absl::Status SweepDuty::ListRollbackTargets(const StoreLayout& catalog) const {
-  ASSIGN_OR_RETURN(const pb::GenerationIds ids, DescribeRollbackTargets(catalog));
-  return context_.WriteAsLeader({{keys::RollbackTargets(catalog.model()), ids.SerializeAsString()}});
+bool SweepDuty::NeedsRoom() {
+  if (!releases_wait_ || context_.Now() < next_room_check_) return false;
+  next_room_check_ = context_.Now() + kRoomCheckInterval;
+  return IsFull(context_.store);
+}
+
+absl::StatusOr<uint64_t> SweepDuty::ReadKeeps() const {
+  ASSIGN_OR_RETURN(const Etcd::Result found,
+                   context_.etcd.Run({.reads = {kKeepsKey}}, DutyContext::kEtcdTimeout));
+  uint64_t keeps = 0;
+  return absl::SimpleAtoi(found.Find(kKeepsKey).value_or(""), &keeps) ? keeps : 0;
+}
+
+absl::Status SweepDuty::Announce(const pb::Inventory& inventory, uint64_t keeps, const ClusterState& state) {
+  const auto waits = [](const pb::InventoryEntry& entry) {
+    return entry.state() == pb::InventoryEntry::RELEASED;
+  };
+  releases_wait_ = !inventory.strays().empty() || std::ranges::any_of(inventory.generations(), waits);
+  next_room_check_ = context_.Now() + kRoomCheckInterval;
+  SetProblem(Kind::kSamples, DescribeSamples(inventory));
+  absl::Status status;
+  // With each list, since `genpin keep` returns once that shows it.
+  const Etcd::Entry count{kKeepsKey, absl::StrCat(std::max(keeps, inventory.keeps()))};
+  for (const ModelName& model : state.Models()) {
+    status.Update(AnnounceForgotten(context_.etcd, inventory, model, *state.Of(model).record));
+    const std::string targets = DescribeRollbackTargets(inventory, model).SerializeAsString();
+    status.Update(context_.WriteAsLeader({count, {keys::RollbackTargets(model), targets}}));
+  }
+  return status;
 }
 
 void SweepDuty::SetProblem(Kind kind, std::string_view problem) {

@@ -26,12 +26,15 @@ class SweepDuty {
   std::vector<std::string> Problems() const;
 
  private:
-  enum class Kind : uint8_t { kConversion, kSweep };
+  enum class Kind : uint8_t { kConversion, kSweep, kSamples };
 
   // Returns whether this pass has ended the conversion.
   bool Convert(const ClusterState& state);
-  // For `status`, which needs etcd alone.
-  absl::Status ListRollbackTargets(const StoreLayout& catalog) const;
+  // Whether the store is full while released files wait in it. It looks every few seconds.
+  bool NeedsRoom();
+  absl::StatusOr<uint64_t> ReadKeeps() const;
+  // For the nodes and for `status`, which need etcd alone.
+  absl::Status Announce(const pb::Inventory& inventory, uint64_t keeps, const ClusterState& state);
   void SetProblem(Kind kind, std::string_view problem);
 
   const DutyContext& context_;
@@ -40,6 +43,8 @@ class SweepDuty {
   SweepMemory memory_;
   Instant next_mending_;
   Instant next_conversion_;
+  bool releases_wait_ = false;
+  Instant next_room_check_;
   Instant due_;
   mutable absl::Mutex mutex_;
   std::map<Kind, std::string> problems_ ABSL_GUARDED_BY(mutex_);

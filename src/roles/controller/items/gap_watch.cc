@@ -13,12 +13,10 @@ namespace {
 
 constexpr std::chrono::seconds kEtcdTimeout{3};
 
-absl::StatusOr<KeptGeneration> FloorOf(const pb::Record& record,
-                                       const absl::StatusOr<pb::Manifest>& manifest) {
-  if (manifest.ok()) return KeptGeneration{.id = record.floor().id(), .index = manifest->index()};
-  KeptGeneration floor{.id = record.floor().id(), .lost = true};
-  floor.index.set_training_run(ClaimInHistory(record, record.floor()).training_run());
-  if (!IsLost(manifest.status()) || floor.index.training_run().empty()) return manifest.status();
+absl::StatusOr<KeptGeneration> FloorOf(const StoreLayout& catalog, const pb::Record& record) {
+  ASSIGN_OR_RETURN(const pb::Inventory inventory, ReadInventory(catalog.store()));
+  ASSIGN_OR_RETURN(KeptGeneration floor, KeptAs(catalog, inventory, record, record.floor()));
+  if (floor.lost && floor.index.training_run().empty()) return LostManifest(floor);
   return floor;
 }
 
@@ -96,8 +94,7 @@ absl::StatusOr<std::string> GapWatch::FindGap(const pb::Record& record) {
     ASSIGN_OR_RETURN(const pb::Manifest staged, catalog.ReadManifest(record.staged().manifest()));
     staged_ = staged.index();
     ASSIGN_OR_RETURN(trimmed_, ListTrimmedIds(log_));
-    const absl::StatusOr<pb::Manifest> serving = catalog.ReadManifest(record.floor().manifest());
-    ASSIGN_OR_RETURN(KeptGeneration from, FloorOf(record, serving));
+    ASSIGN_OR_RETURN(KeptGeneration from, FloorOf(catalog, record));
     ASSIGN_OR_RETURN(const ModelName model,
                      ModelName::Parse(ClaimInHistory(record, record.staged()).model()));
     from.model = model;

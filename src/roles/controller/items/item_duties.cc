@@ -143,7 +143,7 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
           NotesOf(*state),
           [&](const pb::ItemChange& change) {
             if (change.trim() > 0)
-              return CheckTrim(change, [&] { return ReadKeptGenerations(etcd_, catalog_.store()); });
+              return CheckTrim(change, [&] { return ReadUnreleased(etcd_, catalog_.store()); });
             return upgraded.ok() ? room.Take(*state, writer.head(), change) : upgraded;
           },
           RelaysIn(*state));
@@ -212,13 +212,7 @@ void ItemDuties::KeepPacking(const std::stop_token& stop) {
 void ItemDuties::KeepTrimming(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
   ItemTrimmer trimmer(etcd_, catalog_, RealEnvironment(), kLongestCopy);
-  const auto read_kept = [&]() -> absl::StatusOr<std::vector<KeptGeneration>> {
-    ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
-    const std::optional<std::string> value = found.Find(keys::kRecord);
-    ASSIGN_OR_RETURN(const pb::Record record, value ? ParseRecord(*value) : NoRecordError());
-    RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
-    return ReadKeptGenerations(etcd_, catalog_, record);
-  };
+  const auto read_kept = [&] { return ReadUnreleased(etcd_, catalog_.store()); };
   for (absl::Status status; Pause(stop, status.ok() ? kTrimInterval : kTrimRetry);) {
     status = trimmer.Sweep(read_kept);
     NoteOutcome("cannot trim the item log", status, stop);

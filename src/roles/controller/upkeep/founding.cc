@@ -4,6 +4,7 @@
 #include "base/status.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/store/inventory.h"
 #include "rollout/record/store/own_store.h"
 
 namespace genpin {
@@ -40,6 +41,7 @@ absl::StatusOr<std::string> CreateRecord(Etcd& etcd, const StoreLayout& catalog,
   ASSIGN_OR_RETURN(const bool has_past, catalog.HasPast());
   if (has_past) return NoRecordError();
   RETURN_IF_ERROR(catalog.WriteMarker({}));
+  RETURN_IF_ERROR(FoundInventory(catalog.store()));
   pb::Record record = NewRecord(config);
   record.set_format(kNewestRecordFormat);
   ASSIGN_OR_RETURN(*record.mutable_store_stamp(), catalog.ReadStamp());

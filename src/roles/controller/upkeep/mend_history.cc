@@ -1,12 +1,12 @@
 #include "roles/controller/upkeep/mend_history.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/status.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
-#include "rollout/record/store/rollback_targets.h"
 #include "rollout/record/store/stored_drains.h"
 #include "rollout/record/store/stored_history.h"
 
@@ -46,11 +46,15 @@ absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Recor
   });
 }
 
-absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> forgotten, ListForgotten(catalog));
-  if (forgotten.empty() || forgotten.back() <= seen.forgotten()) return absl::OkStatus();
-  return Amend(etcd, keys::Record(catalog.model()), seen, [&](pb::Record& record) {
-    record.set_forgotten(std::max(record.forgotten(), forgotten.back()));
+absl::Status AnnounceForgotten(Etcd& etcd, const pb::Inventory& inventory, const ModelName& model,
+                               const pb::Record& seen) {
+  uint64_t forgotten = 0;
+  for (const pb::InventoryEntry& entry : inventory.generations()) {
+    if (entry.forgotten() && entry.model() == model.stored()) forgotten = IdOf(entry);
+  }
+  if (forgotten <= seen.forgotten()) return absl::OkStatus();
+  return Amend(etcd, keys::Record(model), seen, [&](pb::Record& record) {
+    record.set_forgotten(std::max(record.forgotten(), forgotten));
     return true;
   });
 }
@@ -117,14 +121,13 @@ absl::Status AnnounceStamp(Etcd& etcd, const StoreLayout& catalog, const Cluster
   });
 }
 
-absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
+pb::GenerationIds DescribeRollbackTargets(const pb::Inventory& inventory, const ModelName& model) {
   pb::GenerationIds described;
-  for (const RollbackTarget& target : targets) {
-    described.add_ids(target.id);
-    if (target.kept) described.add_kept(target.id);
-    (*described.mutable_runs())[target.id] = target.training_run;
+  for (const pb::InventoryEntry& entry : inventory.generations() | std::views::reverse) {
+    if (entry.state() != pb::InventoryEntry::SERVED || entry.model() != model.stored()) continue;
+    described.add_ids(IdOf(entry));
+    if (IsKept(entry)) described.add_kept(IdOf(entry));
+    (*described.mutable_runs())[IdOf(entry)] = entry.training_run();
   }
   return described;
 }

@@ -3,7 +3,7 @@
 #include "absl/status/status.h"
 #include "io/etcd/etcd.h"
 #include "rollout/record/cluster_state.h"
-#include "rollout/record/store/store_layout.h"
+#include "rollout/record/store/inventory.h"
 
 namespace genpin {
 
@@ -11,8 +11,9 @@ namespace genpin {
 // job for the rollout's thread.
 absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
-// Tells the nodes, through the record, of the highest generation that the store marks as forgotten.
-absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
+// Tells the nodes, through the record, of the highest generation that is forgotten.
+absl::Status AnnounceForgotten(Etcd& etcd, const pb::Inventory& inventory, const ModelName& model,
+                               const pb::Record& seen);
 
 // Gives the record the store's lineup, if that is newer, as after etcd was restored or a command was killed.
 // Gives the store the record's, if it has lost that.
@@ -28,6 +29,6 @@ absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record
 absl::Status AnnounceStamp(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state);
 
 // The value of keys::RollbackTargets.
-absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog);
+pb::GenerationIds DescribeRollbackTargets(const pb::Inventory& inventory, const ModelName& model);
 
 }  // namespace genpin

@@ -1,13 +1,10 @@
 #include "roles/controller/upkeep/model_records.h"
 
-#include <set>
-
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
 #include "base/status.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
-#include "rollout/record/store/past.h"
 
 namespace genpin {
 namespace {
@@ -41,34 +38,6 @@ absl::Status DeleteForeignMarkers(const StoreLayout& catalog, const pb::Record& 
     RETURN_IF_ERROR(CheckCurrentStore(catalog, record));
     LOG(WARNING) << key << " was written by another cluster's controller; deleting it";
     RETURN_IF_ERROR(catalog.store().Delete(key));
-  }
-  return absl::OkStatus();
-}
-
-// Whether the log tells of this very claim. A store that was set back may have used its id twice.
-absl::StatusOr<bool> IsClaimOf(const StoreLayout& catalog, const pb::Claim& claim,
-                               const PastGeneration& one) {
-  const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(claim.generation().manifest());
-  if (!IsLost(manifest.status())) RETURN_IF_ERROR(manifest.status());
-  return manifest.ok() && catalog.Owns(claim) && HadPair(one, manifest->pair_digest());
-}
-
-// The clean-up deletes a claim before the last marker, so a floor that still has its claim has lost that.
-absl::Status RestoreLoggedMarkers(const StoreLayout& catalog, std::string_view cluster_id) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  std::set<uint64_t> marked = {0};
-  for (const Fence& marker : markers) marked.insert(marker.floor.id);
-  ASSIGN_OR_RETURN(const auto logged, ReadLog(catalog));
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> claimed, catalog.ListNumbers(StoreLayout::kClaims));
-  for (const uint64_t id : claimed) {
-    const auto one = logged.find(id);
-    if (one == logged.end() || !one->second.logged_as_floor) continue;
-    if (id > *marked.rbegin() || marked.contains(id)) continue;
-    const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
-    if (IsLost(claim.status())) continue;
-    RETURN_IF_ERROR(claim.status());
-    ASSIGN_OR_RETURN(const bool same, IsClaimOf(catalog, *claim, one->second));
-    if (same) RETURN_IF_ERROR(catalog.WriteMarker({KeyOf(claim->generation())}, cluster_id));
   }
   return absl::OkStatus();
 }
@@ -109,35 +78,9 @@ absl::Status KeepMarker(const StoreLayout& catalog, const pb::Record& record) {
   return catalog.WriteMarker(fence, cluster_id);
 }
 
-absl::Status RestoreLostRecords(const StoreLayout& catalog, const ModelState& state) {
-  const pb::Record& record = *state.record;
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  std::set<uint64_t> marked = {0};
-  for (const Fence& marker : markers) marked.insert(marker.floor.id);
-  const auto is_lost = [&](uint64_t id) { return id < *marked.rbegin() && marked.insert(id).second; };
-  const auto mark = [&](const pb::Claim& claim) {
-    return catalog.WriteMarker({KeyOf(claim.generation())}, record.config().cluster_id());
-  };
-  ASSIGN_OR_RETURN(const auto logged, ReadLog(catalog));
-  for (const pb::HistoryEntry& entry : record.history()) {
-    const uint64_t id = entry.claim().generation().id();
-    if (HasServed(entry) && is_lost(id)) RETURN_IF_ERROR(mark(entry.claim()));
-    // Its marker keeps the files, so a full store is still cleaned.
-    if (id != 0 && (id == record.canary().generation().id() || (HasServed(entry) && !logged.contains(id))))
-      catalog.RestoreServed(entry.claim()).IgnoreError();
-  }
-  for (const uint64_t id : state.rollback_targets.ids()) {
-    if (!is_lost(id)) continue;
-    const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(id);
-    if (!IsLost(claim.status())) RETURN_IF_ERROR(claim.ok() ? mark(*claim) : claim.status());
-  }
-  if (!catalog.model().is_default()) return absl::OkStatus();
-  // After a recovery, the clean-up sweeps models that have no record yet.
-  const absl::StatusOr<pb::Lineup> lineup = catalog.ReadLineup();
-  if (!IsLost(lineup.status())) RETURN_IF_ERROR(lineup.status());
-  for (const ModelName& model : OtherModels(lineup.value_or(pb::Lineup())))
-    RETURN_IF_ERROR(RestoreLoggedMarkers(StoreLayout(catalog.store(), model), record.config().cluster_id()));
-  return RestoreLoggedMarkers(catalog, record.config().cluster_id());
+absl::Status KeepCanarysClaim(const StoreLayout& catalog, const pb::Record& record) {
+  const pb::HistoryEntry* const entry = FindInHistory(record, record.canary().generation().id());
+  return record.has_canary() && entry != nullptr ? catalog.RestoreServed(entry->claim()) : absl::OkStatus();
 }
 
 }  // namespace genpin

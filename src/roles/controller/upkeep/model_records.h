@@ -15,9 +15,7 @@ absl::Status KeepModelRecords(Etcd& etcd, const StoreLayout& catalog, const Clus
 // left.
 absl::Status KeepMarker(const StoreLayout& catalog, const pb::Record& record);
 
-// Stores again the markers of earlier floors, and the claims that the log of generations still needs, if
-// they are lost. The clean-up would else take those generations' files for unused, or forget a rollback.
-// The call for `default` also does what needs no record, for every model in the store.
-absl::Status RestoreLostRecords(const StoreLayout& catalog, const ModelState& state);
+// Stores the claim of a model's canary again, if the store has lost it. It could else not be promoted.
+absl::Status KeepCanarysClaim(const StoreLayout& catalog, const pb::Record& record);
 
 }  // namespace genpin

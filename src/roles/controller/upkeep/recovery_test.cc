@@ -169,13 +169,13 @@ TEST_F(Recovering, TheHistoryAlwaysHasTheServingGeneration) {
   EXPECT_EQ(ClaimInHistory(Record(), Record().floor()).time().seconds(), published);
 }
 
-TEST_F(Recovering, ACommandThatSleptThroughTheCleanUpDoesNotSayThatItsGenerationNeverServed) {
+TEST_F(Recovering, ACommandThatSleptThroughTheCleanUpLearnsThatItsGenerationHasServed) {
   const pb::Claim first = *Stage(cluster, Model(1));
   Pass(10s);
   for (uint64_t model = 2; model < 20; ++model) ASSERT_TRUE(Publish(model).ok());
   for (const std::string& key : {ClaimKey(1), VerdictKey(1), (*store->List(catalog.floors()))[1].key})
     Delete(key);
-  EXPECT_TRUE(absl::IsUnknown(Follow(cluster, first)));
+  EXPECT_EQ(Follow(cluster, first), absl::OkStatus());
   EXPECT_EQ(*catalog.ReadVerdict(1), std::nullopt);
 }
 

@@ -1,46 +1,39 @@
-// `genpin keep` and `genpin forget`, against a leader that cleans up when it is asked to.
+// `genpin keep`, `forget` and `rollback`, against the leader's clean-up.
 #include <gmock/gmock.h>
 
-#include "roles/controller/test_cluster.h"
 #include "roles/controller/upkeep/model_records.h"
-#include "roles/controller/upkeep/sweep.h"
+#include "roles/controller/upkeep/test_sweeping.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/status/status_view.h"
 
 namespace genpin {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-class Retention : public TestCluster {
+class Retention : public SweepingCluster {
  protected:
   Retention() { EXPECT_TRUE(Publish(1).ok() && Publish(2).ok()); }
-
-  void Sleep(Duration duration) override {
-    TestCluster::Sleep(duration);
-    if (!driver || !etcd->values.contains(keys::kRecord)) return;
-    const std::pair occasion(Record().acknowledged(), Record().sweep_call());
-    if (std::exchange(swept_after_, occasion) != occasion) Sweep();
-  }
-
-  void Sweep() {
-    EXPECT_EQ(AnnounceForgotten(*etcd, catalog, Record()), absl::OkStatus());
-    etcd->values[keys::RollbackTargets({})] = DescribeRollbackTargets(catalog)->SerializeAsString();
-    EXPECT_EQ(catalog.KeepSpareConfig(Record().config()), absl::OkStatus());
-    EXPECT_EQ(SweepStore(catalog, *this, memory_), absl::OkStatus());
-  }
 
   void WipeEtcd() {
     ASSERT_EQ(MendFormat(*etcd, catalog, Record()), absl::OkStatus());
     etcd->values.clear();
     ASSERT_TRUE(cluster.Recover().ok());
-    Pass(std::chrono::seconds(10));
+    RestartSweeper();
+    Pass(10s);
   }
-
- private:
-  std::pair<uint64_t, uint64_t> swept_after_;
-  SweepMemory memory_;
+  void PublishUpTo(uint64_t last) {
+    for (uint64_t model = 3; model <= last; ++model) ASSERT_EQ(Publish(model), absl::OkStatus());
+  }
+  // Runs `action` when the next version of the inventory is about to be stored.
+  void BeforeNextVersion(std::function<void()> action) const {
+    store->before_create = [action = std::move(action), first = true](std::string_view key) mutable {
+      if (key.starts_with(kInventory) && std::exchange(first, false)) action();
+    };
+  }
+  bool IsWhole(uint64_t model) const { return catalog.CheckFilesStored(Model(model)).ok(); }
 };
 
 TEST_F(Retention, AKeptGenerationOutlastsEtcdAndTheHistoryAndIsShown) {
@@ -55,21 +48,90 @@ TEST_F(Retention, AKeptGenerationOutlastsEtcdAndTheHistoryAndIsShown) {
   EXPECT_EQ(ServingRun(), "run-1");
 }
 
-TEST_F(Retention, KeepingWinsARaceWithTheCleanUp) {
-  store->before_create = [&, first = true](std::string_view key) mutable {
-    if (!key.starts_with("default/kept/") || !std::exchange(first, false)) return;
-    for (uint64_t model = 3; model <= 40; ++model) ASSERT_EQ(Publish(model), absl::OkStatus());
-    ASSERT_GT(catalog.ListMarkers()->front().floor.id, 1);
-  };
-  ASSERT_EQ(cluster.Keep(1), absl::OkStatus());
+TEST_F(Retention, AReleaseWaitsSixHoursThatOutlastTheControllers) {
+  PublishUpTo(5);
+  ASSERT_TRUE(PutSample(catalog, Model(9)).ok() && cluster.CallForSweep().ok());
+  for (int hours = 0; hours < 5; ++hours) {
+    Idle(1h + 1min);
+    RestartSweeper();
+  }
+  Idle(50min);
+  EXPECT_TRUE(IsWhole(1) && IsWhole(9));
+  Idle(30min);
+  EXPECT_FALSE(IsWhole(1) || IsWhole(9));
+  EXPECT_TRUE(IsWhole(2));
+}
+
+TEST_F(Retention, AFullStoreEndsTheWaitWithinSeconds) {
+  PublishUpTo(5);
+  Pass(1min);
+  ASSERT_TRUE(IsWhole(1) && store->Create(StoreLayout::kFull, "").ok());
+  Pass(15s);
+  EXPECT_FALSE(IsWhole(1));
+}
+
+TEST_F(Retention, AKeepThatAReleaseOvertakesIsRefused) {
+  BeforeNextVersion([&] { PublishUpTo(5); });
+  EXPECT_THAT(cluster.Keep(1).message(), HasSubstr("publish its export again"));
+}
+
+TEST_F(Retention, AReleaseThatAKeepOvertakesDoesNotHappen) {
+  PublishUpTo(4);
+  sweeper.reset();
+  ASSERT_EQ(Publish(5), absl::OkStatus());
+  RestartSweeper();
+  BeforeNextVersion([&] { EXPECT_TRUE(absl::IsUnknown(cluster.Keep(1))); });  // The leader is held up.
+  Idle(7h);
   EXPECT_EQ(RollBack(1), absl::OkStatus());
 }
 
-TEST_F(Retention, WhatIsGoneOrNeverServedCannotBeKept) {
-  for (uint64_t model = 3; model <= 5; ++model) ASSERT_EQ(Publish(model), absl::OkStatus());
+// Its additions may be trimmed from then on.
+TEST_F(Retention, ARollbackThatAReleaseOvertakesIsRefusedAndNeverServes) {
+  PublishUpTo(4);
+  sweeper.reset();
+  ASSERT_EQ(Publish(5), absl::OkStatus());
+  RestartSweeper();
+  store->before_create = [&, first = true](std::string_view key) mutable {
+    if (key.starts_with(StoreLayout::kClaims) && std::exchange(first, false)) Pass(1s);
+  };
+  EXPECT_THAT(RollBack(1).message(),
+              HasSubstr("generation 6 could not be staged: generation 1 has been cleaned"));
+  EXPECT_TRUE(IsWhole(1));
+  EXPECT_EQ(*catalog.ReadVerdict(6), Verdict::kDead);
+}
+
+TEST_F(Retention, AForgetThatARollbackOvertakesIsRefused) {
+  BeforeNextVersion([&] { ASSERT_TRUE(cluster.StageRollback(1).ok()); });
+  EXPECT_THAT(cluster.Forget(1).status().message(), HasSubstr("generation 3, which is staged"));
+}
+
+TEST_F(Retention, WhatIsReleasedOrNeverServedCannotBeKeptButCanBeForgotten) {
+  PublishUpTo(5);
+  ASSERT_TRUE(Stage(cluster, Model(6)).ok() && cluster.Abort().ok());
   EXPECT_THAT(cluster.Keep(1).message(), HasSubstr("publish its export again"));
   EXPECT_THAT(cluster.Keep(6).message(), HasSubstr("has never served"));
-  EXPECT_THAT(*ListKept(catalog), testing::IsEmpty());
+  ASSERT_TRUE(IsWhole(1) && IsWhole(6));
+  EXPECT_TRUE(cluster.Forget(1).ok() && cluster.Forget(6).ok());
+  EXPECT_FALSE(IsWhole(1) || IsWhole(6));
+}
+
+TEST_F(Retention, AKeepOutlastsTheLossOfAnyOfTheInventory) {
+  for (const std::vector<const char*>& folders : std::vector<std::vector<const char*>>{
+           {kInventory}, {kInventorySpares}, {kInventory, kInventorySpares}}) {
+    ASSERT_EQ(cluster.StopKeeping(1), absl::OkStatus());
+    const uint64_t before = ReadInventory(*store)->version();
+    ASSERT_EQ(cluster.Keep(1), absl::OkStatus());
+    for (const char* folder : folders) {
+      for (const auto versions = *catalog.ListNumbers(folder); const uint64_t version : versions) {
+        if (version > before) store->Delete(StoreLayout::NumberedKey(folder, version)).IgnoreError();
+      }
+    }
+    ASSERT_TRUE(cluster.CallForSweep().ok());
+    Pass(1s);
+    // Once both copies are lost, nothing tells which was kept.
+    EXPECT_THAT(cluster.ReadStatus()->kept(), testing::SizeIs(folders.size()));
+    EXPECT_THAT(cluster.ReadStatus()->kept(), testing::Contains(1));
+  }
 }
 
 TEST_F(Retention, NeitherSucceedsThroughACopyOrWithoutALeader) {
@@ -103,35 +165,19 @@ TEST_F(Retention, NothingInUseIsForgotten) {
   EXPECT_THAT(refusal(2), HasSubstr("generation 2 still serves"));
   ASSERT_TRUE(Follow(cluster, rollback).ok());
   EXPECT_THAT(refusal(1), HasSubstr("generation 3, which still serves"));
-  EXPECT_THAT(*ListForgotten(catalog), testing::IsEmpty());
-}
-
-TEST_F(Retention, LateDeletionsOfAnUndoLeaveALaterKeep) {
-  ASSERT_EQ(cluster.Keep(1), absl::OkStatus());
-  const std::vector<StoredObject> deleted = *store->List("default/kept/");
-  ASSERT_TRUE(cluster.StopKeeping(1).ok() && cluster.Keep(1).ok());
-  for (const StoredObject& again : deleted) ASSERT_TRUE(store->Delete(again.key).ok());
-  for (uint64_t model = 3; model <= 7; ++model) ASSERT_EQ(Publish(model), absl::OkStatus());
-  EXPECT_EQ(RollBack(1), absl::OkStatus());
-}
-
-TEST_F(Retention, TheMarkOfTheLastReleaseIsReadAndWritten) {
-  const std::string mark = "default/kept/0000000002-0-" + Record().floor().manifest();
-  ASSERT_TRUE(store->Create(mark, "").ok());
-  EXPECT_THAT(*ListKept(catalog), ElementsAre(KeyOf(Record().floor())));
-  ASSERT_TRUE(cluster.StopKeeping(2).ok() && cluster.Keep(2).ok());
-  EXPECT_TRUE(store->Get(mark).ok());
+  EXPECT_TRUE(std::ranges::none_of(ReadInventory(*store).value().generations(), IsReleased));
 }
 
 TEST_F(Retention, NeitherIsConfirmedWhileAnEarlierReleaseMayLead) {
   pb::Record record = Record();
-  record.set_format(kControlFormat);
+  record.set_format(kRecordFormatOf07);
   etcd->values[keys::kRecord] = record.SerializeAsString();
+  ASSERT_TRUE(store->Delete("default/upgraded-0.8").ok());
   etcd->values[std::string(keys::kControllers) + "old#1"] = "";
   EXPECT_THAT(cluster.Keep(1).message(), HasSubstr("finish the upgrade"));
   EXPECT_THAT(cluster.Forget(1).status().message(), HasSubstr("finish the upgrade"));
   WipeEtcd();
-  EXPECT_EQ(Record().format(), kControlFormat);
+  EXPECT_EQ(Record().format(), kRecordFormatOf07);
 }
 
 TEST_F(Retention, TheClustersSettingsOutlastTheirFileAndEtcd) {

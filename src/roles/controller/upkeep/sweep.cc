@@ -12,12 +12,11 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "io/store/deadline.h"
-#include "rollout/manifest/manifest.h"
+#include "roles/controller/upkeep/store_room.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/backup_holds.h"
-#include "rollout/record/store/past.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -29,74 +28,61 @@ using Keys = std::set<std::string>;
 constexpr std::chrono::minutes kLongestListing{1};
 // No sweep wakes after this.
 constexpr std::chrono::days kLongestPause{30};
-// A sweep must write before it deletes. In a full store, it deletes this first.
-constexpr char kBallast[] = "default/ballast";
-constexpr size_t kBallastBytes = 128 << 10;
-constexpr char kRoomCheck[] = "default/room-check";
 
-absl::Status KeepReserved(Store& store, Keys& kept) {
+absl::StatusOr<Keys> ReadReserved(Store& store) {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> reservations, store.List(kReservations));
+  Keys reserved;
   for (const StoredObject& reservation : reservations) {
     const absl::StatusOr<std::string> json = store.Get(reservation.key);
     if (absl::IsNotFound(json.status())) continue;
     RETURN_IF_ERROR(json.status());
     pb::Manifest manifest;
     RETURN_IF_ERROR(Annotate(FromJson(*json, manifest), reservation.key));
-    kept.merge(KeysOf(manifest, Sha256Of(*json)));
+    reserved.merge(KeysOf(manifest, Sha256Of(*json)));
   }
-  return absl::OkStatus();
+  return reserved;
 }
 
-// Of each model the last few that served, and every later one that may yet.
-absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog, const std::vector<ModelName>& models) {
-  Keys digests;
-  std::map<std::string, uint64_t> floors;
-  ASSIGN_OR_RETURN(const pb::Lineup lineup, models.size() > 1 ? catalog.ReadLineup() : pb::Lineup());
-  for (const std::string& name : lineup.deleted()) floors[name] = UINT64_MAX;
-  for (const ModelName& model : models) {
-    if (floors.contains(std::string(model.stored()))) continue;
-    const StoreLayout own(catalog.store(), model);
-    ASSIGN_OR_RETURN(const std::vector<Fence> markers, own.ListMarkers());
-    ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(own, markers));
-    const GenerationKey floor = markers.empty() ? GenerationKey() : markers.back().floor;
-    floors[std::string(model.stored())] = floor.id;
-    if (floor.id != 0) digests.insert(floor.manifest);
-    for (const GenerationKey& target : targets) digests.insert(target.manifest);
-    // A backup may have one that is above its floor, and so no target yet.
-    ASSIGN_OR_RETURN(std::vector<GenerationKey> kept, ListKept(own));
-    for (const Fence& marker : markers) kept.push_back(marker.canary);  // Its claim may be lost.
-    for (const GenerationKey& one : kept) {
-      if (one.id > floor.id && !IsLost(own.ReadManifest(one.manifest).status())) digests.insert(one.manifest);
-    }
-  }
-  const uint64_t lowest_floor = std::ranges::min(std::views::values(floors));
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));
-  for (const uint64_t id : ids) {
-    if (id <= lowest_floor) continue;
-    const absl::StatusOr<std::optional<Verdict>> verdict = catalog.ReadVerdict(id);
-    if (!absl::IsDataLoss(verdict.status())) RETURN_IF_ERROR(verdict.status());
-    if (verdict.ok() && *verdict == Verdict::kDead) continue;
-    ASSIGN_OR_RETURN(const pb::Claim claim, catalog.ReadClaim(id));
-    if (id > floors[claim.model()]) digests.insert(claim.generation().manifest());
-  }
-  return digests;
+// What a deletion goes by.
+struct Holdings {
+  Keys reserved;
+  pb::Inventory inventory;
+  absl::Status obstacle;  // to any deletion
+};
+
+// Reservations are read before the inventory, because a publisher lets go of the one only when the other has
+// its generation.
+absl::StatusOr<Holdings> ReadHoldings(Store& store) {
+  Holdings holdings;
+  ASSIGN_OR_RETURN(holdings.reserved, ReadReserved(store));
+  ASSIGN_OR_RETURN(holdings.inventory, ReadInventory(store));
+  RETURN_IF_ERROR(CatchUpWithAll(store, holdings.inventory, holdings.obstacle));
+  return holdings;
 }
 
-// Any doubt is an error, so that nothing is deleted.
-absl::Status DropInUse(const StoreLayout& catalog, const std::vector<ModelName>& models,
-                       std::vector<std::string>& keys) {
-  Keys kept;
-  // Reservations before claims, because a publisher lets go of the one only when it has the other.
-  RETURN_IF_ERROR(KeepReserved(catalog.store(), kept));
-  ASSIGN_OR_RETURN(const Keys digests, ManifestsInUse(catalog, models));
-  for (const std::string& digest : digests) {
-    ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog.ReadManifest(digest));
-    kept.merge(KeysOf(manifest, digest));
-  }
-  std::erase_if(keys, [&](const std::string& key) { return kept.contains(OriginalOf(key)); });
-  ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
-  if (copying) keys.clear();
-  return absl::OkStatus();
+// Stores the times that have passed, and the releases that are due.
+absl::StatusOr<Holdings> RecordReleases(Store& store, Environment& environment,
+                                        const std::vector<StoredObject>& all, Stopwatches& stopwatches,
+                                        uint64_t keeps) {
+  Holdings holdings;
+  const absl::StatusOr<Keys> reserved = ReadReserved(store);
+  holdings.reserved = reserved.value_or(Keys());
+  const auto change = [&](pb::Inventory& inventory) -> absl::Status {
+    RETURN_IF_ERROR(CatchUpWithAll(store, inventory, holdings.obstacle));
+    holdings.obstacle.Update(reserved.status());
+    RETURN_IF_ERROR(MakeUpForLoss(store, keeps, inventory));
+    stopwatches.Write(inventory, environment.Now());
+    if (!inventory.complete()) return absl::OkStatus();
+    RETURN_IF_ERROR(ReleaseGenerations(store, environment, inventory));
+    if (holdings.obstacle.ok()) ReleaseStrays(all, holdings.reserved, environment, inventory);
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(WithRoom(store, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(holdings.inventory, ChangeInventory(store, change));
+    return absl::OkStatus();
+  }));
+  stopwatches.Read(holdings.inventory, environment.Now());
+  return holdings;
 }
 
 // Returns the notice's key.
@@ -108,16 +94,52 @@ absl::StatusOr<std::string> Announce(Store& store, Environment& environment,
     const absl::Status status = store.Create(notice, content);
     return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
   };
-  const std::string keys = absl::StrJoin(doomed, "\n");
-  absl::Status status = create(keys);
-  if (!status.ok() && store.Delete(kBallast).ok()) status = create(keys);
+  absl::Status status = WithRoom(store, [&] { return create(absl::StrJoin(doomed, "\n")); });
   if (absl::IsResourceExhausted(status)) status = create("");
   RETURN_IF_ERROR(status);
   return notice;
 }
 
+// Leaves in `keys` those that may go. Returns false if none may.
+absl::StatusOr<bool> KeepDeletable(const StoreLayout& catalog, const Holdings& holdings, Duration wait,
+                                   std::vector<std::string>& keys) {
+  RETURN_IF_ERROR(holdings.obstacle);
+  const Keys deletable = Deletable(holdings.inventory, wait);
+  std::erase_if(keys, [&](const std::string& key) {
+    return !deletable.contains(OriginalOf(key)) || holdings.reserved.contains(OriginalOf(key));
+  });
+  ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
+  return holdings.inventory.complete() && !copying;
+}
+
+// Returns whether it got through. It adds to `reserved` what it has found so since.
+absl::StatusOr<bool> DeleteArtifacts(const StoreLayout& catalog, Environment& environment,
+                                     std::vector<std::string> doomed, Duration wait, Keys& reserved) {
+  Store& store = catalog.store();
+  const Instant end = environment.Now() + kSweepLife / 4;
+  ASSIGN_OR_RETURN(const std::string notice, Announce(store, environment, doomed));
+  absl::StatusOr<Holdings> now = ReadHoldings(store);
+  absl::StatusOr<bool> may_go = now.ok() ? KeepDeletable(catalog, *now, wait, doomed) : now.status();
+  if (!may_go.value_or(false)) {
+    store.Delete(notice).IgnoreError();
+    return may_go;
+  }
+  reserved.merge(now->reserved);
+  bool all_settled = true;
+  size_t deleted = 0;
+  for (; deleted < doomed.size() && environment.Now() < end; ++deleted) {
+    // No retry may outlast the notice.
+    const StoreDeadline deadline(kSweepLife / 4);
+    // A try that failed may still arrive, so the notice then stays until it expires.
+    ASSIGN_OR_RETURN(const bool settled, store.DeleteAndSettle(doomed[deleted]));
+    all_settled = all_settled && settled;
+  }
+  if (all_settled) RETURN_IF_ERROR(store.Delete(notice));
+  return deleted == doomed.size();
+}
+
 absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment,
-                            const std::vector<StoredObject>& all, const std::vector<ModelName>& models) {
+                            const std::vector<StoredObject>& all, Duration wait, Holdings& holdings) {
   // Spares go first, so that nothing is restored. Then manifests, so that none is left without its files.
   std::vector<std::string> doomed;
   for (const char* prefix : {kSpares, StoreLayout::kManifests, StoreLayout::kFiles}) {
@@ -125,26 +147,20 @@ absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment
       if (object.key.starts_with(prefix)) doomed.push_back(object.key);
     }
   }
-  RETURN_IF_ERROR(DropInUse(catalog, models, doomed));
-  if (doomed.empty()) return absl::OkStatus();
-
-  Store& store = catalog.store();
-  const Instant end = environment.Now() + kSweepLife / 4;
-  ASSIGN_OR_RETURN(const std::string notice, Announce(store, environment, doomed));
-  if (const absl::Status status = DropInUse(catalog, models, doomed); !status.ok()) {
-    store.Delete(notice).IgnoreError();
-    return status;
+  ASSIGN_OR_RETURN(bool done, KeepDeletable(catalog, holdings, wait, doomed));
+  if (done && !doomed.empty()) {
+    ASSIGN_OR_RETURN(done, DeleteArtifacts(catalog, environment, std::move(doomed), wait, holdings.reserved));
   }
-  bool all_settled = true;
-  for (const std::string& key : doomed) {
-    if (environment.Now() >= end) break;
-    // No retry may outlast the notice.
-    const StoreDeadline deadline(kSweepLife / 4);
-    // A try that failed may still arrive, so the notice then stays until it expires.
-    ASSIGN_OR_RETURN(const bool settled, store.DeleteAndSettle(key));
-    all_settled = all_settled && settled;
-  }
-  return all_settled ? store.Delete(notice) : absl::OkStatus();
+  const auto has_waited = [&](const pb::InventoryEntry& entry) { return HasWaited(entry, wait); };
+  if (!done || (std::ranges::none_of(holdings.inventory.generations(), has_waited) &&
+                std::ranges::none_of(holdings.inventory.strays(), has_waited)))
+    return absl::OkStatus();
+  const auto note = [&](pb::Inventory& inventory) {
+    NoteDeleted(holdings.inventory, wait, holdings.reserved, inventory);
+    return absl::OkStatus();
+  };
+  ASSIGN_OR_RETURN(holdings.inventory, ChangeInventory(catalog.store(), note));
+  return absl::OkStatus();
 }
 
 // A time that has passed both on the store's clock and on ours.
@@ -158,9 +174,10 @@ absl::Time LastWritten(const std::vector<StoredObject>& all) {
 class Ages {
  public:
   // `all` was listed between `began` and `ended`.
-  Ages(const std::vector<StoredObject>& all, Instant began, Instant ended, SweepMemory& memory)
+  Ages(const std::vector<StoredObject>& all, Instant began, Instant ended,
+       std::map<std::string, Instant>& memory)
       : now_(began), first_seen_(memory) {
-    SweepMemory present;
+    std::map<std::string, Instant> present;
     const absl::Time last_written = LastWritten(all);
     for (const StoredObject& object : all) {
       const std::string& key = object.key;
@@ -192,15 +209,15 @@ class Ages {
 
  private:
   const Instant now_;
-  const SweepMemory& first_seen_;
+  const std::map<std::string, Instant>& first_seen_;
 };
 
 // Tells which of one model's claims, verdicts and markers have outlived their use.
 class Bookkeeping {
  public:
   Bookkeeping(const StoreLayout& catalog, const std::vector<StoredObject>& all, const Ages& ages,
-              const std::vector<RollbackTarget>& targets, std::set<uint64_t> of_other_models, bool copying)
-      : markers_(catalog.floors()), of_other_models_(std::move(of_other_models)) {
+              const pb::Inventory& inventory, bool copying)
+      : markers_(catalog.floors()) {
     for (const StoredObject& object : all) {
       const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(object.key);
       if (!marker.ok() || !object.key.starts_with(markers_)) continue;
@@ -209,16 +226,19 @@ class Bookkeeping {
     }
     if (copying) return;  // The backup may have begun under any of these floors.
     while (floors_.size() > StoreLayout::kNumbersKept) floors_.erase(floors_.begin());
-    if (floors_.size() == StoreLayout::kNumbersKept) oldest_recent_ = *floors_.begin();
-    for (const GenerationKey& target : targets) floors_.insert(target.id);
+    const uint64_t oldest_recent = floors_.size() == StoreLayout::kNumbersKept ? *floors_.begin() : 0;
+    for (const pb::InventoryEntry& entry : inventory.generations()) {
+      if (entry.model() != catalog.model().stored()) continue;
+      if (entry.state() != pb::InventoryEntry::DELETED) floors_.insert(IdOf(entry));
+      if (entry.state() == pb::InventoryEntry::DELETED && IdOf(entry) < oldest_recent)
+        spent_.insert(IdOf(entry));
+    }
   }
 
   bool IsSpent(const std::string& key) const {
     if (key.starts_with(markers_)) return IsSpentMarker(key);
-    const uint64_t number = StoreLayout::NumberOf(key);
     const bool about_an_id = key.starts_with(StoreLayout::kClaims) || key.starts_with(StoreLayout::kVerdicts);
-    return about_an_id && number < oldest_recent_ && !floors_.contains(number) &&
-           !of_other_models_.contains(number);
+    return about_an_id && spent_.contains(StoreLayout::NumberOf(key));
   }
 
  private:
@@ -234,9 +254,8 @@ class Bookkeeping {
   }
 
   const std::string markers_;  // their prefix
-  const std::set<uint64_t> of_other_models_;
-  std::set<uint64_t> floors_;   // the last few, and those that can be rolled back to
-  uint64_t oldest_recent_ = 0;  // the first of the last few
+  std::set<uint64_t> floors_;  // the last few, and those whose files are not deleted
+  std::set<uint64_t> spent_;   // the ids of deleted generations from before the last few
   std::vector<Fence> settled_;
   Keys firsts_;  // the first marker of each floor
 };
@@ -259,18 +278,6 @@ absl::Status LapseNotices(Store& store, const std::vector<StoredObject>& all, co
     RETURN_IF_ERROR(store.Delete(notice.key));
   }
   return absl::OkStatus();
-}
-
-absl::StatusOr<std::set<uint64_t>> IdsOfOtherModels(const StoreLayout& catalog,
-                                                    const std::vector<StoredObject>& all) {
-  std::set<uint64_t> ids;
-  for (const StoredObject& object : all) {
-    if (!object.key.starts_with(StoreLayout::kClaims)) continue;
-    const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(StoreLayout::NumberOf(object.key));
-    if (!IsLost(claim.status())) RETURN_IF_ERROR(claim.status());
-    if (claim.ok() && !catalog.Owns(*claim)) ids.insert(claim->generation().id());
-  }
-  return ids;
 }
 
 bool HasAnyUnder(const std::vector<StoredObject>& all, std::string_view prefix) {
@@ -296,15 +303,60 @@ absl::Status AddOtherMarkers(Store& store, const std::vector<ModelName>& models,
 }
 
 absl::Status SweepBookkeeping(const StoreLayout& catalog, const std::vector<StoredObject>& all,
-                              const Ages& ages, bool alone) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
-  RETURN_IF_ERROR(LogPast(catalog, past));
-  ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
-  ASSIGN_OR_RETURN(std::set<uint64_t> others, alone ? std::set<uint64_t>() : IdsOfOtherModels(catalog, all));
+                              const Ages& ages, const pb::Inventory& inventory) {
   ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
-  const Bookkeeping bookkeeping(catalog, all, ages, targets, std::move(others), copying);
+  const Bookkeeping bookkeeping(catalog, all, ages, inventory, copying);
   return DeleteIf(catalog.store(), all, [&](const std::string& key) { return bookkeeping.IsSpent(key); });
+}
+
+absl::Status SweepVersions(const StoreLayout& catalog, const std::vector<StoredObject>& all,
+                           const pb::Inventory& inventory) {
+  ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
+  if (copying || !inventory.complete()) return absl::OkStatus();
+  RETURN_IF_ERROR(KeepBothCopies(catalog.store(), inventory));
+  return DeleteIf(catalog.store(), all, [&](const std::string& key) {
+    const uint64_t version = StoreLayout::NumberOf(key);
+    return (key.starts_with(kInventory) || key.starts_with(kInventorySpares)) && version != 0 &&
+           version + StoreLayout::kNumbersKept <= inventory.version();
+  });
+}
+
+// An operator counts on these, and would else learn of the loss only from a rollback that fails.
+absl::Status CheckKeptManifests(const StoreLayout& catalog, const pb::Inventory& inventory) {
+  for (const pb::InventoryEntry& entry : inventory.generations() | std::views::filter(IsKept)) {
+    const absl::Status read = catalog.ReadManifest(entry.generation().manifest()).status();
+    if (!IsLost(read)) continue;
+    return absl::DataLossError(NamingModel(
+        absl::StrCat("the manifest of kept generation ", IdOf(entry), " is missing or damaged; restore ",
+                     StoreLayout::ManifestKey(entry.generation().manifest()),
+                     " from a backup, or run `genpin keep --undo ", IdOf(entry), "`"),
+        ModelName::Parse(entry.model()).value_or(ModelName())));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SweepGenerations(const StoreLayout& catalog, Environment& environment,
+                              const std::vector<StoredObject>& all, const std::vector<ModelName>& models,
+                              const Ages& ages, SweepMemory& memory, const SweepCues& cues) {
+  Store& store = catalog.store();
+  const bool full = IsFull(store);
+  if (full) RETURN_IF_ERROR(GiveUpBackups(catalog));
+  absl::StatusOr<Holdings> holdings = RecordReleases(store, environment, all, memory.stopwatches, cues.keeps);
+  absl::Status status = holdings.status();
+  if (status.ok()) cues.on_recorded(holdings->inventory);
+  // With no room for a version, what earlier ones have released must make some.
+  if (absl::IsResourceExhausted(status)) holdings = ReadHoldings(store);
+  RETURN_IF_ERROR(holdings.status());
+  const bool recorded = status.ok();
+  status.Update(CheckKeptManifests(catalog, holdings->inventory));
+  status.Update(
+      SweepArtifacts(catalog, environment, all, full || !recorded ? Duration() : memory.wait, *holdings));
+  if (full) status.Update(store.Delete(StoreLayout::kFull));
+  if (!recorded) return status;
+  for (const ModelName& model : models)
+    status.Update(SweepBookkeeping(StoreLayout(store, model), all, ages, holdings->inventory));
+  status.Update(SweepVersions(catalog, all, holdings->inventory));
+  return status;
 }
 
 // Only dates tell an upload's age, and any of them may be wrong. But every large one is under a reservation.
@@ -341,21 +393,6 @@ absl::Status CheckFloorIsWhole(const StoreLayout& catalog) {
                                           status.message(), "); publish it again, or roll back"));
 }
 
-absl::Status KeepBallast(Store& store) {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> found, store.List(kBallast));
-  // Only a write shows that the store is full, and a sweep may have had nothing to announce.
-  const absl::Status status =
-      found.empty() ? store.Create(kBallast, std::string(kBallastBytes, 'x')) : store.Create(kRoomCheck, "x");
-  if (!status.ok() && !absl::IsAlreadyExists(status)) return Annotate(status, "the store may be full");
-  return store.Delete(kRoomCheck);
-}
-
-absl::Status KeepRoom(const StoreLayout& catalog) {
-  const absl::Status room = KeepBallast(catalog.store());
-  if (absl::IsResourceExhausted(room)) RETURN_IF_ERROR(GiveUpBackups(catalog));
-  return room;
-}
-
 absl::Status CheckNoBackupIsOverdue(const StoreLayout& catalog, const std::vector<StoredObject>& all,
                                     const Ages& ages) {
   ASSIGN_OR_RETURN(const bool copying, IsBackupUnderWay(catalog));
@@ -373,8 +410,9 @@ absl::Status CheckNoBackupIsOverdue(const StoreLayout& catalog, const std::vecto
 }  // namespace
 
 absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory,
-                        const std::set<std::string>& queued) {
-  for (const std::string& digest : queued) memory.erase(StoreLayout::kTakedownChanges + digest);
+                        const SweepCues& cues) {
+  for (const std::string& digest : cues.queued)
+    memory.first_seen.erase(StoreLayout::kTakedownChanges + digest);
   Store& store = catalog.store();
   const Instant began = environment.Now();
   ASSIGN_OR_RETURN(std::vector<StoredObject> all, store.List(StoreLayout::kRoot));
@@ -385,24 +423,17 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, Sw
   std::vector<ModelName> models = known;
   std::erase_if(models,
                 [&](const ModelName& one) { return std::ranges::count(lineup.deleted(), one.text()) > 0; });
-  const Ages ages(all, began, environment.Now(), memory);
+  const Ages ages(all, began, environment.Now(), memory.first_seen);
   absl::Status status = DeleteIf(store, all, [&](const std::string& key) { return ages.HasExpired(key); });
   status.Update(LapseNotices(store, all, ages));
-  const absl::Status restored = RestoreFromSpares(store);
-  status.Update(restored);
+  status.Update(RestoreFromSpares(store));
   for (const ModelName& model : models) status.Update(CheckFloorIsWhole(StoreLayout(store, model)));
-  // A generation that lacks its manifest would count as gone. But a full store must be cleaned.
-  if (restored.ok() || absl::IsResourceExhausted(restored)) {
-    // Before the artifacts, as it reads manifests that are about to go.
-    for (const ModelName& model : models)
-      status.Update(SweepBookkeeping(StoreLayout(store, model), all, ages, /*alone=*/known.size() == 1));
-    status.Update(SweepArtifacts(catalog, environment, all, known));
-  }
+  status.Update(SweepGenerations(catalog, environment, all, models, ages, memory, cues));
   // This one may have been taken for dead.
   if (environment.Now() - began > kSweepLife / 2) status.Update(RestoreFromSpares(store));
   status.Update(SweepUploads(store, all, ages));
   status.Update(CompactTakedowns(catalog, all, ages));
-  if (HasAnyUnder(all, StoreLayout::kFiles)) status.Update(KeepRoom(catalog));
+  status.Update(KeepBallast(store));
   status.Update(CheckNoBackupIsOverdue(catalog, all, ages));
   return status;
 }

@@ -2,13 +2,15 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
 
 #include "absl/status/status.h"
 #include "base/environment.h"
-#include "rollout/record/store/rollback_targets.h"
+#include "roles/controller/upkeep/releases.h"
+#include "roles/controller/upkeep/stopwatches.h"
 #include "rollout/record/store/store_layout.h"
 
 namespace genpin {
@@ -18,15 +20,27 @@ inline constexpr std::chrono::hours kAbandonedAge{6};
 // A copy of the store that takes no longer has the takedown list, in whatever order it reads.
 inline constexpr std::chrono::hours kLongestCopy{6};
 
-// When this process first saw each object that expires. Losing it only puts that off.
-using SweepMemory = std::map<std::string, Instant>;
+// What one process carries from sweep to sweep. Losing it only puts deletions off.
+struct SweepMemory {
+  Duration wait = kWaitAfterRelease;
+  std::map<std::string, Instant> first_seen;  // of each object that expires
+  Stopwatches stopwatches;
+};
 
-// Deletes what no generation of any model needs any more. It decides from the store alone, and takes an
-// object to be as old as it has known it, so neither a restored etcd nor a wrong date can cost a file. Safe
-// beside publishers and other sweeps: see rollout/operator/reservation.h. A part that fails does not stop the
-// others. It leaves what a backup may need: see rollout/record/store/backup_holds.h.
-// `queued` are the digests of the takedowns that still wait, whose stored changes do not age.
+// What the leader knows from etcd.
+struct SweepCues {
+  std::set<std::string>
+      queued;          // the digests of the takedowns that still wait, whose stored changes do not age
+  uint64_t keeps = 0;  // the most that an inventory has had
+  // Gets the stored inventory, before anything that it has released is deleted.
+  std::function<void(const pb::Inventory&)> on_recorded = [](const pb::Inventory&) {};
+};
+
+// Records in the inventory what no model needs any more, and deletes what has been so recorded for
+// `memory.wait`, or at all if the store is full. Safe beside publishers and other sweeps: see
+// rollout/operator/reservation.h. A part that fails does not stop the others. It leaves what a backup may
+// need: see rollout/record/store/backup_holds.h.
 absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory,
-                        const std::set<std::string>& queued = {});
+                        const SweepCues& cues = {});
 
 }  // namespace genpin

@@ -4,13 +4,13 @@
 #include <gtest/gtest.h>
 
 #include "roles/controller/upkeep/founding.h"
-#include "roles/controller/upkeep/model_records.h"
+#include "roles/controller/upkeep/mend_history.h"
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
 #include "rollout/record/store/backup_holds.h"
-#include "rollout/record/store/past.h"
 #include "rollout/record/store/precedent.h"
+#include "rollout/record/store/rollback_targets.h"
 #include "rollout/record/takedowns/test_log.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
@@ -19,8 +19,11 @@
 namespace genpin {
 namespace {
 
+// Releases do not wait here, unless a test says so. retention_test.cc has them wait.
 class Sweep : public testing::Test, protected Environment {
  protected:
+  Sweep() { EXPECT_EQ(FoundInventory(store), absl::OkStatus()); }
+
   Instant Now() override { return Instant(absl::ToChronoNanoseconds(time - absl::UnixEpoch())); }
   void Sleep(Duration duration) override { time += absl::FromChrono(duration); }
   uint64_t Random() override { return ++draws; }
@@ -60,6 +63,14 @@ class Sweep : public testing::Test, protected Environment {
     return whole;
   }
 
+  void Keep(uint64_t id, bool kept = true) {
+    const auto keep = [&](pb::Inventory& inventory) {
+      FindEntry(inventory, id)->set_keeper(kept ? pb::InventoryEntry::OPERATOR : pb::InventoryEntry::NOBODY);
+      return absl::OkStatus();
+    };
+    ASSERT_EQ(ChangeInventory(catalog, keep).status(), absl::OkStatus());
+  }
+
   // As a copy does that keeps no times.
   void DateAll(absl::Time date) {
     const absl::Time now = std::exchange(time, date);
@@ -73,7 +84,7 @@ class Sweep : public testing::Test, protected Environment {
 
   absl::Time time = absl::UnixEpoch();
   uint64_t draws = 0;
-  SweepMemory memory;
+  SweepMemory memory{.wait = {}};
   std::string run;  // of the next claims
   HookedStore store{[this] { return time; }};
   StoreLayout catalog{store};
@@ -92,10 +103,10 @@ TEST_F(Sweep, TheSameFilesAgainAndAgainPushOutNoRollback) {
     Serve(4);
     ASSERT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
   }
-  const std::vector<RollbackTarget> targets = *RollbackTargets(catalog, *catalog.ListMarkers());
-  ASSERT_EQ(targets.size(), StoreLayout::kNumbersKept + 3);
-  EXPECT_EQ(targets.back().id, 2);
-  for (const GenerationKey& target : targets) EXPECT_TRUE(catalog.ReadClaim(target.id).ok()) << target.id;
+  const pb::GenerationIds targets = DescribeRollbackTargets(*ReadInventory(store), {});
+  ASSERT_EQ(targets.ids_size(), StoreLayout::kNumbersKept + 3);
+  EXPECT_EQ(*targets.ids().rbegin(), 2);
+  for (const uint64_t id : targets.ids()) EXPECT_TRUE(catalog.ReadClaim(id).ok()) << id;
 }
 
 TEST_F(Sweep, KeepsTheModelThatWasRolledBackToOrServedLongUntilAnotherHas) {
@@ -103,7 +114,9 @@ TEST_F(Sweep, KeepsTheModelThatWasRolledBackToOrServedLongUntilAnotherHas) {
   RollBack(0, /*to=*/1);
   for (const uint64_t model : {2, 3, 4, 5}) Serve(model);
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 2, 3, 4, 5));
+  memory.stopwatches.SawServing(7, Now());
   time += absl::FromChrono(kProvenAge);
+  memory.stopwatches.SawServing(7, Now());
   for (const uint64_t model : {6, 7, 8, 9}) Serve(model);
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(5, 6, 7, 8, 9));
 }
@@ -119,14 +132,13 @@ TEST_F(Sweep, KeepsTheModelThatWasRolledBackToHoweverManyFollow) {
 
 TEST_F(Sweep, BadRunsLeaveAGoodModelThatServedBrieflyIfItIsKept) {
   Serve(0);
-  const GenerationKey good = catalog.ReadFence()->floor;
-  ASSERT_TRUE(MarkKept(catalog, good, true).ok());
+  Keep(1);
   for (uint64_t later = 0; later < 40; ++later) {
     run = absl::StrCat("run-", later);
     Serve(1 + (later % 9));
     ASSERT_THAT(WholeAfterSweep(), testing::Contains(0)) << later;
   }
-  ASSERT_TRUE(MarkKept(catalog, good, false).ok());
+  Keep(1, false);
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
 }
 
@@ -189,7 +201,7 @@ TEST_F(Sweep, TheStoredChangeOfAPendingTakedownStays) {
   const std::string key = absl::StrCat(StoreLayout::kTakedownChanges, "digest");
   ASSERT_TRUE(store.Create(key, "change").ok());
   for (int sweeps = 0; sweeps < 3; ++sweeps, Sleep(kAbandonedAge))
-    ASSERT_EQ(SweepStore(catalog, *this, memory, {"digest"}), absl::OkStatus());
+    ASSERT_EQ(SweepStore(catalog, *this, memory, {.queued = {"digest"}}), absl::OkStatus());
   EXPECT_TRUE(store.Get(key).ok());
 }
 
@@ -214,12 +226,21 @@ TEST_F(Sweep, TheHoursOfAHoldCountForTheModelThatServedThem) {
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 2, 3, 4, 5));
 }
 
-TEST_F(Sweep, ACopyWithoutFileTimesKeepsTheProvenModelOfAStoreThatHasNoLog) {
+TEST_F(Sweep, MeasuredServiceOutlastsItsControllerAndAnyDates) {
   Serve(0);
-  time += absl::FromChrono(kProvenAge);
+  for (int controllers = 0; controllers < 7; ++controllers) {
+    memory = {.wait = {}};
+    for (int sweeps = 0; sweeps < 2; ++sweeps, time += absl::Hours(1)) {
+      memory.stopwatches.SawServing(1, Now());
+      WholeAfterSweep();
+    }
+  }
+  EXPECT_EQ(ReadInventory(store)->generations(0).measured_seconds(), 6 * 3600);
   for (const uint64_t model : {1, 2, 3, 4, 5}) Serve(model);
-  DateAll(time += absl::Hours(24));
-  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 2, 3, 4, 5));
+  DateAll(time);
+  time += absl::Hours(24);  // By the dates, the last of them serves longest.
+  Serve(6);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 3, 4, 5, 6));
 }
 
 TEST_F(Sweep, NoDateInTheStoreEndsAReservationOrANoticeOrSettlesAMarker) {
@@ -258,19 +279,24 @@ class SmallStore final : public MemoryStore {
   bool takes_empty = false;
 };
 
-TEST_F(Sweep, CleansAStoreThatIsFull) {
-  for (const bool swept_before : {true, false}) {
+TEST_F(Sweep, CleansAStoreThatIsFullWithoutWaiting) {
+  // Another writer may have taken the ballast's room, and then only what was released before can go.
+  for (const bool has_ballast : {true, false}) {
     SmallStore small([this] { return time; });
     const StoreLayout layout(small);
-    ASSERT_TRUE(PutSample(layout, Model(1)).ok());
-    if (swept_before) {
-      ASSERT_TRUE(SweepStore(layout, *this, memory).ok());
-    }
+    SweepMemory waiting;
+    ASSERT_TRUE(FoundInventory(small).ok() && PutSample(layout, Model(1)).ok());
+    ASSERT_EQ(SweepStore(layout, *this, waiting), absl::OkStatus());
+    ASSERT_EQ(layout.CheckFilesStored(Model(1)), absl::OkStatus());
     ASSERT_TRUE(PutSample(layout, Model(2)).ok());
+    if (!has_ballast) {
+      ASSERT_TRUE(small.Delete("default/ballast").ok());
+      ASSERT_TRUE(small.Delete(StoreLayout::NumberedKey(kInventorySpares, 1)).ok());
+    }
     small.limit = small.Used();
-    small.takes_empty = !swept_before;
-    SweepStore(layout, *this, memory).IgnoreError();
-    EXPECT_THAT(*small.List(StoreLayout::kFiles), testing::IsEmpty()) << swept_before;
+    small.takes_empty = !has_ballast;
+    SweepStore(layout, *this, waiting).IgnoreError();
+    EXPECT_THAT(*small.List(StoreLayout::kFiles), testing::SizeIs(has_ballast ? 0 : 3));
   }
 }
 
@@ -288,7 +314,7 @@ class SweepBesideBackups : public Sweep {
   std::string Begin(const StoreLayout& layout) {
     pb::ClusterConfig config;
     config.set_format(kControlFormat);
-    EXPECT_TRUE(layout.CreateConfig(config).ok());
+    EXPECT_TRUE(layout.CreateConfig(config).ok() && FoundInventory(layout.store()).ok());
     return BeginBackup(layout, Random()).value();
   }
 };
@@ -322,7 +348,7 @@ TEST_F(SweepBesideBackups, OneThatHasDiedIsNamedAndThenGivenUp) {
 TEST_F(SweepBesideBackups, OneThatHasDiedIsGivenUpThoughNoLeaderLastsADay) {
   const std::string id = Begin(catalog);
   for (const uint64_t model : {0, 1, 2, 3, 4}) {
-    memory.clear();
+    memory.first_seen.clear();
     SweepStore(catalog, *this, memory).IgnoreError();
     ASSERT_TRUE(*IsBackupUnderWay(catalog));
     time += absl::Hours(5);
@@ -352,7 +378,7 @@ TEST_F(SweepBesideBackups, AFullStoreIsCleanedAndTheBackupFails) {
   EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(layout, id)));
 }
 
-TEST_F(SweepBesideBackups, AnUploadThatLacksRoomEndsThemToo) {
+TEST_F(SweepBesideBackups, AnUploadThatLacksRoomEndsThemAndTheWait) {
   class NoRoomForFiles final : public MemoryStore {
    public:
     using MemoryStore::MemoryStore;
@@ -363,7 +389,13 @@ TEST_F(SweepBesideBackups, AnUploadThatLacksRoomEndsThemToo) {
   } small(absl::UnixEpoch);
   const StoreLayout layout(small);
   const std::string id = Begin(layout);
+  SweepMemory waiting;
+  ASSERT_TRUE(small.Create(StoreLayout::FileKey("stray"), "").ok());
+  ASSERT_EQ(SweepStore(layout, *this, waiting), absl::OkStatus());
   EXPECT_TRUE(absl::IsResourceExhausted(layout.PutFile({}, "tower")));
+  ASSERT_EQ(SweepStore(layout, *this, waiting), absl::OkStatus());
+  EXPECT_THAT(*small.List(StoreLayout::kFiles), testing::IsEmpty());
+  EXPECT_THAT(*small.List(StoreLayout::kFull), testing::IsEmpty());
   EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(layout, id)));
 }
 
@@ -542,10 +574,9 @@ TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
     time += absl::FromChrono(kLongestCopy);
     Serve(id, AppendTakedowns(catalog, {.added = {static_cast<int64_t>(id)}}).version);
     ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
-    sizes.push_back(store.List("")->size() - store.List(catalog.past())->size());
+    sizes.push_back(store.List("")->size());
   }
   EXPECT_EQ(sizes[199], sizes[199 - 10 * StoreLayout::kNumbersKept]);  // as long after a checkpoint
-  EXPECT_EQ(store.List(catalog.past())->size(), 3 * 199);
   EXPECT_EQ(catalog.ReadFence()->floor.id, 200);
   EXPECT_EQ(catalog.ReadTakedowns(catalog.ReadFence()->takedowns)->size(), 200);
   EXPECT_EQ(Claim(0).id, 201);
@@ -556,8 +587,7 @@ TEST_F(Sweep, OnlyTheTakedownListWaitsHoursToBeCleanedUp) {
   for (uint64_t id = 1; id <= 200; ++id) {
     Serve(id, AppendTakedowns(catalog, {.added = {static_cast<int64_t>(id)}}).version);
     ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
-    sizes.push_back(store.List("")->size() - store.List(catalog.past())->size() -
-                    store.List("default/takedown")->size());
+    sizes.push_back(store.List("")->size() - store.List("default/takedown")->size());
   }
   EXPECT_EQ(sizes[199], sizes[199 - 10 * StoreLayout::kNumbersKept]);
 }
@@ -623,30 +653,19 @@ TEST_F(Sweep, ACanaryKeepsItsFilesWithoutItsClaim) {
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1));
 }
 
-TEST_F(Sweep, TheLogBringsBackLostMarkersOfFloorsAndNoOthers) {
-  ModelState state;
-  state.record = pb::Record();
-  const auto floors = [&] {
-    const std::vector<Fence> markers = *catalog.ListMarkers();
-    std::set<uint64_t> ids;
-    for (const Fence& marker : markers) ids.insert(marker.floor.id);
-    ids.erase(0);
-    return ids;
-  };
+TEST_F(Sweep, ALostMarkerOrClaimChangesNothingAndNoCanaryBecomesATarget) {
   for (uint64_t turn = 0; turn < 40; ++turn) {
     Serve(turn % 9);
     const GenerationKey canary = Claim(9);  // The next floor ends it.
     ASSERT_TRUE(catalog.WriteMarker({catalog.ReadFence()->floor, 0, canary}).ok());
     const std::vector<uint64_t> whole = WholeAfterSweep();
-    const std::set<uint64_t> before = floors();
-    if (turn > 0) {
-      const std::string previous = StoreLayout::NumberedKey(catalog.floors(), canary.id - 3);
-      ASSERT_TRUE(store.Delete(store.List(previous)->front().key).ok());
-    }
-    ASSERT_EQ(RestoreLostRecords(catalog, state), absl::OkStatus());
-    ASSERT_EQ(floors(), before);
+    if (turn == 0) continue;
+    for (const std::string& prefix : {catalog.floors(), std::string(StoreLayout::kClaims)})
+      ASSERT_TRUE(
+          store.Delete(store.List(StoreLayout::NumberedKey(prefix, canary.id - 3))->front().key).ok());
     ASSERT_EQ(WholeAfterSweep(), whole);
   }
+  EXPECT_THAT(DescribeRollbackTargets(*ReadInventory(store), {}).ids(), ElementsAre(79, 77, 75, 73));
 }
 
 TEST_F(Sweep, RetreatsDoNotInterruptAModelsService) {
@@ -691,23 +710,37 @@ TEST_F(Sweep, ARollbackTakesNoneOfTheFourPlaces) {
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1, 2, 3, 4));
 }
 
-TEST_F(Sweep, AKeptGenerationFromLateInABackupStaysThoughItIsAboveTheFloor) {
-  Serve(0);
-  ASSERT_TRUE(MarkKept(catalog, {2, *PutSample(catalog, Model(1))}, true).ok());
-  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1));
+TEST_F(Sweep, ACopyWhoseMarkersAreOlderThanItsInventoryKeepsWhatServesInIt) {
+  memory = {};
+  for (const uint64_t model : {0, 1, 2, 3, 4}) Serve(model);
+  WholeAfterSweep();
+  ASSERT_TRUE(IsReleased(ReadInventory(store)->generations(0)));
+  for (uint64_t id = 2; id <= 5; ++id)
+    ASSERT_TRUE(store.Delete(store.List(StoreLayout::NumberedKey(catalog.floors(), id))->front().key).ok());
+  time += absl::Hours(7);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1, 2, 3, 4));
 }
 
 TEST_F(Sweep, AKeptGenerationThatLostItsManifestIsNamedAndKeepsItsFiles) {
   Serve(0);
   const GenerationKey kept = catalog.ReadFence()->floor;
-  ASSERT_TRUE(MarkKept(catalog, kept, true).ok());
-  Serve(1);
+  Keep(1);
+  for (const uint64_t model : {1, 2, 3, 4}) Serve(model);
   const size_t files = store.List(StoreLayout::kFiles)->size();
   ASSERT_TRUE(store.Delete(StoreLayout::ManifestKey(kept.manifest)).ok());
   EXPECT_THAT(SweepStore(catalog, *this, memory).message(), testing::HasSubstr("keep --undo 1"));
   EXPECT_EQ(store.List(StoreLayout::kFiles)->size(), files);
-  ASSERT_TRUE(MarkKept(catalog, kept, false).ok());
-  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1));
+  Keep(1, false);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(Sweep, AnotherClustersMarkerReleasesNothingAndLeavesNoTrace) {
+  for (const uint64_t model : {0, 1, 2, 3}) Serve(model);
+  Claim(4);
+  ASSERT_TRUE(catalog.WriteMarker({{9, Sha256Of("elsewhere")}}).ok());
+  EXPECT_FALSE(SweepStore(catalog, *this, memory).ok());
+  ASSERT_TRUE(store.Delete(store.List(catalog.floors())->back().key).ok());
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 1, 2, 3, 4));
 }
 
 }  // namespace

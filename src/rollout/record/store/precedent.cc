@@ -22,7 +22,7 @@ bool SameExport(const auto& one, const auto& other) {
   return Same(one.pair, other.pair) && Same(one.choices, other.choices);
 }
 
-bool HasServed(const PastGeneration& one) { return one.service != PastGeneration::Service::kNone; }
+bool HasServed(const PastGeneration& one) { return one.answered; }
 
 // A new export, in the terms in which generations are recorded.
 struct Export {
@@ -160,7 +160,7 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   Precedent precedent = PrecedentIn(past, manifest);
   if (const auto one = std::ranges::find(past, precedent.generation, &PastGeneration::id);
       one != past.end()) {
-    ASSIGN_OR_RETURN(precedent.training_run, RunOf(catalog, *one));
+    precedent.training_run = one->training_run;
   }
   return precedent;
 }

@@ -3,115 +3,107 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
-#include <set>
 #include <utility>
+#include <vector>
 
-#include "absl/strings/numbers.h"
-#include "absl/strings/str_split.h"
-#include "absl/strings/strip.h"
-#include "base/environment.h"
 #include "base/status.h"
-#include "rollout/manifest/manifest.h"
 #include "rollout/record/store/past.h"
 
 namespace genpin {
 namespace {
 
-constexpr char kKept[] = "kept";            // ID-SHARDS-MANIFEST, and the same with -RANDOM
-constexpr char kForgotten[] = "forgotten";  // ID
+using Entry = pb::InventoryEntry;
+using Clock = int64_t (Entry::*)() const;
 
-absl::Status Mark(Store& store, std::string_view key) {
-  const absl::Status status = store.Create(key, "");
-  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
-}
+// One that is not released.
+struct Floor {
+  const Entry* entry = nullptr;
+  size_t place = 0;  // how many floors came after it
+  bool undone = false;
+  bool chosen = false;  // by an operator's rollback
+  std::chrono::seconds served{};
+  std::chrono::seconds run_served{};  // its training run, when it retired
+};
 
-// For how long each generation's training run had served when that generation retired.
-std::map<uint64_t, std::chrono::seconds> ServiceOfRuns(const std::vector<PastGeneration>& past) {
-  std::map<uint64_t, std::chrono::seconds> by_id;
+// The newest first.
+std::vector<Floor> FloorsOf(const pb::Inventory& inventory, std::vector<PastGeneration> past, Clock clock) {
+  std::erase_if(past, [&](const PastGeneration& one) { return !FindEntry(inventory, one.id)->was_floor(); });
+  std::vector<Floor> floors;
   std::map<std::string_view, std::chrono::seconds> by_run;
-  for (const PastGeneration& one : past | std::views::reverse) {
-    // After a canary's retreat, `served` has the time before it too.
-    const bool counts = !one.run.empty() && one.undone_by == 0 && one.rollback_of == 0;
-    std::chrono::seconds& total = by_run[one.run];
-    if (counts) total += one.served;
-    by_id[one.id] = std::max(total, one.served);
+  std::chrono::seconds unbroken{};
+  uint64_t previous = 0;
+  for (size_t place = past.size(); const PastGeneration& one : past | std::views::reverse) {
+    const Entry& entry = *FindEntry(inventory, one.id);
+    // A canary's retreat is a rollback to what served anyway. It is no break, and says nothing in its favour.
+    const bool retreat = entry.rollback_of() == std::exchange(previous, one.id);
+    const std::chrono::seconds own((entry.*clock)());
+    unbroken = retreat ? unbroken + own : own;
+    std::chrono::seconds& total = by_run[entry.training_run()];
+    if (!entry.training_run().empty() && one.undone_by == 0) total += own;
+    --place;
+    if (IsReleased(entry)) continue;
+    floors.push_back({.entry = &entry,
+                      .place = place,
+                      .undone = one.undone_by != 0,
+                      .chosen = entry.rollback_of() != 0 && !retreat,
+                      .served = unbroken,
+                      .run_served = std::max(total, unbroken)});
   }
-  return by_id;
+  std::ranges::reverse(floors);
+  return floors;
 }
 
-// The ids of those that are kept however many came after them.
-std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked,
-                          const std::map<uint64_t, std::chrono::seconds>& run_served) {
-  std::set<uint64_t> spares;
+// Those that are kept however many came after them.
+void AddProven(const std::vector<Floor>& floors, std::set<uint64_t>& ids) {
   const auto keep_last = [&](const auto& test) {
-    for (size_t i = 1; i < marked.size(); ++i) {
-      if (marked[i].undone_by != 0 || !test(i)) continue;
-      spares.insert(marked[i].id);
-      return;
-    }
+    const auto found = std::ranges::find_if(
+        floors, [&](const Floor& one) { return one.place > 0 && !one.undone && test(one); });
+    if (found != floors.end()) ids.insert(IdOf(*found->entry));
   };
-  // A canary's retreat is a rollback to what served anyway, and says nothing in its favour.
-  const auto was_chosen = [&](size_t i) {
-    return marked[i].rollback_of != 0 &&
-           (i + 1 == marked.size() || marked[i].rollback_of != marked[i + 1].id);
-  };
-  keep_last([&](size_t i) { return was_chosen(i) || marked[i].served >= kProvenAge; });
-  keep_last([&](size_t i) { return marked[i].run != marked.front().run; });
+  keep_last([](const Floor& one) { return one.chosen || one.served >= kProvenAge; });
+  keep_last([&](const Floor& one) { return one.entry->training_run() != floors[0].entry->training_run(); });
   for (const std::chrono::minutes least : kServicesKept) {
-    keep_last([&](size_t i) { return marked[i].served >= least; });
-    keep_last([&](size_t i) { return run_served.at(marked[i].id) >= least; });
+    keep_last([&](const Floor& one) { return one.served >= least; });
+    keep_last([&](const Floor& one) { return one.run_served >= least; });
   }
-  return spares;
 }
 
 }  // namespace
 
-absl::StatusOr<std::vector<RollbackTarget>> RollbackTargets(const StoreLayout& catalog,
-                                                            std::vector<Fence> markers) {
-  ASSIGN_OR_RETURN(const std::vector<GenerationKey> kept, ListKept(catalog));
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> forgotten, ListForgotten(catalog));
-  const auto is_kept = [&](uint64_t id) { return std::ranges::count(kept, id, &GenerationKey::id) > 0; };
-  const uint64_t floor = markers.empty() ? 0 : markers.back().floor.id;
-  for (const GenerationKey& generation : kept) {
-    if (generation.id < floor) markers.push_back({generation});
-  }
-  ASSIGN_OR_RETURN(std::vector<PastGeneration> all, ReadPast(catalog, markers));
-  const auto run_served = ServiceOfRuns(all);
-  std::erase_if(all, [&](const PastGeneration& one) {
-    return !one.marked ||
-           (one.id != floor && std::ranges::binary_search(forgotten, one.id) && !is_kept(one.id));
-  });
-  const std::set<uint64_t> spares = Spares(all, run_served);
-  std::vector<RollbackTarget> targets;
-  std::set<std::set<std::string>> models;
+std::set<uint64_t> WorthKeeping(const pb::Inventory& inventory, const ModelName& model, uint64_t floor) {
+  const std::vector<PastGeneration> past = PastOf(inventory, model, floor);
+  const std::vector<Floor> floors = FloorsOf(inventory, past, &Entry::measured_seconds);
+  std::set<uint64_t> ids;
+  AddProven(floors, ids);
+  AddProven(FloorsOf(inventory, past, &Entry::dated_seconds), ids);
+  std::set<std::set<std::string>> sets;
   std::set<std::set<std::string>> published;  // those that came by no rollback
-  std::set<std::string> runs;
-  for (size_t i = 0; i < all.size(); ++i) {
-    const GenerationKey& key = *all[i].marked;
-    const bool room = models.size() < kModelsKept;
-    const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(key.manifest);
-    // Nothing else says which files are its own, so none may be deleted.
-    if (IsLost(manifest.status()) && is_kept(key.id)) {
-      return absl::DataLossError(
-          NamingModel(absl::StrCat("the manifest of kept generation ", key.id,
-                                   " is missing or damaged; restore ", StoreLayout::ManifestKey(key.manifest),
-                                   " from a backup, or run `genpin keep --undo ", key.id, "`"),
-                      catalog.model()));
-    }
-    if (absl::IsNotFound(manifest.status()) || (absl::IsDataLoss(manifest.status()) && !room)) continue;
-    RETURN_IF_ERROR(manifest.status());
-    std::set<std::string> files;
-    for (const pb::FileRef& file : AllFiles(*manifest)) files.insert(file.sha256());
-    const bool recent = models.contains(files) ? i < StoreLayout::kNumbersKept : room;
-    const bool last_of_run = runs.size() < kModelsKept && runs.insert(all[i].run).second;
+  std::set<std::string_view> runs;
+  for (const Floor& one : floors) {
+    const Entry& entry = *one.entry;
+    std::set<std::string> files = KeysOf(entry);
+    if (entry.has_index()) files.erase(StoreLayout::ManifestKey(entry.generation().manifest()));
+    const bool recent =
+        sets.contains(files) ? one.place < StoreLayout::kNumbersKept : sets.size() < kModelsKept;
+    const bool last_of_run = runs.size() < kModelsKept && runs.insert(entry.training_run()).second;
     const bool lately_published =
-        all[i].rollback_of == 0 && published.size() < kModelsKept && published.insert(files).second;
-    if (!recent && !lately_published && !last_of_run && !spares.contains(key.id) && !is_kept(key.id))
-      continue;
-    models.insert(std::move(files));
-    targets.push_back({key, manifest->training_run(), is_kept(key.id)});
+        entry.rollback_of() == 0 && published.size() < kModelsKept && published.insert(files).second;
+    if (recent || lately_published || last_of_run || IsKept(entry)) ids.insert(IdOf(entry));
+    if (ids.contains(IdOf(entry))) sets.insert(std::move(files));
   }
-  return targets;
+  return ids;
+}
+
+absl::Status CheckListed(const pb::Inventory& inventory, const GenerationKey& target) {
+  const auto holds_it = [&](const Entry& entry) {
+    return entry.generation().manifest() == target.manifest &&
+           (entry.state() == Entry::SERVED || (entry.state() == Entry::STAGED && IdOf(entry) == target.id));
+  };
+  if (std::ranges::any_of(inventory.generations(), holds_it)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("generation ", target.id,
+                   " has been cleaned up, or soon will be; publish its export again, or choose one that "
+                   "`genpin status` lists"));
 }
 
 absl::StatusOr<std::optional<GenerationKey>> FindCommitted(const StoreLayout& catalog,
@@ -121,49 +113,11 @@ absl::StatusOr<std::optional<GenerationKey>> FindCommitted(const StoreLayout& ca
   const auto marker = std::ranges::find(markers, id, [](const Fence& one) { return one.floor.id; });
   if (marker != markers.end()) return marker->floor;
   if (markers.empty() || id > markers.back().floor.id) return std::nullopt;
-  ASSIGN_OR_RETURN(const std::vector<GenerationKey> kept, ListKept(catalog));
-  const auto found = std::ranges::find(kept, id, &GenerationKey::id);
-  return found == kept.end() ? std::nullopt : std::optional(*found);
-}
-
-absl::Status MarkKept(const StoreLayout& catalog, const GenerationKey& generation, bool kept) {
-  Store& store = catalog.store();
-  const std::string key = absl::StrCat(StoreLayout::NumberedKey(catalog.Own(kKept), generation.id), "-",
-                                       generation.shards, "-", generation.manifest);
-  if (!kept) {
-    ASSIGN_OR_RETURN(const std::vector<StoredObject> marks, store.List(key));
-    for (const StoredObject& mark : marks) RETURN_IF_ERROR(store.Delete(mark.key));
-    return absl::OkStatus();
-  }
-  // No deletion that is still on its way can name the first. A leader of 0.6.0 reads only the second.
-  RETURN_IF_ERROR(Mark(store, absl::StrCat(key, "-", absl::Hex(RealEnvironment().Random()))));
-  RETURN_IF_ERROR(Mark(store, key));
-  return store.Delete(StoreLayout::NumberedKey(catalog.Own(kForgotten), generation.id));
-}
-
-absl::StatusOr<std::vector<GenerationKey>> ListKept(const StoreLayout& catalog) {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(catalog.Own(kKept)));
-  std::vector<GenerationKey> kept;
-  for (const StoredObject& object : objects) {
-    const std::vector<std::string_view> parts =
-        absl::StrSplit(absl::StripPrefix(object.key, catalog.Own(kKept)), '-');
-    GenerationKey generation;
-    if (parts.size() < 3 || parts.size() > 4 || !absl::SimpleAtoi(parts[0], &generation.id) ||
-        !absl::SimpleAtoi(parts[1], &generation.shards)) {
-      continue;  // another program's
-    }
-    generation.manifest = parts[2];
-    if (std::ranges::count(kept, generation) == 0) kept.push_back(std::move(generation));
-  }
-  return kept;
-}
-
-absl::Status MarkForgotten(const StoreLayout& catalog, uint64_t id) {
-  return Mark(catalog.store(), StoreLayout::NumberedKey(catalog.Own(kForgotten), id));
-}
-
-absl::StatusOr<std::vector<uint64_t>> ListForgotten(const StoreLayout& catalog) {
-  return catalog.ListNumbers(catalog.Own(kForgotten));
+  ASSIGN_OR_RETURN(const pb::Inventory inventory, ReadInventory(catalog.store()));
+  const Entry* const entry = FindEntry(inventory, id);
+  const bool found = entry != nullptr && entry->was_floor() && entry->model() == catalog.model().stored() &&
+                     !entry->generation().manifest().empty();
+  return found ? std::optional(KeyOf(entry->generation())) : std::nullopt;
 }
 
 }  // namespace genpin

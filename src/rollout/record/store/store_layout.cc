@@ -15,14 +15,13 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/manifest/manifest.h"
-#include "rollout/record/store/backup_holds.h"
+#include "rollout/record/store/inventory.h"
+#include "rollout/record/store/settings_file.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
 namespace {
 
-constexpr char kConfig[] = "default/cluster.json";
-constexpr char kSpareConfig[] = "default/cluster-spare";
 constexpr char kModels[] = "default/models/";
 constexpr std::string_view kCanary = "canary-";
 constexpr std::string_view kUnopened = "unopened";
@@ -55,6 +54,8 @@ absl::StatusOr<Message> ReadJson(Store& store, std::string_view key) {
   Message message;
   if (!FromJson(json, message).ok() || message.format() == 0)
     return absl::DataLossError(absl::StrCat(key, " in the store is damaged"));
+  if (key == StoreLayout::kConfig && message.format() == kLockedConfigFormat)
+    message.set_format(kControlFormat);
   RETURN_IF_ERROR(CheckFormat(key, message.format(), kControlFormat));
   return message;
 }
@@ -85,18 +86,6 @@ bool ParseShare(std::string_view name, CanaryShare& share) {
                 : name == kClosed ? pb::Canary::CLOSED
                                   : pb::Canary::OPEN;
   return share.phase != pb::Canary::OPEN || absl::SimpleAtod(name, &share.percent);
-}
-
-// By one model's markers and its log of the past.
-absl::StatusOr<uint64_t> HighestServed(const StoreLayout& catalog) {
-  uint64_t highest = 0;
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  for (const Fence& marker : markers) highest = std::max(highest, marker.newest());
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> logged, catalog.store().List(catalog.past()));
-  for (const StoredObject& entry : logged)
-    highest =
-        std::max(highest, StoreLayout::NumberOf(NameOf(entry.key).substr(0, NameOf(entry.key).find('-'))));
-  return highest;
 }
 
 }  // namespace
@@ -220,7 +209,7 @@ absl::StatusOr<pb::ClusterConfig> StoreLayout::ReadConfig() const {
 }
 
 absl::StatusOr<pb::ClusterConfig> StoreLayout::CreateConfig(const pb::ClusterConfig& wanted) const {
-  RETURN_IF_ERROR(IgnoreExisting(store_->Create(kConfig, ToJson(wanted))));
+  RETURN_IF_ERROR(IgnoreExisting(store_->Create(kConfig, LockedJson(wanted))));
   return ReadConfig();
 }
 
@@ -231,7 +220,9 @@ absl::Status StoreLayout::MendConfig() const {
   const absl::Status has_spare = Unseal(kSpareConfig, spare);
   if (!IsLost(has_spare)) RETURN_IF_ERROR(has_spare);
   if (config.ok() && has_spare.ok() && ToJson(spare) == ToJson(*config)) return absl::OkStatus();
-  return has_spare.ok() ? store_->Replace(kConfig, ToJson(spare)) : absl::OkStatus();
+  if (!has_spare.ok()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const bool locked, HasReached(Milestone::kUpgradedTo08));
+  return store_->Replace(kConfig, locked ? LockedJson(spare) : ToJson(spare));
 }
 
 absl::Status StoreLayout::KeepSpareConfig(const pb::ClusterConfig& in_force) const {
@@ -296,7 +287,7 @@ absl::Status StoreLayout::NoteRecordFormat(uint32_t format) const {
 
 absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {
   const absl::Status status = store_->Upload(FileKey(file.sha256()), source, file.sha256());
-  if (absl::IsResourceExhausted(status)) GiveUpBackups(*this).IgnoreError();
+  if (absl::IsResourceExhausted(status)) store_->Create(kFull, "").IgnoreError();
   return status;
 }
 
@@ -349,14 +340,16 @@ absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim, uint64_t above) 
     claim.mutable_generation()->set_id(id);
     return ToJson(claim);
   };
-  // A copy of a running store may have an id's marker, verdict or log entry, and lack its claim.
+  // A copy of a running store may have an id's marker, verdict or inventory entry, and lack its claim.
   ASSIGN_OR_RETURN(const std::vector<StoredObject> registered, store_->List(kModels));
   std::vector<ModelName> models = ModelsIn(registered);
   if (std::ranges::count(models, model_) == 0) models.push_back(model_);
   for (const ModelName& model : models) {
-    ASSIGN_OR_RETURN(const uint64_t served, HighestServed(StoreLayout(*store_, model)));
-    above = std::max(above, served);
+    ASSIGN_OR_RETURN(const std::vector<Fence> markers, StoreLayout(*store_, model).ListMarkers());
+    for (const Fence& marker : markers) above = std::max(above, marker.newest());
   }
+  ASSIGN_OR_RETURN(const pb::Inventory inventory, ReadInventory(*store_));
+  if (!inventory.generations().empty()) above = std::max(above, IdOf(*inventory.generations().rbegin()));
   ASSIGN_OR_RETURN(const std::vector<uint64_t> judged, ListNumbers(kVerdicts));
   if (!judged.empty()) above = std::max(above, judged.back());
   RETURN_IF_ERROR(Append(kClaims, content, above).status());

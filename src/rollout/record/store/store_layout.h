@@ -4,8 +4,6 @@
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   floors/canary-ID-SHARE-MANIFEST     the same for a canary, with `unopened`, a percentage or `closed`.
 //                                       Releases before 0.6 pass over these
-//   past/ID-...                         what became of each generation; see past.h
-//   kept/, forgotten/                   an operator's word on a generation; see rollback_targets.h
 //
 // All models share these, under "default/":
 //
@@ -14,6 +12,7 @@
 //   models/NAME                         one for each model but `default`
 //   lineups/VERSION                     a sealed Lineup; see lineup.h
 //   files/SHA256, manifests/SHA256      artifacts, never changed
+//   inventory/, inventory-spares/       what became of each generation; see inventory.h
 //   claims/ID                           a Claim: ids are never reused, in any model
 //   verdicts/ID                         on that claim: "cleared" to commit, or "dead", whichever came first
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
@@ -24,7 +23,7 @@
 //   backups/, drains/                   see backup_holds.h and stored_drains.h
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 //   lapsed-sweeps/, spares/             see spares.h
-//   ballast, room-check                 room for the clean-up in a store that is full, and its test for that
+//   ballast, room-check, full           room for the clean-up in a store that is full, and two signs of that
 #pragma once
 
 #include <cstdint>
@@ -67,6 +66,7 @@ std::string_view ArrivalIn(std::string_view stamp);
 class StoreLayout {
  public:
   static constexpr char kRoot[] = "default/";
+  static constexpr char kConfig[] = "default/cluster.json";
   static constexpr char kFiles[] = "default/files/";
   static constexpr char kManifests[] = "default/manifests/";
   static constexpr char kClaims[] = "default/claims/";
@@ -77,6 +77,8 @@ class StoreLayout {
   static constexpr char kLineups[] = "default/lineups/";
   static constexpr char kRuns[] = "default/runs/";
   static constexpr char kItemEntries[] = "default/items/entries/";
+  // Empty. An upload has lacked room, so the clean-up should not wait.
+  static constexpr char kFull[] = "default/full";
   // Clean-up leaves at least this many of the highest claims and takedown lists.
   static constexpr uint64_t kNumbersKept = 16;
 
@@ -87,7 +89,6 @@ class StoreLayout {
   // The prefixes of this model's own objects.
   std::string Own(std::string_view folder) const;
   std::string floors() const { return Own("floors"); }
-  std::string past() const { return Own("past"); }
   // kClaims holds those of all models, so whoever lists them must ask this of each.
   bool Owns(const pb::Claim& claim) const { return claim.model() == model_.stored(); }
   // Gives a model other than `default` its first marker, and makes it known to the clean-up, which until then
