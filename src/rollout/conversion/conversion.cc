@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "rollout/conversion/old_generations.h"
 #include "rollout/conversion/old_settings.h"
+#include "rollout/conversion/routes.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/own_store.h"
 
@@ -22,6 +23,7 @@ constexpr std::array kSteps = {
     ConversionStep{"the settings", LockSettings},
     ConversionStep{"the generations", ConvertGenerations},
     ConversionStep{"the runs that 0.6.0 has trimmed", BarForgottenRuns},
+    ConversionStep{"the routes", ConvertRoutes},
 };
 
 // A command with `--model` reads only that model's record.
