@@ -96,7 +96,8 @@ def test_rolled_back_vectors_stay_out_though_their_checkpoint_serves(start_clust
         assert report["outcome"] == "held" and "--for rolled-back" in report["error"]
     for finish in np.asarray, drifted:
         mended = sealed(tmp_path / finish.__name__, "mended", FIRST, FIRST, ALL, finish)
-        assert publish(cluster, mended, "--dry-run")["outcome"] == "checked"
+        # It renames the run "good", which is marked if the faulty export was of that run.
+        assert publish(cluster, mended, "--dry-run").get("holds", []) == ["rolled-back"] * (name == "good")
 
 
 def ending_in(rows):
