@@ -2,11 +2,15 @@
 
 import os
 import shutil
+from contextlib import closing
+from http.client import HTTPConnection
 
 import grpc
 import pytest
 
 from genpin.v1 import items_pb2 as pb
+from harness import faults
+from harness.cable import Cable
 from harness.cluster import local_cluster
 from harness.program import genpin, wait_until
 
@@ -31,18 +35,30 @@ def id_of(cluster):
     return answered
 
 
+def lose_etcd(cluster):
+    cluster.kill(*(nodes := cluster.nodes()))
+    for member in cluster.nodes("etcd"):
+        faults.wipe_disk(member)
+    cluster.restart(*nodes)
+
+
 def test_a_cluster_on_a_copy_has_its_own_id_and_keeps_it_when_etcd_is_lost(original, tmp_path):
     copy_store(original, tmp_path / "west/store")
     with local_cluster(tmp_path / "west", 1, 1) as west:
         own = id_of(west)
         assert own != id_of(original)
         assert west.query({"min_generation": 9, "cluster_id": id_of(original)})[0] == 200
-        genpin("cluster", "down", "--dir", west.directory)
-        for node in west.description()["nodes"]:
-            if node["role"] == "etcd":
-                shutil.rmtree(node["data_dir"])
-        west.up(1)
+        lose_etcd(west)
+        west.run("recover", "--same-cluster")
         assert id_of(west) == own
+
+
+def test_a_cluster_on_a_clone_has_its_own_id(original):
+    """The store itself stands in for a clone, which is the same to the last bit."""
+    before = id_of(original)
+    lose_etcd(original)
+    said = original.run("recover").stdout
+    assert before != id_of(original) and id_of(original) in said
 
 
 def test_neither_a_new_replica_nor_a_controller_on_a_copy_takes_part(original, tmp_path):
@@ -121,10 +137,48 @@ def test_no_backup_is_held_and_no_log_repaired_in_a_copy(original, tmp_path):
 
 
 def test_no_backup_is_held_in_a_copy_while_etcd_is_down(original, tmp_path):
-    wait_until(lambda: list(original.directory.glob("store/default/rosters/0*")), "a roster")
     etcd = ",".join(member.grpc for member in original.nodes("etcd"))
     original.kill(*original.nodes("controller"), *original.nodes("etcd"))
     store = copy_store(original, tmp_path / "copy")
+    shutil.rmtree(
+        store / "default/rosters", ignore_errors=True
+    )  # as the manual's copy of a bucket lacks them
     done = genpin("backup", "begin", "--etcd", etcd, "--store", store, check=False)
     assert done.returncode == 1 and "a copy of the one" in done.stderr, done
     original.run("backup end", original.run("backup begin").stdout.strip())
+
+
+def test_a_gateway_on_a_copy_from_an_earlier_release_leaves_the_originals_replicas_alone(original, tmp_path):
+    wait_until(lambda: list(original.directory.glob("store/default/rosters/0*")), "a roster")
+    original.kill(*original.nodes("controller"), *original.nodes("etcd"))
+    copy = copy_store(original, tmp_path / "copy")
+    shutil.rmtree(copy / "default/identity")
+    gateway = original.relaunch(original.nodes("gateway")[0], {"--store": copy})
+    log = original.directory / f"{gateway.name}.relaunched.log"
+    wait_until(lambda: "genpin recover" in log.read_text(), "its verdict")
+    wait_until(lambda: gateway.total("genpin_resident_generations") == 1, "its tower")
+    assert not gateway.ready() and gateway.query({})[0] == 503
+
+
+def test_a_bucket_is_itself_by_any_address_and_when_its_settings_are_stored_again(start_cluster, exports):
+    cluster = start_cluster(1, 1, "--store", "s3")
+    cluster.publish(exports[0])
+    bucket, _, endpoint = cluster.description()["store"].partition("?endpoint=http://")
+    with closing(HTTPConnection(endpoint)) as s3:
+        s3.request("GET", key := f"{bucket.removeprefix('s3:/')}/default/cluster.json")
+        s3.request("PUT", key, s3.getresponse().read())
+        assert s3.getresponse().status == 200
+    with Cable() as cable:
+        commands, standbys, nodes = (f"{bucket}?endpoint=http://{cable.lead_to(endpoint)}" for _ in range(3))
+        leader = cluster.status()["controller"]
+        standby = next(one for one in cluster.nodes("controller") if one.name != leader)
+        cluster.relaunch(standby, {"--store": standbys})
+        new_disk = cluster.directory / "data/new"
+        cluster.relaunch(
+            cluster.nodes("replica")[0], {"--store": nodes, "--data-dir": new_disk}
+        ).wait_until_ready()
+        backup = cluster.run("backup begin", "--store", commands).stdout.strip()
+        cluster.kill(cluster.node(leader))
+        cluster.run("backup end", backup)
+        cluster.publish(exports[1])
+        assert "copy" not in str(cluster.status()["problems"])

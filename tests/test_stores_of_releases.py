@@ -85,6 +85,15 @@ def test_what_a_restored_cluster_of_0_6_0_confirmed_and_ignored_comes_back(tmp_p
         assert has_what_was_confirmed_after_the_restore(cluster)
 
 
+def test_in_a_copy_without_times_it_is_named(tmp_path):
+    for path in unpack(STORED / "restored-by-0.6.0.tar.xz", tmp_path).rglob("*"):
+        path.touch()
+    with opened(tmp_path) as cluster:
+        cluster.wait_for_status(
+            "the positions", lambda status: "may ignore the additions" in str(status["problems"])
+        )
+
+
 @pytest.mark.parametrize("field", ["cluster_id", "shards", "permit_ms"])
 def test_a_wrong_digit_in_an_old_backup_is_set_right(tmp_path, field):
     config = unpack(STORED / "store-0.6.0.tar.xz", tmp_path) / "store/default/cluster.json"

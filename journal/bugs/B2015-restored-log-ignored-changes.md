@@ -1,4 +1,4 @@
-# B2015: a restored cluster confirmed additions and changes, and ignored them, fixed but for some stores of 0.6.0 (open)
+# B2015: a restored cluster confirmed additions and changes, and ignored them
 
 **Found by** a model testing the operator's tools.
 
@@ -17,3 +17,5 @@ Any others look just like what the export left out on purpose, and must be repea
 `test_what_a_restored_cluster_of_0_6_0_confirmed_and_ignored_comes_back` failed while only a log that was behind was mended. `tests/known_bugs/test_open_store_copies.py` shows what remains.
 
 **Cost.** A leader reads each stored manifest once. While it repeats over 8 MB of changed attributes, an earlier value can show for some seconds.
+
+**In 0.8.0** the conversion of such a store has `status` name the positions for a week: `test_in_a_copy_without_times_it_is_named`. It cannot bring them back, since that would also bring back what the export dropped on purpose. No release since 0.6.0 makes more of them.

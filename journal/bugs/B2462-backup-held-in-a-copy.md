@@ -1,4 +1,4 @@
-# B2462: `backup begin` and `items repair` took a copy for the store, fixed in part (open)
+# B2462: `backup begin` and `items repair` took a copy for the store
 
 **Found by** a model reading the code.
 
@@ -13,3 +13,5 @@
 **Cost**. A few reads for each command. A store that has been moved takes no `backup begin` until its cluster has started on it.
 
 **What is left**. A model testing the fix showed that without etcd a copy still passes if it has no roster, and the manual's copy of a bucket has none: `tests/known_bugs/test_open_store_copies.py`. A real store lacks one too until a replica has joined. No fix has been tried.
+
+**Fixed in 0.8.0** by [the store's identity](../store-identity.md): the store lists its addresses, with or without a roster. `test_no_backup_is_held_in_a_copy_while_etcd_is_down` now removes the rosters.

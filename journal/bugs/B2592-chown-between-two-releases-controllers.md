@@ -1,4 +1,4 @@
-# B2592: after a `chown` between the controllers of two releases, the store passes for a copy (open)
+# B2592: after a `chown` between the controllers of two releases, the store passed for a copy
 
 **Found by** a model testing the operator's tools.
 
@@ -9,3 +9,5 @@
 **Why it stays**. A true copy differs from what 0.6.0 noted in just the same way, and a controller on one confirmed additions that were then lost (B2364). No change was tried. The upgrade's steps say to avoid it.
 
 **Test**. `tests/known_bugs/test_open_store_copies.py`, with a record and nodes that have no stamp. It missed the bug in one run of five on crowded cores, so it is not strict.
+
+**Gone in 0.8.0** with the stamp; see [the store's identity](../store-identity.md). The first new leader goes by the `--store` of the last, which etcd has: `Identity.TheFirstLeaderAfterAnUpgradeRecordsTheAddressOfTheLast`.

@@ -1,4 +1,4 @@
-# B2593: after `recover` has mended a bucket's settings, `status` calls the store a copy (open)
+# B2593: after `recover` had mended a bucket's settings, `status` called the store a copy
 
 **Found by** a model testing the operator's tools.
 
@@ -7,3 +7,5 @@
 **Cause**, by reading. The rewrite changes a bucket's stamp, so the controllers refuse it for a moment. A duty that runs just then keeps its problem until its next turn, ten minutes later.
 
 **Test**. `tests/known_bugs/test_open_store_copies.py`. It showed the bug in one run of two, since the compaction has to fall in that moment. No fix has been tried.
+
+**Gone in 0.8.0** with the stamp; see [the store's identity](../store-identity.md). `test_a_bucket_is_itself_by_any_address_and_when_its_settings_are_stored_again` covers it.

@@ -104,6 +104,8 @@ class StoreConnection final : public Store {
   StoreConnection(World& world, Process& process, MemoryStore& store)
       : world_(world), process_(process), store_(store) {}
 
+  absl::StatusOr<std::string> Address() override { return store_.Address(); }
+
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     if (world_.bug == Bug::kAnyClaimWillDo && key.starts_with(StoreLayout::kClaims) && world_.record() &&
         process_.name().starts_with("controller")) {

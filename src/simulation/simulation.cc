@@ -66,7 +66,7 @@ class Run {
     }
     scheduler_.Chance(0.1) ? BeginStraggler() : BeginStorm(calm);
     if (storm.copies) {
-      scheduler_.Every(24s, calm, [this] { world_.copies.push_back(world_.store); });
+      scheduler_.Every(24s, calm, [this] { world_.copies.emplace_back(world_.store).address = "copy"; });
       scheduler_.Every(20s, calm, [this] { UseACopy(); });
     }
     if (storm.takedowns) {

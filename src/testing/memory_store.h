@@ -15,6 +15,8 @@ class MemoryStore : public Store {
  public:
   explicit MemoryStore(std::function<absl::Time()> clock) : clock_(std::move(clock)) {}
 
+  absl::StatusOr<std::string> Address() override { return address; }
+
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     const auto found = objects_.find(key);
     if (found == objects_.end()) return absl::NotFoundError(absl::StrCat(key, " is not in the store"));
@@ -25,7 +27,7 @@ class MemoryStore : public Store {
     std::vector<StoredObject> listed;
     for (auto at = objects_.lower_bound(prefix); at != objects_.end() && at->first.starts_with(prefix);
          ++at) {
-      listed.push_back({at->first, at->second.content.size(), at->second.modified, at->second.modified});
+      listed.push_back({at->first, at->second.content.size(), at->second.modified});
     }
     return listed;
   }
@@ -53,6 +55,8 @@ class MemoryStore : public Store {
   absl::Status DropAbandonedUploads(std::string_view /*prefix*/, absl::Time /*cutoff*/) override {
     return absl::OkStatus();  // its uploads are never unfinished
   }
+
+  std::string address = "memory";
 
  private:
   struct Object {

@@ -157,7 +157,8 @@ class Faults:
                         lab.replace_disk(f"{name}.old", None)
                 lab.start(*ETCD)
                 time.sleep(min(span, 8))
-                if not old and not until(lambda: lab.admin("recover", limit=30).returncode == 0, 90, 1):
+                recover = "recover", "--same-cluster"
+                if not old and not until(lambda: lab.admin(*recover, limit=30).returncode == 0, 90, 1):
                     self._journal.broken("heals", "`recover` fails")
         lab.release(names)
 
@@ -256,7 +257,7 @@ class Faults:
     def needless_recover(self, span: float) -> None:
         for _ in range(3):
             time.sleep(span / 3)
-            self._lab.admin("recover", limit=30)
+            self._lab.admin("recover", "--same-cluster", limit=30)
 
     def all_gateways(self, span: float) -> None:
         self._outage(GATEWAYS, min(span, 7))

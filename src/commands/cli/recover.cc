@@ -27,14 +27,21 @@ const Command kRecover(41, [](CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("recover", "Rebuild etcd's record from the store, after etcd was lost");
   const CLI::Option* adopt = command.add_flag(
-      "--adopt-store", "This store is the one that all nodes use, though it is behind: bring it up to etcd");
-  OnCluster(command, [adopt](Operator& cluster) -> absl::Status {
+      "--adopt-store", "The cluster has moved to this store, or it has been set back: bring it up to etcd");
+  const CLI::Option* same = command.add_flag(
+      "--same-cluster", "Only etcd was lost, and the store is no backup or clone: keep the cluster's id");
+  OnCluster(command, [adopt, same](Operator& cluster) -> absl::Status {
     ASSIGN_OR_RETURN(const std::string mended, ConfirmOldSettings(cluster.catalog()));
     if (!mended.empty()) std::cerr << mended << '\n';
     TellOfLostEntries(cluster).IgnoreError();  // Recover reports an outage.
-    ASSIGN_OR_RETURN(const Recovery recovery, cluster.Recover(!adopt->empty()));
+    ASSIGN_OR_RETURN(const Recovery recovery,
+                     cluster.Recover({.adopt_store = !adopt->empty(), .same_cluster = !same->empty()}));
     std::cout << "Recovered generation " << recovery.record.floor().id() << " and takedown list "
               << recovery.record.takedowns() << ". Rollouts can go on.\n";
+    if (recovery.renamed) {
+      std::cout << "The cluster's id is now " << PublicId(recovery.record)
+                << ", so a `min_position` that names the old one is refused.\n";
+    }
     for (const std::string& problem : recovery.problems) std::cerr << problem << '\n';
     if (adopt->empty()) return absl::OkStatus();
     return RepairLogEnd(cluster, [](const std::string& line) { std::cerr << line << '\n'; }).status();

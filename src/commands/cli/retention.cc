@@ -6,8 +6,8 @@
 #include "absl/strings/str_format.h"
 #include "commands/cli/operate.h"
 #include "rollout/operator/backup.h"
-#include "rollout/record/fleet/roster.h"
 #include "rollout/record/store/backup_holds.h"
+#include "rollout/record/store/identity.h"
 #include "rollout/record/store/own_store.h"
 
 namespace genpin {
@@ -44,26 +44,15 @@ const Command kForget(34, [](CLI::App& app) {
   });
 });
 
-// Without etcd, only the roster tells where the store was last led.
-absl::Status CheckWasLedHere(const StoreLayout& catalog) {
-  const pb::Roster roster = RosterReader(catalog).Read().value_or(pb::Roster());
-  if (roster.store_stamp().empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
-  if (IsSameStore(roster.store_stamp(), stamp)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      "this store is a copy of the one that the cluster last used; check --store. If the cluster has moved "
-      "to "
-      "it, start that first");
-}
-
 // It passes without etcd, so that a cluster that is down can be backed up.
 absl::Status CheckControllersHeedBackups(Operator& cluster) {
   const ClusterState state = cluster.ReadAllModels().value_or(ClusterState());
   if (state.record.ok()) {
-    const absl::Status own = CheckCurrentStore(cluster.catalog(), state);
+    absl::Status own = CheckCurrentStore(cluster.catalog(), state);
+    if (own.ok()) own = cluster.CheckNoCopy();
     if (IsWrongStore(own)) return own;
   } else {
-    RETURN_IF_ERROR(CheckWasLedHere(cluster.catalog()));
+    RETURN_IF_ERROR(CheckOwnAddress(cluster.catalog()));
   }
   for (const auto& [key, controller] : state.controllers) {
     if (controller.record_format() >= kRecordFormatOf07) continue;

@@ -58,6 +58,7 @@ absl::StatusOr<uint64_t> RepairItems(Operator& cluster, PrintLine print) {
   ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
   RETURN_IF_ERROR(state.record.status());
   RETURN_IF_ERROR(CheckCurrentStore(cluster.catalog(), state));
+  RETURN_IF_ERROR(cluster.CheckNoCopy());
   ASSIGN_OR_RETURN(bool changed, RepairLogEnd(cluster, print));
   const ItemLog log(cluster.catalog());
   ASSIGN_OR_RETURN(pb::ItemLogHead head, log.ReadHead(cluster.etcd()));

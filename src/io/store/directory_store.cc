@@ -15,6 +15,7 @@
 #include "absl/strings/match.h"
 #include "base/pieces.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "io/store/deadline.h"
 
 namespace genpin {
@@ -49,17 +50,16 @@ void HandOver(const Path& directory, const struct stat& parent) {
   if (made.ok()) std::ignore = fchown(made->descriptor(), parent.st_uid, parent.st_gid);
 }
 
-std::optional<absl::Time> BirthOf(const Path& path) {
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0 ||
-      status.stx_btime.tv_sec == 0)
-    return std::nullopt;
-  return absl::FromUnixSeconds(status.stx_btime.tv_sec) + absl::Nanoseconds(status.stx_btime.tv_nsec);
-}
-
 class DirectoryStore final : public Store {
  public:
   explicit DirectoryStore(Path root) : root_(std::move(root)) {}
+
+  absl::StatusOr<std::string> Address() override {
+    std::error_code error;
+    const Path real = fs::canonical(root_, error);
+    if (error) return Failure("find", root_, error.value());
+    return ValidUtf8(real.string());
+  }
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     return ReadInPieces(key, offset, kChunkBytes, sink);
@@ -225,7 +225,6 @@ class DirectoryStore final : public Store {
   absl::StatusOr<std::vector<StoredObject>> ListFiles(std::string_view prefix) const {
     RETURN_IF_ERROR(StoreDeadline::Check());
     const std::string_view directory = prefix.substr(0, prefix.rfind('/') + 1);
-    const std::optional<absl::Time> made = BirthOf(root_ / directory);
     std::vector<StoredObject> files;
     std::error_code error;
     fs::recursive_directory_iterator entry(root_ / directory, error);
@@ -244,9 +243,7 @@ class DirectoryStore final : public Store {
       if (!S_ISREG(status.st_mode)) continue;
       files.push_back({.key = std::move(key),
                        .bytes = static_cast<uint64_t>(status.st_size),
-                       .modified = absl::TimeFromTimespec(status.st_mtim),
-                       .arrived = absl::TimeFromTimespec(status.st_ctim),
-                       .folder_made = made});
+                       .modified = absl::TimeFromTimespec(status.st_mtim)});
     }
     if (error) return Failure("list", root_ / directory, error.value());
     RETURN_IF_ERROR(CheckPresent());

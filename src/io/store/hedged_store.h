@@ -20,6 +20,7 @@ class HedgedStore final : public Store {
   absl::StatusOr<std::string> Get(std::string_view key) override;
   absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override;
 
+  absl::StatusOr<std::string> Address() override { return store_.Address(); }
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     return store_.Read(key, offset, sink);
   }

@@ -19,12 +19,14 @@
 #include <sstream>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "io/store/in_flight.h"
 #include "io/store/s3_client.h"
 
@@ -89,6 +91,13 @@ class S3Store final : public Store {
   explicit S3Store(S3Location location, bool shows_hidden = false)
       : location_(std::move(location)), shows_hidden_(shows_hidden), client_(MakeS3Client(location_)) {}
 
+  absl::StatusOr<std::string> Address() override {
+    const std::string endpoint = absl::AsciiStrToLower(absl::StripSuffix(location_.endpoint, "/"));
+    const std::string path = absl::StrCat(location_.bucket, "/", location_.prefix);
+    return ValidUtf8(
+        absl::StrCat("s3://", absl::StripSuffix(path, "/"), endpoint.empty() ? "" : "?endpoint=", endpoint));
+  }
+
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     return ReadInPieces(key, offset, UINT64_MAX, kPieceBytes, sink);
   }
@@ -114,7 +123,6 @@ class S3Store final : public Store {
         objects.push_back({.key = std::move(key),
                            .bytes = static_cast<uint64_t>(object.GetSize()),
                            .modified = TimeOf(object.GetLastModified()),
-                           .arrived = TimeOf(object.GetLastModified()),
                            .tag = object.GetETag()});
       }
       if (!page.GetIsTruncated()) break;

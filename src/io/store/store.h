@@ -18,9 +18,7 @@ struct StoredObject {
   std::string key;
   uint64_t bytes = 0;
   absl::Time modified;  // by the store's clock
-  absl::Time arrived;   // in this store. A copy can keep `modified`, but not this. A change of mode moves it.
   std::string tag;      // S3's ETag, which tells apart two versions of one second
-  std::optional<absl::Time> folder_made;  // of the directory that was listed, if its file system tells
 };
 
 // Thread-safe, and every call ends in bounded time. A write is durable and whole when it returns
@@ -31,6 +29,9 @@ class Store {
   using Sink = absl::FunctionRef<absl::Status(std::string_view)>;
 
   virtual ~Store() = default;
+
+  // Where it is, the same however its URL is spelt. A directory's has no symbolic link, so it must be there.
+  virtual absl::StatusOr<std::string> Address() = 0;
 
   virtual absl::StatusOr<std::string> Get(std::string_view key);
   // Streams the object from `offset` to its end. An error from `sink` stops it and is returned.

@@ -85,7 +85,8 @@ class RunningController final : public Controller {
          {&RunningController::Lead, &RunningController::KeepReporting, &RunningController::Plan,
           &RunningController::Roll, &RunningController::GuardCanaries, &RunningController::Sweep,
           &RunningController::KeepTakedowns, &RunningController::ListReplicas, &RunningController::CheckStore,
-          &RunningController::CheckEtcd, &RunningController::KeepModels, &RunningController::KnowGateways}) {
+          &RunningController::KeepIdentity, &RunningController::CheckEtcd, &RunningController::KeepModels,
+          &RunningController::KnowGateways}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
@@ -185,6 +186,12 @@ class RunningController final : public Controller {
 
   std::shared_ptr<const ClusterState> Led() { return StateFor(leadership_.term().get()); }
 
+  // The same for what writes to the store. In a copy, that would be confirmed and reach no node.
+  std::shared_ptr<const ClusterState> LedOnOwnStore() {
+    std::shared_ptr<const ClusterState> state = Led();
+    return state != nullptr && identity_.CheckMayAct(*state).ok() ? state : nullptr;
+  }
+
   // Calls `job` until the term ends: soon after each change, and now and then without one. `job` also gets
   // the time that the state is of, and returns whether it wants to be called on every tick.
   void During(const Leadership::Term& term, const std::stop_token& stop, Duration tick,
@@ -227,6 +234,7 @@ class RunningController final : public Controller {
       rollouts_.BeginTerm();
       During(*term, stop, kTick, [&](const ClusterState& state, Instant as_of) {
         const StoreDeadline cancellation(stop);
+        if (absl::IsUnavailable(identity_.CheckMayAct(state))) return true;
         return rollouts_.Step(state, {.as_of = as_of,
                                       .in_doubt = as_of < view_.went_back() + kDoubtAfterRestore ||
                                                   NodesMayBeReturning(state, as_of - term->began)});
@@ -257,7 +265,7 @@ class RunningController final : public Controller {
   void Sweep(const std::stop_token& stop) {
     const StoreDeadline cancellation(stop);
     while (Pause(stop, kIdleInterval)) {
-      if (const std::shared_ptr<const ClusterState> state = Led()) {
+      if (const std::shared_ptr<const ClusterState> state = LedOnOwnStore()) {
         sweep_.Step(*state);
       } else {
         sweep_.StandBy();
@@ -268,7 +276,7 @@ class RunningController final : public Controller {
   void KeepTakedowns(const std::stop_token& stop) {
     const StoreDeadline cancellation(stop);
     while (Pause(stop, kTick)) {
-      const std::shared_ptr<const ClusterState> led = Led();
+      const std::shared_ptr<const ClusterState> led = LedOnOwnStore();
       takedowns_.Step(*(led != nullptr ? led : State()), led != nullptr);
     }
   }
@@ -295,11 +303,23 @@ class RunningController final : public Controller {
     } while (Pause(stop, kStoreCheckInterval));
   }
 
+  void KeepIdentity(const std::stop_token& stop) {
+    while (const auto term = NextTerm(stop)) {
+      identity_.BeginTerm(term->guard);
+      During(*term, stop, kTick, [&](const ClusterState& state, Instant /*as_of*/) {
+        const StoreDeadline deadline(2 * DutyContext::kStoreTimeout, stop);
+        identity_.Step(state);
+        return !identity_.IsProven(state);
+      });
+    }
+  }
+
   void KeepModels(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
       models_.BeginTerm();
       During(*term, stop, kIdleInterval, [&](const ClusterState& state, Instant /*as_of*/) {
         const StoreDeadline deadline(DutyContext::kStoreTimeout * std::ssize(state.Models()), stop);
+        if (!identity_.CheckMayAct(state).ok()) return true;
         models_.Step(state);
         return false;
       });
@@ -332,7 +352,8 @@ class RunningController final : public Controller {
   SweepDuty sweep_{context_};
   TakedownDuty takedowns_{context_, options_.name};
   RosterDuty roster_{context_};
-  StoreDuty store_check_{context_, options_.store, [this] { return items_.CheckStore(); }};
+  IdentityKeeper identity_{*etcd_, StoreLayout(*store_), RealEnvironment(), options_.store};
+  StoreDuty store_check_{context_, identity_, [this] { return items_.CheckStore(); }};
   ModelDuty models_{context_};
   EtcdDuty etcd_check_{context_};
   RolloutDuty rollouts_{
@@ -341,11 +362,14 @@ class RunningController final : public Controller {
       {.gap = [this](const ModelName& model,
                      const pb::Record& record) { return items_.gap(model).Objection(record); },
        .bake = std::bind_front(&CanaryDuty::WaitingFor, &canaries_),
-       .store_in_use = std::bind_front(&StoreDuty::CheckStoreInUse, &store_check_)}};
+       .store_in_use = std::bind_front(&IdentityKeeper::CheckMayAct, &identity_)}};
 
   // These run threads, so they go first.
   EtcdView view_;
-  ItemDuties items_{*etcd_, StoreLayout(*store_), [this] { return Led(); }};
+  ItemDuties items_{*etcd_, StoreLayout(*store_), [this] {
+                      std::shared_ptr<const ClusterState> state = Led();
+                      return state != nullptr && identity_.IsProven(*state) ? state : nullptr;
+                    }};
   std::unique_ptr<HttpServer> http_;
   std::vector<std::jthread> threads_;
   std::optional<ItemService> item_service_;  // drains while the log is still written

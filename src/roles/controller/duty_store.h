@@ -27,6 +27,7 @@ class DutyStore final : public Store {
     return result;
   }
 
+  absl::StatusOr<std::string> Address() override { return store_.Address(); }
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     return Watch([&] { return store_.Read(key, offset, sink); });
   }

@@ -94,7 +94,7 @@ TEST_F(Models, AStoreThatIsBehindInOneIsRefusedForAllUntilItIsAdopted) {
   EXPECT_THAT(Stage(cluster, Model(4)).status().message(), HasSubstr("this store lacks generation 3"));
   EXPECT_THAT(cluster.Recover().status().message(), HasSubstr("--adopt-store"));
 
-  EXPECT_THAT(cluster.Recover(/*adopt_store=*/true).value().problems,
+  EXPECT_THAT(cluster.Recover({.adopt_store = true}).value().problems,
               ElementsAre(HasSubstr("--model other")));
   EXPECT_EQ(catalog.ReadLineup()->version(), Record().lineup().version());
   ASSERT_EQ(Publish(4), absl::OkStatus());

@@ -18,6 +18,7 @@
 #include "roles/node/loading/keeper.h"
 #include "roles/node/membership/heartbeat.h"
 #include "roles/node/view/store_reader.h"
+#include "roles/node/view/store_witness.h"
 #include "roles/node/view/takedown_copy.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/peer_methods.h"
@@ -83,6 +84,7 @@ struct Node::Parts {
   std::unique_ptr<net::Listener> peer_server;
   std::unique_ptr<Keeper> keeper;
   std::unique_ptr<StoreReader> store_reader;
+  std::unique_ptr<StoreWitness> store_witness;
   std::unique_ptr<Heartbeat> heartbeat;
 };
 
@@ -120,6 +122,7 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
   parts->keeper = std::make_unique<Keeper>(Fetch::Sources{node, parts->cache, std::move(peer_tls)},
                                            parts->directory, std::move(loader));
   parts->store_reader = std::make_unique<StoreReader>(node);
+  parts->store_witness = std::make_unique<StoreWitness>(node, *parts->etcd);
   parts->heartbeat = std::make_unique<Heartbeat>(node, *parts->etcd, NotingService(node, std::move(report)));
   return std::unique_ptr<Node>(new Node(std::move(parts)));
 }

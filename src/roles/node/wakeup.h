@@ -38,6 +38,7 @@ class Wakeup {
 struct Wakeups {
   Wakeup heartbeat;
   Wakeup store_reader;
+  Wakeup store_witness;
   Wakeup keeper;
   Wakeup takedown_follower;
   Wakeup takedown_scout;

@@ -49,6 +49,10 @@ absl::StatusOr<BuiltPosition> ReadBuiltPosition(const StoreLayout& catalog,
   const auto was_behind = [&](const PastRecovery& one) { return one.position < built.position; };
   if (std::ranges::none_of(recoveries, was_behind)) return built;
   ASSIGN_OR_RETURN(const bool timed, HasOriginalTimes(catalog));
+  for (const PastRecovery& one : recoveries) {
+    if (!timed && !one.padded && was_behind(one))
+      built.doubted_after = std::min(one.position, built.doubted_after.value_or(UINT64_MAX));
+  }
   const auto next =
       std::ranges::find_if(recoveries, [&](const auto& one) { return one.time > highest.second; });
   built.certain = timed && next != recoveries.end();

@@ -18,6 +18,8 @@ struct BuiltPosition {
   std::optional<uint64_t> ignored_after;
   // Whether the files' times show that the generation came first. A copy may not have kept them.
   bool certain = false;
+  // Without them: the lowest position at which a recovery by 0.6.0 may have found the log behind.
+  std::optional<uint64_t> doubted_after;
 };
 
 // `known` spares later calls the reading of the same manifests.

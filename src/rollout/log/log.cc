@@ -43,6 +43,10 @@ std::string ReceiptKey(const LogPlace& place, std::string_view digest) {
   return absl::StrCat(place.queue, "receipts/", digest);
 }
 
+std::string FailureKey(const LogPlace& place, std::string_view purpose) {
+  return absl::StrCat(place.queue, keys::kFailures, purpose);
+}
+
 struct Waiting {
   std::string digest;
   pb::LogTicket ticket;
@@ -118,13 +122,15 @@ absl::StatusOr<Successor> FindSuccessor(const LogPlace& place, const LogPosition
 }  // namespace
 
 absl::StatusOr<std::string> LogClient::Submit(std::string_view change, uint64_t after,
-                                              std::string_view summary, bool with_copy) const {
+                                              std::string_view summary, bool with_copy,
+                                              std::string_view purpose) const {
   std::string digest = Sha256Of(change);
   const absl::Status stored = place_.catalog.store().Create(place_.changes + digest, change);
   if (!absl::IsAlreadyExists(stored)) RETURN_IF_ERROR(stored);
   pb::LogTicket ticket;
   ticket.set_after(after);
   ticket.set_summary(summary);
+  ticket.set_purpose(purpose);
   if (with_copy) ticket.set_copy(change);
   const std::string gate = GateKey(place_);
   const std::string key = TicketKey(place_, digest);
@@ -173,6 +179,14 @@ absl::StatusOr<pb::LogReceipt> LogClient::ReadReceipt(std::string_view digest, E
   return ReceiptOf(pb::LogReceipt::UNKNOWN, "etcd has forgotten it, as it does when it is restored or wiped");
 }
 
+absl::Status LogClient::ForgetFailure(std::string_view purpose) const {
+  return place_.etcd.Run({.writes = {{FailureKey(place_, purpose)}}}, kClientTimeout).status();
+}
+
+bool LogClient::IsLost(const std::string& digest) const {
+  return absl::IsNotFound(ReadChange(place_, digest).status());
+}
+
 absl::Status LogClient::Discard(std::string_view digest) const {
   return place_.catalog.store().Delete(absl::StrCat(place_.changes, digest));
 }
@@ -192,6 +206,7 @@ struct LogWriter::Queue {
   std::string gate;
   pb::LogProgress progress;
   std::vector<Waiting> head;
+  Tickets tickets;  // those of `head` that have a purpose
 };
 
 // Reads the queue, and turns away the tickets that are still on their way to it.
@@ -211,6 +226,9 @@ absl::StatusOr<std::optional<LogWriter::Queue>> LogWriter::Close(const LogPositi
   }
   queue.head = QueueIn(place_, found);
   if (queue.head.size() > kMostChangesInEntry) queue.head.resize(kMostChangesInEntry);
+  for (const Waiting& one : queue.head) {
+    if (!one.ticket.purpose().empty()) queue.tickets[one.digest] = one.ticket;
+  }
   return queue;
 }
 
@@ -230,7 +248,7 @@ absl::StatusOr<std::optional<LogWriter::Entry>> LogWriter::Append(const LogPosit
       place_.catalog.store().Sync(StoreLayout::NumberedKey(place_.entries, next.position.version)));
   // One that names no change may have taken up content whose tickets still wait.
   const bool heads_queue = !next.link->changes().empty() && HeadsQueue(*next.link, queue->head);
-  return Entry{next.position, *next.link, queue->gate, queue->progress, heads_queue};
+  return Entry{next.position, *next.link, queue->gate, queue->progress, heads_queue, queue->tickets};
 }
 
 absl::StatusOr<bool> LogWriter::HasUncommitted(const LogPosition& committed) const {
@@ -248,7 +266,7 @@ absl::Status LogWriter::Write(uint64_t version, const LogPosition& committed, co
                                                "etcd has been restored meanwhile, or a command of an earlier "
                                                "release has come between"));
   }
-  if (!dropped.empty()) return Settle(queue.gate, queue.progress, dropped);
+  if (!dropped.empty()) return Settle(queue.gate, queue.progress, dropped, queue.tickets);
 
   pb::LogLink link;
   link.set_base(committed.version);
@@ -282,11 +300,11 @@ absl::Status LogWriter::Write(uint64_t version, const LogPosition& committed, co
   const auto drop_all = [&](pb::LogReceipt::Fate fate, std::string_view reason) {
     for (const pb::LogLink::Change& change : link.changes())
       dropped.emplace_back(change.digest(), ReceiptOf(fate, reason));
-    return Settle(queue.gate, queue.progress, dropped);
+    return Settle(queue.gate, queue.progress, dropped, queue.tickets);
   };
   if (!found_any && !(copied_any && composer.KnowsStoreIsShared())) {
     RETURN_IF_ERROR(unreadable);
-    if (!has_waited())
+    if (copied_any || !has_waited())
       return absl::NotFoundError("this store lacks the changes that are queued; check --store");
     // Only an entry can refuse them. Another writer may have stored one that has them, or be about to.
     if (!composer.KnowsStoreIsShared()) return drop_all(pb::LogReceipt::UNKNOWN, kMissing);
@@ -317,12 +335,22 @@ absl::Status LogWriter::Commit(const Entry& entry, const Etcd::Entry& source, st
       receipts.emplace_back(change.digest(), std::move(receipt));
     }
   }
-  return Settle(entry.gate, progress, receipts,
+  return Settle(entry.gate, progress, receipts, entry.tickets,
                 {.expect = {source}, .writes = {{source.key, std::move(value)}}});
 }
 
 absl::Status LogWriter::Settle(const std::string& gate, const pb::LogProgress& progress,
-                               const Receipts& receipts, Etcd::Transaction transaction) {
+                               const Receipts& receipts, const Tickets& tickets,
+                               Etcd::Transaction transaction) {
+  Etcd::Transaction failures{.expect = {{GateKey(place_), gate}}};
+  for (const auto& [digest, receipt] : receipts) {
+    const auto ticket = tickets.find(digest);
+    if (ticket == tickets.end() || receipt.fate() == pb::LogReceipt::COMMITTED) continue;
+    failures.writes.push_back({FailureKey(place_, ticket->second.purpose()),
+                               absl::StrCat(ticket->second.summary(), " (", receipt.reason(), ")")});
+  }
+  // The other transaction has no room for them.
+  if (!failures.writes.empty()) RETURN_IF_ERROR(place_.etcd.Run(failures, kWriterTimeout).status());
   if (const Instant now = place_.environment.Now(); now >= next_lease_) {
     ASSIGN_OR_RETURN(lease_, place_.etcd.GrantLease(kReceiptLease, kWriterTimeout));
     next_lease_ = now + kLeaseInterval;

@@ -18,6 +18,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -55,8 +56,15 @@ class LogClient {
   // be.
   //
   // `with_copy` puts the change in its ticket too. It must be short, and this store must be the writer's.
+  //
+  // If a change with a `purpose` is not committed, etcd keeps a note of that under keys::kFailures. So a
+  // client may stop waiting, and its failure still shows.
   absl::StatusOr<std::string> Submit(std::string_view change, uint64_t after, std::string_view summary,
-                                     bool with_copy = false) const;
+                                     bool with_copy = false, std::string_view purpose = "") const;
+  // Call once the fate of a change with that purpose has been told to whoever wanted it.
+  absl::Status ForgetFailure(std::string_view purpose) const;
+  // Whether the store has lost a change that was not discarded.
+  bool IsLost(const std::string& digest) const;
 
   // Returns nothing while the change waits, which takes one call to etcd.
   absl::StatusOr<std::optional<pb::LogReceipt>> FindReceipt(std::string_view digest) const;
@@ -95,6 +103,7 @@ class LogComposer {
 // once without harm, though only a single one is sure to get anywhere. Not thread-safe.
 class LogWriter {
  public:
+  using Tickets = std::map<std::string, pb::LogTicket>;  // by digest
   // An entry that is stored and not yet committed.
   struct Entry {
     LogPosition position;
@@ -103,6 +112,7 @@ class LogWriter {
     std::string gate;
     pb::LogProgress progress;
     bool heads_queue = false;
+    Tickets tickets;
   };
 
   explicit LogWriter(LogPlace place) : place_(std::move(place)) {}
@@ -121,7 +131,7 @@ class LogWriter {
   // A change that the store denies, or has failed to give for that long, is refused if it would hold up one
   // that can be read.
   //
-  // Neither befalls a change whose ticket has a copy, unless the writer's store stays in doubt.
+  // Neither befalls a change whose ticket has a copy. It waits for a writer that is sure of its store.
   absl::StatusOr<std::optional<Entry>> Append(const LogPosition& committed, const Etcd::Entry& source,
                                               LogComposer& composer);
   static constexpr std::chrono::seconds kPatienceWithMissing{15};
@@ -146,7 +156,7 @@ class LogWriter {
   absl::Status Write(uint64_t version, const LogPosition& committed, const Queue& queue,
                      LogComposer& composer);
   absl::Status Settle(const std::string& gate, const pb::LogProgress& progress, const Receipts& receipts,
-                      Etcd::Transaction transaction = {});
+                      const Tickets& tickets, Etcd::Transaction transaction = {});
 
   const LogPlace place_;
   int64_t lease_ = 0;  // of the receipts

@@ -15,9 +15,11 @@
 #include "rollout/record/keys.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/status/status_view.h"
+#include "rollout/record/store/identity.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/precedent.h"
 #include "rollout/record/store/rollback_targets.h"
+#include "rollout/record/store/store_asks.h"
 
 namespace genpin {
 namespace {
@@ -131,17 +133,14 @@ absl::Status Operator::CheckNoOtherCluster() {
 }
 
 absl::Status Operator::CheckNoCopy() {
-  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = {keys::kStoreStamp}}, kEtcdTimeout));
-  const std::optional<std::string> leaders = result.Find(keys::kStoreStamp);
-  if (!leaders) return absl::OkStatus();  // controllers before 0.5.0 write none
-  ASSIGN_OR_RETURN(const std::string ours, catalog().ReadStamp());
-  if (IsSameStore(ours, *leaders)) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const ClusterState state, ReadState());
-  if (HasOlderLeader(state)) return absl::OkStatus();  // nor do they renew one
+  ASSIGN_OR_RETURN(const ClusterState state, ReadState({keys::kRecord}));
+  RETURN_IF_ERROR(state.record.status());
+  absl::Status recorded = CheckRecordedStore(catalog(), state.record->store());
+  if (!absl::IsFailedPrecondition(recorded)) return recorded;
+  const absl::StatusOr<bool> same = AskLeader(*etcd_, catalog(), *environment_, Asker::kCommand);
+  if (same.ok()) return *same ? absl::OkStatus() : recorded;
   return absl::FailedPreconditionError(
-      "this store is not the one that the leading controller last used, so one of the two is a copy, and "
-      "nothing was changed. Give this command and the controllers the same --store. If they have it, let a "
-      "controller run for a few seconds");
+      absl::StrCat(recorded.message(), ". A running controller could tell, but ", same.status().message()));
 }
 
 absl::StatusOr<ClusterState> Operator::ReadState(std::vector<std::string> keys) {

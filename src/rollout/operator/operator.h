@@ -16,6 +16,7 @@
 #include "absl/status/statusor.h"
 #include "base/environment.h"
 #include "base/id_set.h"
+#include "genpin/internal/log.pb.h"
 #include "genpin/internal/takedowns.pb.h"
 #include "io/etcd/etcd.h"
 #include "rollout/record/cluster_state.h"
@@ -36,7 +37,15 @@ struct StageOptions {
   std::optional<pb::CanaryTerms> canary;
 };
 
+struct RecoveryOptions {
+  // Makes this store the one of a cluster that still has its record, and brings it up to that.
+  bool adopt_store = false;
+  // The store has lost nothing and no other cluster runs on a copy, so a new record keeps the public id.
+  bool same_cluster = false;
+};
+
 struct Recovery {
+  bool renamed = false;  // the cluster has a new public id
   pb::Record record;
   // What the store lacks of it, each with its remedy.
   std::vector<std::string> problems;
@@ -72,6 +81,9 @@ class Operator {
   Etcd& etcd() const { return *etcd_; }
   // Also checks that the store is the cluster's own, and not behind its record.
   absl::StatusOr<pb::ClusterConfig> ReadConfig();
+  // FAILED_PRECONDITION unless it is the leader's very store. What is written to a copy would not outlast a
+  // restore of etcd, and an id that is claimed there might be claimed again.
+  absl::Status CheckNoCopy();
   // Both need etcd alone.
   absl::StatusOr<pb::ClusterStatus> ReadStatus();
   absl::StatusOr<ClusterState> ReadAllModels();
@@ -148,8 +160,7 @@ class Operator {
   absl::Status ChangeLineup(absl::FunctionRef<absl::Status(pb::Lineup&)> change);
 
   // Rebuilds the record from the store, after etcd was wiped or restored. Harmless at other times.
-  // `adopt_store` first brings a store that is behind the record up to it, which else is refused.
-  absl::StatusOr<Recovery> Recover(bool adopt_store = false);
+  absl::StatusOr<Recovery> Recover(const RecoveryOptions& options = {});
 
   absl::StatusOr<pb::Record> ReadRecord();
 
@@ -157,8 +168,8 @@ class Operator {
   // Returns the version in force. If the change `needs_list`, waits for a controller to mend a lost one.
   absl::StatusOr<uint64_t> AwaitSoundTakedowns(bool needs_list);
   absl::StatusOr<TakedownOutcome> QueueTakedowns(pb::TakedownEntry change, const WaitCallback& on_wait);
-  absl::StatusOr<TakedownOutcome> AwaitReceipt(const std::string& digest, bool copied,
-                                               const WaitCallback& on_wait);
+  absl::StatusOr<pb::LogReceipt> AwaitReceipt(const std::string& digest, bool copied,
+                                              const WaitCallback& on_wait);
 
   // Swaps the record for what `change` makes of its value, again if another writer came first.
   absl::StatusOr<pb::Record> Swap(
@@ -176,9 +187,6 @@ class Operator {
   // After an upgrade or a recovery, the leader takes some seconds to make sure that no earlier release runs.
   // Refuses `what` at once if one does.
   absl::Status AwaitUpgrade(std::string_view what, uint32_t format = kRecordFormat);
-  // Before a staged generation is withdrawn. A verdict in a copy would not outlast a restore of etcd. And
-  // an id that is claimed in a copy might be claimed again for another model.
-  absl::Status CheckNoCopy();
   // `overtaken` is set if it failed only because a higher id was staged first.
   absl::Status StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
                           bool& overtaken);

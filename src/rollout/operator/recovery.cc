@@ -6,6 +6,8 @@
 #include "rollout/operator/operator.h"
 #include "rollout/record/fleet/roster.h"
 #include "rollout/record/lineup.h"
+#include "rollout/record/store/backup_holds.h"
+#include "rollout/record/store/identity.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/recoveries.h"
 #include "rollout/record/store/stored_drains.h"
@@ -100,6 +102,17 @@ absl::StatusOr<uint32_t> FormatReached(const StoreLayout& catalog, const Fence& 
   return terms.lease_until() != 0 ? kRecordFormat : kControlFormat;
 }
 
+// 0.7.0 stored it only in the roster.
+absl::StatusOr<std::string> ReadPublicId(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const pb::StoreIdentity identity, ReadIdentity(catalog));
+  if (!identity.addresses().empty()) return identity.public_id();
+  const absl::StatusOr<pb::Roster> roster = RosterReader(catalog).Read();
+  if (!IsLost(roster.status())) RETURN_IF_ERROR(roster.status());
+  if (roster.ok() && !roster->replicas().empty()) return roster->public_id();
+  return absl::FailedPreconditionError(
+      "the store does not say what the cluster's id was; leave out --same-cluster");
+}
+
 // Brings a store that is behind up to etcd.
 absl::Status Adopt(const StoreLayout& catalog, const ClusterState& state) {
   RETURN_IF_ERROR(catalog.RestoreLineup(state.record->lineup()));
@@ -174,10 +187,10 @@ absl::Status Operator::AwaitUpgrade(std::string_view what, uint32_t format) {
       "ten minutes while a node is away; see `genpin status`, and try again"));
 }
 
-absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
+absl::StatusOr<Recovery> Operator::Recover(const RecoveryOptions& options) {
   RETURN_IF_ERROR(catalog().MendConfig());
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
-  if (adopt_store) {
+  if (options.adopt_store) {
     ASSIGN_OR_RETURN(const ClusterState state, ReadAllRecords());
     RETURN_IF_ERROR(CheckSameCluster(*state.record, config));
     RETURN_IF_ERROR(NoteRecovery(catalog(), environment_->Random()));
@@ -194,13 +207,8 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   ASSIGN_OR_RETURN(const TakedownKey list, log.Identify({std::max(fence.takedowns, whole_list.version)}));
   ASSIGN_OR_RETURN(const uint32_t format, FormatReached(catalog(), fence, list));
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(catalog()));
-  ASSIGN_OR_RETURN(const std::string stamp, catalog().ReadStamp());
-  // A store that has not been led in this place is a copy, and the cluster that it is from may run on.
-  const absl::StatusOr<pb::Roster> roster = RosterReader(catalog()).Read();
-  if (!IsLost(roster.status())) RETURN_IF_ERROR(roster.status());
-  const std::string public_id = roster.ok() && IsSameStore(roster->store_stamp(), stamp)
-                                    ? roster->public_id()
-                                    : NewClusterId(environment_->Random());
+  ASSIGN_OR_RETURN(const std::string public_id,
+                   options.same_cluster ? ReadPublicId(catalog()) : NewClusterId(environment_->Random()));
   ASSIGN_OR_RETURN(const pb::Record drains, ReadStoredDrains(catalog()));
   Recovery recovery;
   absl::Status noted;
@@ -217,7 +225,12 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
-    if (rebuilt || adopt_store) record->set_store_stamp(stamp);
+    recovery.renamed = rebuilt && !options.same_cluster;
+    if (rebuilt || options.adopt_store) {
+      // A copy has come with the holds of its own backup.
+      if (recovery.renamed || !CheckOwnAddress(catalog()).ok()) RETURN_IF_ERROR(GiveUpBackups(catalog()));
+      RETURN_IF_ERROR(ClaimStore(catalog(), environment_->Random(), *record, record->public_id()));
+    }
     if (rebuilt) noted = NoteRecovery(catalog(), environment_->Random());
     // Before a leader can take them over. If they stay, they cost no answer.
     if (!value) DeleteRosters(catalog()).IgnoreError();

@@ -1,8 +1,11 @@
 // The Operator's part in takedowns: queue a change, and learn what the leading controller has made of it.
 #include <algorithm>
+#include <numeric>
 
 #include "absl/strings/match.h"
+#include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "base/mix.h"
 #include "base/status.h"
 #include "io/store/deadline.h"
 #include "rollout/operator/operator.h"
@@ -47,7 +50,7 @@ absl::Status StillPending(std::string_view waiting_for, bool copied) {
   return absl::DeadlineExceededError(
       absl::StrCat("the change is NOT in force yet: it waits for ", waiting_for,
                    ". It stays pending, and takes effect once that is mended",
-                   copied ? "" : ", if the store can then give it",
+                   copied ? "" : ", if the store can then give it. If not, `genpin status` says so",
                    ". To undo it, run the opposite command, which is queued behind it"));
 }
 
@@ -64,6 +67,16 @@ std::string SummaryOf(const pb::TakedownEntry& change) {
                       ids.size() == 1 ? " id: " : " ids: ",
                       absl::StrJoin(ids.first(std::min(ids.size(), kMostIdsNamed)), ", "),
                       ids.size() > kMostIdsNamed ? " and more" : "");
+}
+
+// The same for the same ids in any order. Empty for a change that no person has to repeat.
+std::string PurposeOf(const pb::TakedownEntry& change) {
+  if (change.item_position() > 0 || change.has_lease_until()) return "";
+  const auto sum = [](const auto& ids) {
+    return std::transform_reduce(ids.begin(), ids.end(), uint64_t{0}, std::plus(),
+                                 [](int64_t id) { return Mix(Mix(id) + 1); });
+  };
+  return absl::StrFormat("%d-%x-%x", change.format(), sum(change.added()), sum(change.removed()));
 }
 
 // The store's markers are ahead of an etcd that was restored. They may also be lost with the list.
@@ -121,19 +134,38 @@ absl::StatusOr<TakedownOutcome> Operator::QueueTakedowns(pb::TakedownEntry chang
                                                     change.added_size() + change.removed_size())));
   const absl::StatusOr<uint64_t> after = AwaitSoundTakedowns(/*needs_list=*/!whole);
   RETURN_IF_ERROR(NothingChanged(after.status()));
-  const bool copied = change.added_size() + change.removed_size() <= kMostIdsCopied &&
-                      !absl::IsFailedPrecondition(CheckNoCopy());
-  change.set_token(environment_->Random());
-  const absl::StatusOr<std::string> digest =
-      LogClient(TakedownPlace(*etcd_, catalog(), *environment_))
-          .Submit(change.SerializeAsString(), *after, SummaryOf(change), copied);
-  if (absl::IsUnknown(digest.status())) return CannotTell(digest.status().code(), digest.status().message());
-  RETURN_IF_ERROR(NothingChanged(digest.status()));
-  return AwaitReceipt(*digest, copied, on_wait);
+  const bool in_own_store = !absl::IsFailedPrecondition(CheckNoCopy());
+  const bool copied = in_own_store && change.added_size() + change.removed_size() <= kMostIdsCopied;
+  const LogClient client(TakedownPlace(*etcd_, catalog(), *environment_));
+  const std::string purpose = PurposeOf(change);
+  // A whole list makes up for all that has failed before it.
+  const ClusterState before =
+      whole ? ReadState({absl::StrCat(keys::kTakedownQueue, keys::kFailures)}).value_or(ClusterState())
+            : ClusterState();
+  for (bool may_repeat = in_own_store;; may_repeat = false) {
+    change.set_token(environment_->Random());
+    const absl::StatusOr<std::string> digest =
+        client.Submit(change.SerializeAsString(), *after, SummaryOf(change), copied, purpose);
+    if (absl::IsUnknown(digest.status()))
+      return CannotTell(digest.status().code(), digest.status().message());
+    RETURN_IF_ERROR(NothingChanged(digest.status()));
+    ASSIGN_OR_RETURN(const pb::LogReceipt receipt, AwaitReceipt(*digest, copied, on_wait));
+    const bool refused = receipt.fate() == pb::LogReceipt::REFUSED;
+    if (refused && may_repeat && client.IsLost(*digest)) continue;
+    // The clean-up deletes what this leaves.
+    const StoreDeadline deadline(kDiscardTimeout);
+    client.Discard(*digest).IgnoreError();
+    if (!purpose.empty()) client.ForgetFailure(purpose).IgnoreError();
+    if (refused) return absl::FailedPreconditionError("nothing was changed: " + receipt.reason());
+    if (receipt.fate() != pb::LogReceipt::COMMITTED)
+      return CannotTell(absl::StatusCode::kUnknown, receipt.reason());
+    for (const auto& [failed, what] : before.failed_takedowns) client.ForgetFailure(failed).IgnoreError();
+    return TakedownOutcome{receipt.version(), *digest, {receipt.notes().begin(), receipt.notes().end()}};
+  }
 }
 
-absl::StatusOr<TakedownOutcome> Operator::AwaitReceipt(const std::string& digest, bool copied,
-                                                       const WaitCallback& on_wait) {
+absl::StatusOr<pb::LogReceipt> Operator::AwaitReceipt(const std::string& digest, bool copied,
+                                                      const WaitCallback& on_wait) {
   const LogClient client(TakedownPlace(*etcd_, catalog(), *environment_));
   const Instant began = environment_->Now();
   Instant looked = began;
@@ -150,14 +182,7 @@ absl::StatusOr<TakedownOutcome> Operator::AwaitReceipt(const std::string& digest
                         : CannotTell(absl::StatusCode::kDeadlineExceeded, cause);
     if (on_wait) on_wait(cause);
   }
-  // The clean-up deletes what this leaves.
-  const StoreDeadline deadline(kDiscardTimeout);
-  client.Discard(digest).IgnoreError();
-  if (receipt->fate() == pb::LogReceipt::REFUSED)
-    return absl::FailedPreconditionError("nothing was changed: " + receipt->reason());
-  if (receipt->fate() != pb::LogReceipt::COMMITTED)
-    return CannotTell(absl::StatusCode::kUnknown, receipt->reason());
-  return TakedownOutcome{receipt->version(), digest, {receipt->notes().begin(), receipt->notes().end()}};
+  return *std::move(receipt);
 }
 
 absl::StatusOr<TakedownOutcome> Operator::ChangeTakedowns(const IdChanges& changes,

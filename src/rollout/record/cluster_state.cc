@@ -20,6 +20,11 @@ void Put(Map& map, std::string_view name, const std::optional<std::string>& valu
   if (!value || !map[key].ParseFromString(*value)) map.erase(key);
 }
 
+void PutText(KeyValues& texts, std::string_view name, const std::optional<std::string>& value) {
+  const auto put = texts.insert_or_assign(std::string(name), value.value_or("")).first;
+  if (!value) texts.erase(put);
+}
+
 void ApplyTo(ModelState& state, const ModelName& model, const Etcd::Entry& entry) {
   const std::string value = entry.value.value_or("");
   if (entry.key == keys::Record(model)) {
@@ -51,7 +56,8 @@ std::vector<std::string> ModelState::Keys(const ModelName& model) {
 std::vector<std::string> ClusterState::Keys() {
   std::vector<std::string> all = ModelState::Keys({});
   all.insert(all.end(), {keys::kLeader, keys::kPeaks, keys::kKnownGateways, keys::kStatuses, keys::kPlans,
-                         keys::kControllers, keys::kStoreStamp, keys::kTakedownObstacle,
+                         keys::kControllers, keys::kNotices, keys::kTakedownObstacle,
+                         absl::StrCat(keys::kTakedownQueue, keys::kFailures),
                          absl::StrCat(keys::kTakedownQueue, keys::kTickets)});
   return all;
 }
@@ -74,13 +80,19 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     if (!peaks.ParseFromString(entry.value.value_or(""))) peaks.Clear();
   } else if (key == keys::kKnownGateways) {
     if (!known_gateways.ParseFromString(entry.value.value_or(""))) known_gateways.Clear();
-  } else if (key == keys::kStoreStamp) {
-    store_arrival = entry.value.value_or("");
+  } else if (absl::ConsumePrefix(&key, keys::kStoreAsks)) {
+    Put(store_asks, key, entry.value);
+  } else if (absl::ConsumePrefix(&key, keys::kNotices)) {
+    PutText(notices, key, entry.value);
   } else if (key == keys::kTakedownObstacle) {
     takedown_obstacle = entry.value.value_or("");
-  } else if (absl::ConsumePrefix(&key, keys::kTakedownQueue) && absl::ConsumePrefix(&key, keys::kTickets)) {
-    const auto ticket = queued_takedowns.emplace(key).first;
-    if (!entry.value) queued_takedowns.erase(ticket);
+  } else if (absl::ConsumePrefix(&key, keys::kTakedownQueue)) {
+    if (absl::ConsumePrefix(&key, keys::kTickets)) {
+      const auto ticket = queued_takedowns.emplace(key).first;
+      if (!entry.value) queued_takedowns.erase(ticket);
+    } else if (absl::ConsumePrefix(&key, keys::kFailures)) {
+      PutText(failed_takedowns, key, entry.value);
+    }
   } else if (absl::ConsumePrefix(&key, keys::kAll)) {
     if (entry.key == keys::kRecord) record_entry.value = entry.value;
     const absl::StatusOr<ModelName> owner = ModelName::Parse(key.substr(0, key.find('/')));
@@ -182,12 +194,6 @@ std::string TakedownsWaitFor(const ClusterState& state) {
   if (state.leader.empty()) return "a controller: none is running";
   return state.takedown_obstacle.empty() ? "the controller and the gateways to read it"
                                          : state.takedown_obstacle;
-}
-
-bool HasOlderLeader(const ClusterState& state) {
-  return !state.leader.empty() && std::ranges::none_of(state.controllers, [&](const auto& controller) {
-    return controller.second.name() == state.leader;
-  });
 }
 
 bool BelongsTo(const pb::NodeStatus& node, const pb::ClusterConfig& config) {

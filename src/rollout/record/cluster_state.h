@@ -11,6 +11,7 @@
 
 #include "absl/status/statusor.h"
 #include "genpin/internal/control.pb.h"
+#include "genpin/internal/identity.pb.h"
 #include "genpin/internal/leader.pb.h"
 #include "io/etcd/etcd.h"
 #include "rollout/record/keys.h"
@@ -59,8 +60,10 @@ struct ClusterState : ModelState {
   pb::KnownGateways known_gateways;
   std::set<std::string> queued_takedowns;  // their digests
   std::string takedown_obstacle;
-  std::string store_arrival;        // keys::kStoreStamp, which leaders before 0.7 write too
-  std::vector<std::string> alarms;  // etcd's own, which are under no key
+  KeyValues failed_takedowns;  // by purpose; see LogClient::Submit
+  KeyValues notices;
+  std::map<std::string, pb::StoreAsk, std::less<>> store_asks;  // by token
+  std::vector<std::string> alarms;                              // etcd's own, which are under no key
   LiveNodes nodes;
   Plans plans;
   std::map<std::string, pb::ControllerReport, std::less<>> controllers;
@@ -76,10 +79,6 @@ double RateOf(const ModelName& model, const pb::NodeStatus& gateway);
 
 // The records of the lineup's models, as far as etcd has them.
 absl::StatusOr<std::map<ModelName, pb::Record>> ReadOtherRecords(Etcd& etcd, const pb::Lineup& lineup);
-
-// Whether a controller before 0.5.0 leads. What only later leaders write is then the word of one that has
-// gone.
-bool HasOlderLeader(const ClusterState& state);
 
 // Whether every node and controller that is listed can read a record of this format.
 bool AllAreUpgraded(const ClusterState& state, uint32_t format = kRecordFormat);

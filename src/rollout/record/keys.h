@@ -41,14 +41,18 @@ inline constexpr char kLeader[] = "/genpin/default/leader";
 inline constexpr char kPeaks[] = "/genpin/default/peaks";
 // The KnownGateways, written by the leader.
 inline constexpr char kKnownGateways[] = "/genpin/default/known_gateways";
-// StoreLayout::ReadStamp of the leader's store. It outlasts the leader that wrote it.
-inline constexpr char kStoreStamp[] = "/genpin/default/store_stamp";
-// The SHA-256 of that store's URL, written with the stamp. It lets new nodes join while the store is away.
+// The SHA-256 of the last leader's --store. It lets new nodes join while the store is away.
 inline constexpr char kStoreUrl[] = "/genpin/default/store_url";
+// A StoreAsk for each process that waits to hear whether its store is the leader's, under its lease.
+inline constexpr char kStoreAsks[] = "/genpin/default/store_asks/";
+// What the conversion of an earlier release's store has to tell, as text for people, under a lease.
+inline constexpr char kNotices[] = "/genpin/default/notices/";
 // The changes that wait for the takedown log, and what became of recent ones. See rollout/log/log.h.
 inline constexpr char kTakedownQueue[] = "/genpin/default/takedown_queue/";
 // Under a log's queue: a LogTicket for each change that waits.
 inline constexpr char kTickets[] = "tickets/";
+// There too: what has not been committed, while nobody has been told. Text for people.
+inline constexpr char kFailures[] = "failures/";
 // What keeps queued takedowns from coming into force, as text for people. The leader writes it.
 inline constexpr char kTakedownObstacle[] = "/genpin/default/takedown_queue/obstacle";
 // Each node's NodeStatus, under its lease. A gateway's heartbeat writes it. Only controllers watch.

@@ -15,7 +15,6 @@ void ModelDuty::Step(const ClusterState& state) {
     status.Update(MendLineup(context_.etcd, catalog_, *state.record));
     status.Update(MendDrains(context_.etcd, catalog_, state));
     status.Update(MendFormat(context_.etcd, catalog_, *state.record));
-    status.Update(AnnounceStamp(context_.etcd, catalog_, state));
     // TakedownKeeper has that of `default`.
     for (const ModelName& model : state.Models() | std::views::drop(1))
       status.Update(KeepMarker(StoreLayout(context_.store, model), *state.Of(model).record));

@@ -4,6 +4,7 @@
 #include "base/status.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/store/identity.h"
 #include "rollout/record/store/inventory.h"
 #include "rollout/record/store/own_store.h"
 
@@ -36,7 +37,7 @@ absl::Status CheckReplicas(const pb::ClusterConfig& config, uint32_t replicas) {
 
 // Returns the record that is in force, which may be that of another cluster that was founded at the same
 // time.
-absl::StatusOr<std::string> CreateRecord(Etcd& etcd, const StoreLayout& catalog,
+absl::StatusOr<std::string> CreateRecord(Etcd& etcd, const StoreLayout& catalog, Environment& environment,
                                          const pb::ClusterConfig& config) {
   ASSIGN_OR_RETURN(const bool has_past, catalog.HasPast());
   if (has_past) return NoRecordError();
@@ -44,7 +45,7 @@ absl::StatusOr<std::string> CreateRecord(Etcd& etcd, const StoreLayout& catalog,
   RETURN_IF_ERROR(FoundInventory(catalog.store()));
   pb::Record record = NewRecord(config);
   record.set_format(kNewestRecordFormat);
-  ASSIGN_OR_RETURN(*record.mutable_store_stamp(), catalog.ReadStamp());
+  RETURN_IF_ERROR(ClaimStore(catalog, environment.Random(), record));
   const std::string ours = record.SerializeAsString();
   ASSIGN_OR_RETURN(
       const Etcd::Result result,
@@ -62,11 +63,15 @@ absl::Status EnsureCluster(Etcd& etcd, const StoreLayout& catalog, Environment& 
   if (!value) {
     RETURN_IF_ERROR(catalog.MendConfig());
     absl::StatusOr<pb::ClusterConfig> config = catalog.ReadConfig();
-    if (absl::IsNotFound(config.status()) && shards != 0)
+    if (absl::IsNotFound(config.status()) && shards != 0) {
+      // First, so that no node takes it for a copy meanwhile.
+      pb::Record unused;
+      RETURN_IF_ERROR(ClaimStore(catalog, environment.Random(), unused, ""));
       config = catalog.CreateConfig(NewConfig(environment, shards, replicas));
+    }
     RETURN_IF_ERROR(config.status());
     RETURN_IF_ERROR(CheckReplicas(*config, replicas));
-    ASSIGN_OR_RETURN(value, CreateRecord(etcd, catalog, *config));
+    ASSIGN_OR_RETURN(value, CreateRecord(etcd, catalog, environment, *config));
   }
   ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(*value));
   RETURN_IF_ERROR(CheckOwnStore(catalog, record));

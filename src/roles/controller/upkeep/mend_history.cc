@@ -111,16 +111,6 @@ absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record
   });
 }
 
-absl::Status AnnounceStamp(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state) {
-  ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
-  if (stamp == state.record->store_stamp()) return absl::OkStatus();
-  RETURN_IF_ERROR(CheckCurrentStore(catalog, state));
-  return Amend(etcd, keys::kRecord, *state.record, [&](pb::Record& record) {
-    record.set_store_stamp(stamp);
-    return true;
-  });
-}
-
 pb::GenerationIds DescribeRollbackTargets(const pb::Inventory& inventory, const ModelName& model) {
   pb::GenerationIds described;
   for (const pb::InventoryEntry& entry : inventory.generations() | std::views::reverse) {

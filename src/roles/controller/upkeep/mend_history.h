@@ -25,9 +25,6 @@ absl::Status MendDrains(Etcd& etcd, const StoreLayout& catalog, const ClusterSta
 // Once either the record or the store says that earlier releases are locked out, has the other say so too.
 absl::Status MendFormat(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
-// Tells the nodes, through the record, which store the leader uses.
-absl::Status AnnounceStamp(Etcd& etcd, const StoreLayout& catalog, const ClusterState& state);
-
 // The value of keys::RollbackTargets.
 pb::GenerationIds DescribeRollbackTargets(const pb::Inventory& inventory, const ModelName& model);
 

@@ -71,16 +71,13 @@ TEST_F(StoreCopies, ACommandThatGivesUpThroughACopyTellsTheTruth) {
 }
 
 TEST_F(StoreCopies, NothingIsWithdrawnThroughACopySinceARestoreOfEtcdWouldUndoThat) {
-  etcd->values[keys::kStoreStamp] = *catalog.ReadStamp();
   ASSERT_TRUE(Stage(cluster, Model(3)).ok());
   const KeyValues snapshot = etcd->values;
-  const auto copied = std::make_shared<MemoryStore>([this] { return time; });
-  const std::vector<StoredObject> objects = *store->List("");
-  for (const StoredObject& object : objects)
-    ASSERT_TRUE(copied->Create(object.key, *store->Get(object.key)).ok());
+  const auto copied = CopyOfStore();
+  copied->address = "elsewhere";
   Operator copy = Through(copied);
   for (const absl::Status& status : {copy.Abort().status(), Stage(copy, Model(4)).status()})
-    EXPECT_THAT(status.message(), HasSubstr("one of the two is a copy"));
+    EXPECT_THAT(status.message(), HasSubstr("this store is a copy"));
   EXPECT_EQ(etcd->values, snapshot);
 
   ASSERT_TRUE(cluster.Abort().ok());
@@ -89,40 +86,10 @@ TEST_F(StoreCopies, NothingIsWithdrawnThroughACopySinceARestoreOfEtcdWouldUndoTh
   EXPECT_EQ(ServingRun(), "run-2");
 }
 
-TEST_F(StoreCopies, TheStampOfALeaderThatHasGoneDoesNotOutliveAnEarlierReleasesLead) {
-  ASSERT_TRUE(Stage(cluster, Model(3)).ok());
-  etcd->values[keys::kStoreStamp] = "long ago";
-  etcd->values[keys::kLeader] = "leader#1";
-  pb::ControllerReport report;
-  report.set_name("leader");
-  const std::string report_key = absl::StrCat(keys::kControllers, "leader#1");
-  etcd->values[report_key] = report.SerializeAsString();
-  EXPECT_THAT(cluster.Abort().status().message(), HasSubstr("one of the two is a copy"));
-  etcd->values.erase(report_key);
-  EXPECT_EQ(cluster.Abort().status(), absl::OkStatus());
-}
-
-TEST_F(StoreCopies, AControllerMovesToAnotherStoreOnlyAfterAllNodes) {
-  ClusterState state{{.record = Record()}};
-  state.leader = "leader";
-  const auto may_lead = [&] { return CheckCurrentStore(catalog, state).ok(); };
-  EXPECT_TRUE(may_lead());
-  state.record->clear_store_stamp();
-  state.store_arrival = "the original, as 0.6.0 knew it";
-  EXPECT_FALSE(may_lead());
-  state.record->set_store_stamp("the original");
-  state.nodes["moved"].set_store_stamp(*catalog.ReadStamp());
-  state.nodes["not yet"].set_store_stamp("the original");
-  EXPECT_FALSE(may_lead());
-  state.nodes.erase("not yet");
-  EXPECT_TRUE(may_lead());
-}
-
-// As a copy of hard links, or a volume's snapshot, does.
-class CopiesThatKeepTheirTimes : public StoreCopies {
+// As a volume's snapshot is, at the same path on another machine.
+class CopiesAtTheSameAddress : public StoreCopies {
  protected:
   std::string ServingAfterAnAbortAndARestore(std::chrono::seconds between) {
-    etcd->values[keys::kStoreStamp] = *catalog.ReadStamp();
     EXPECT_TRUE(Stage(cluster, Model(3)).ok());
     const KeyValues snapshot = etcd->values;
     EXPECT_EQ(Through(CopyOfStore()).Abort().status(), absl::OkStatus());
@@ -134,12 +101,11 @@ class CopiesThatKeepTheirTimes : public StoreCopies {
   }
 };
 
-TEST_F(CopiesThatKeepTheirTimes, TheLeaderMarksAnAbortInItsOwnStore) {
+TEST_F(CopiesAtTheSameAddress, TheLeaderMarksAnAbortInItsOwnStore) {
   EXPECT_EQ(ServingAfterAnAbortAndARestore(1s), "run-2");
 }
 
-TEST_F(CopiesThatKeepTheirTimes, AndAGenerationThatARollbackSuperseded) {
-  etcd->values[keys::kStoreStamp] = *catalog.ReadStamp();
+TEST_F(CopiesAtTheSameAddress, AndAGenerationThatARollbackSuperseded) {
   ASSERT_TRUE(Stage(cluster, Model(3)).ok());
   const KeyValues snapshot = etcd->values;
   ASSERT_EQ(Through(CopyOfStore()).StageRollback(1).status(), absl::OkStatus());
@@ -150,11 +116,11 @@ TEST_F(CopiesThatKeepTheirTimes, AndAGenerationThatARollbackSuperseded) {
   EXPECT_EQ(ServingRun(), "run-2");
 }
 
-TEST_F(CopiesThatKeepTheirTimes, AnAbortThatHasJustSucceededOutlastsARestore) {
+TEST_F(CopiesAtTheSameAddress, AnAbortThatHasJustSucceededOutlastsARestore) {
   EXPECT_EQ(ServingAfterAnAbortAndARestore(0s), "run-2");
 }
 
-TEST_F(CopiesThatKeepTheirTimes, AnAbortThatNoLeaderSeesTakesEffectAndIsReportedAsUnknown) {
+TEST_F(CopiesAtTheSameAddress, AnAbortThatNoLeaderSeesTakesEffectAndIsReportedAsUnknown) {
   const pb::Claim claim = *Stage(cluster, Model(3));
   driver.reset();
   Operator copy = Through(CopyOfStore());
@@ -166,7 +132,7 @@ TEST_F(CopiesThatKeepTheirTimes, AnAbortThatNoLeaderSeesTakesEffectAndIsReported
   EXPECT_EQ(*catalog.ReadVerdict(3), Verdict::kDead);
 }
 
-TEST_F(CopiesThatKeepTheirTimes, NoAbortSucceedsOfWhatTheTrueStoreHasCleared) {
+TEST_F(CopiesAtTheSameAddress, NoAbortSucceedsOfWhatTheTrueStoreHasCleared) {
   const pb::Claim claim = *Stage(cluster, Model(3));
   Operator copy = Through(CopyOfStore());
   ASSERT_TRUE(catalog.GiveVerdictOn(claim, Verdict::kCleared).ok());
@@ -311,7 +277,7 @@ TEST_F(StoreCopies, AnAdoptedStoreKnowsWhatWasRolledBack) {
   ASSERT_EQ(RollBack(1), absl::OkStatus());
   RestartController(*behind);
   Operator set_back = Through(behind);
-  ASSERT_TRUE(set_back.Recover(/*adopt_store=*/true).ok());
+  ASSERT_TRUE(set_back.Recover({.adopt_store = true}).ok());
   EXPECT_EQ(FindPrecedent(set_back.catalog(), Model(2))->undone_by, 3);
   EXPECT_THAT(set_back.StageRollback(2).status().message(), HasSubstr("publish its export again"));
 }
@@ -319,7 +285,7 @@ TEST_F(StoreCopies, AnAdoptedStoreKnowsWhatWasRolledBack) {
 TEST_F(StoreCopies, AStoreThatWasSetBackIsAdoptedOnRequest) {
   RestartController(*behind);
   Operator set_back = Through(behind);
-  EXPECT_THAT(set_back.Recover(/*adopt_store=*/true)->problems,
+  EXPECT_THAT(set_back.Recover({.adopt_store = true})->problems,
               testing::ElementsAre(HasSubstr("genpin rollback --to 1")));
   EXPECT_EQ(Follow(set_back, Stage(set_back, Model(3))), absl::OkStatus());
   EXPECT_EQ(Record().floor().id(), 3);

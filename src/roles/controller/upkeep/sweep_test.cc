@@ -358,13 +358,6 @@ TEST_F(SweepBesideBackups, OneThatHasDiedIsGivenUpThoughNoLeaderLastsADay) {
   EXPECT_TRUE(absl::IsFailedPrecondition(EndBackup(catalog, id)));
 }
 
-TEST_F(SweepBesideBackups, AHoldThatCameWithACopyHoldsNothing) {
-  Begin(catalog);
-  DateAll(time + absl::Seconds(1));
-  for (const uint64_t model : {0, 1, 2, 3, 4}) Serve(model);
-  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
-}
-
 TEST_F(SweepBesideBackups, AFullStoreIsCleanedAndTheBackupFails) {
   SmallStore small([this] { return time; });
   const StoreLayout layout(small);

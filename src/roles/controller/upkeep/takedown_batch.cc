@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "roles/controller/upkeep/takedown_terms.h"
 #include "rollout/operator/takedown_queue.h"
-#include "rollout/record/store/own_store.h"
+#include "rollout/record/store/identity.h"
 
 namespace genpin {
 namespace {
@@ -76,8 +76,9 @@ absl::Status TakedownBatch::Add(std::string change) {
 
 bool TakedownBatch::IsFull() const { return named_ >= kIdsForABatch; }
 
+// A controller does not write while nodes deny its token.
 bool TakedownBatch::KnowsStoreIsShared() const {
-  return IsSharedWithNodes(catalog_, state_.nodes).value_or(false);
+  return CheckRecordedStore(catalog_, state_.record->store()).ok();
 }
 
 absl::StatusOr<std::string> TakedownBatch::Finish(uint64_t version) {

@@ -12,6 +12,7 @@
 #include "rollout/items/item_log.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/status/status_view.h"
+#include "rollout/record/store/identity.h"
 #include "rollout/record/takedowns/test_log.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
@@ -42,7 +43,9 @@ class TakedownTest : public testing::Test, public Environment {
     config.set_format(kControlFormat);
     EXPECT_TRUE(catalog.CreateConfig(config).ok());
     EXPECT_TRUE(catalog.WriteMarker({}).ok());
-    Put(keys::kRecord, NewRecord(config));
+    pb::Record record = NewRecord(config);
+    EXPECT_EQ(ClaimStore(catalog, 1, record), absl::OkStatus());
+    Put(keys::kRecord, record);
     EXPECT_TRUE(etcd->Run({.writes = {{keys::kLeader, "leader#1"}}}).ok());
     StartLeader(*store);
     EXPECT_EQ(Change({.added = {1}}), absl::OkStatus());
@@ -330,6 +333,7 @@ TEST_F(TakedownTest, AListThatNobodyHasKeepsNoReplacementWaiting) {
 
 TEST_F(TakedownTest, ALeaderOnACopyWritesNothingAndLeavesTheChangeToAnother) {
   HookedStore copy = *store;
+  copy.address = "elsewhere";
   StartLeader(copy);
   Queue({.added = {2}});
   Pass(12s);
@@ -408,7 +412,6 @@ TEST_F(TakedownTest, AChangeThatTheLeaderCannotReadIsNotCalledPending) {
 }
 
 TEST_F(TakedownTest, AShortChangeThatWasCalledPendingTakesEffectThoughTheStoreLosesIt) {
-  for (auto& [name, node] : sample.nodes) node.set_store_stamp(*catalog.ReadStamp());
   writer.reset();
   ASSERT_THAT(Change({.added = {7, 8}}).message(), HasSubstr("It stays pending"));
   Lose(StoreLayout::kTakedownChanges);
@@ -416,6 +419,30 @@ TEST_F(TakedownTest, AShortChangeThatWasCalledPendingTakesEffectThoughTheStoreLo
   Pass(2 * LogWriter::kPatienceWithMissing);
   ASSERT_EQ(Change({.removed = {8}}), absl::OkStatus());
   EXPECT_THAT(List(), ElementsAre(1, 7));
+}
+
+TEST_F(TakedownTest, ALongPendingChangeThatTheStoreLosesShowsUntilItIsRepeated) {
+  const auto failures = [&] {
+    std::vector<std::string> problems;
+    for (const auto status = cluster.ReadStatus(); const std::string& problem : status->problems()) {
+      if (problem.starts_with("a pending takedown has failed")) problems.push_back(problem);
+    }
+    return problems;
+  };
+  writer.reset();
+  for (const int64_t first : {100, 2000})
+    ASSERT_THAT(Change({.added = Ids(first, 1000)}).message(), HasSubstr("It stays pending"));
+  Lose(StoreLayout::kTakedownChanges);
+  StartLeader(*store);
+  ASSERT_EQ(Change({.added = {7}}), absl::OkStatus());
+  EXPECT_THAT(failures(),
+              testing::UnorderedElementsAre(HasSubstr("1000 ids: 100, "), HasSubstr("1000 ids: 2000, ")));
+  std::vector<int64_t> again = Ids(100, 1000);
+  std::ranges::reverse(again);
+  ASSERT_EQ(Change({.added = again}), absl::OkStatus());
+  EXPECT_THAT(failures(), ElementsAre(HasSubstr("1000 ids: 2000, ")));
+  ASSERT_EQ(cluster.ReplaceTakedowns({7}).status(), absl::OkStatus());
+  EXPECT_THAT(failures(), IsEmpty());
 }
 
 TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNotYet) {

@@ -78,7 +78,7 @@ pb::NodeStatus OwnStatus::Read() const {
   pb::NodeStatus status = status_;
   pb::Member& member = *status.mutable_member();
   member.set_cluster_id(heard.cluster_id);
-  status.set_store_stamp(heard.store_stamp);
+  *status.mutable_store() = heard.store.Report();
   // A gateway of 0.5.0 can still get permits from the store, so it must find no replica.
   if (heard.upgraded) member.mutable_release()->set_frames(member.release().newest_frames());
   if (member.role() == pb::REPLICA) *member.mutable_assignment() = *heard.assignment;

@@ -27,6 +27,7 @@ class OwnStatus {
   enum class Concern : uint8_t {
     kEtcd,
     kStore,
+    kStoreCopy,
     kDisk,
     kCertificate,
     kName,

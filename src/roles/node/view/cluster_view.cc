@@ -78,8 +78,7 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
     record_heard_ = began;
     if (record.format() >= kRecordFormat && !std::exchange(upgraded_, true)) wakeups_.takedown_relay.Notify();
     recorded_id_ = PublicId(record);
-    if (std::exchange(leaders_stamp_, record.store_stamp()) != record.store_stamp())
-      wakeups_.takedown_follower.Notify();
+    if (store_.HearFacts(record.store())) NoteStanding();
     LearnTakedowns(record);
     // Under one number, a copy of the store may have other routes, as may a lineup that has been lost.
     if (record.lineup().version() >= lineup_->version() &&
@@ -127,7 +126,7 @@ absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence
   Line& line = lines_.at(model);
   Learn(line, fence);
   // With all that we know, since this store may be a copy that is behind.
-  Finish(line, {.began = OnCopy() ? std::min(began, line.etcd_renewed) : began, .store = line.fence});
+  Finish(line, {.began = store_.OnCopy() ? std::min(began, line.etcd_renewed) : began, .store = line.fence});
   Publish();
   return absl::OkStatus();
 }
@@ -173,18 +172,23 @@ void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
   if (directory_.Apply(changes, Now())) serving_.SetReplicas(directory_.Entries());
 }
 
-void ClusterView::HearStamp(std::string stamp) {
+void ClusterView::HearAddress(std::string address, bool stated) {
   const absl::MutexLock lock(mutex_);
-  if (!own_stamps_.empty() && own_stamps_.back() == stamp) return;
-  std::erase_if(own_stamps_, std::not_fn(std::bind_front(IsSameStore, leaders_stamp_)));
-  own_stamps_.push_back(std::move(stamp));
+  if (!store_.HearAddress(std::move(address), stated)) return;
+  NoteStanding();
   Publish();
-  wakeups_.takedown_follower.Notify();
 }
 
-bool ClusterView::OnCopy() const {
-  return !leaders_stamp_.empty() && !own_stamps_.empty() &&
-         absl::c_none_of(own_stamps_, std::bind_front(IsSameStore, leaders_stamp_));
+void ClusterView::HearTokens(StoreStanding::Tokens found) {
+  const absl::MutexLock lock(mutex_);
+  if (!store_.HearTokens(std::move(found))) return;
+  NoteStanding();
+  Publish();
+}
+
+void ClusterView::NoteStanding() {
+  for (Wakeup* const wakeup : {&wakeups_.store_witness, &wakeups_.heartbeat, &wakeups_.takedown_follower})
+    wakeup->Notify();
 }
 
 bool ClusterView::AheadOfEtcd() const {
@@ -271,8 +275,7 @@ ClusterView::Shared ClusterView::SharedPart() const {
   Shared snapshot;
   snapshot.upgraded = upgraded_;
   snapshot.lineup = lineup_->version();
-  if (!own_stamps_.empty()) snapshot.store_stamp = own_stamps_.back();
-  snapshot.on_copy = OnCopy();
+  snapshot.store = store_;
   snapshot.assignment = assignment_;
   snapshot.takedowns_bound = takedowns_bound_;
   snapshot.takedowns_offered = takedowns_offered_;
@@ -444,7 +447,7 @@ void ClusterView::Publish() {
   }
   terms.lacks_takedowns = takedowns_stray_ || takedowns_.version < takedowns_acknowledged_ ||
                           takedowns_.key().Contradicts(takedowns_bound_);
-  terms.astray = OnCopy() && AheadOfEtcd();
+  terms.astray = store_.OnCopy() && AheadOfEtcd();
   if (Now() < rank_due_) terms.rank = rank_;
   terms.list_old_at = record_heard_ + keys::kNodeLease;
   serving_.Set(std::move(terms));

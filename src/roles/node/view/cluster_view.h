@@ -16,6 +16,7 @@
 #include "roles/node/membership/replica_directory.h"
 #include "roles/node/view/permit.h"
 #include "roles/node/view/serving.h"
+#include "roles/node/view/store_standing.h"
 #include "roles/node/wakeup.h"
 #include "rollout/record/record.h"
 
@@ -26,10 +27,9 @@ class ClusterView {
  public:
   // What is the same for all models.
   struct Shared {
-    std::string cluster_id;   // empty until the node has joined
-    bool upgraded = false;    // releases before 0.6 are locked out
-    std::string store_stamp;  // of this node's store; empty until it is read
-    bool on_copy = false;     // the leader's store has another
+    std::string cluster_id;  // empty until the node has joined
+    bool upgraded = false;   // releases before 0.6 are locked out
+    StoreStanding store;
     uint64_t takedowns_applied = 0;
     uint64_t lineup = 0;
     TakedownKey takedowns_wanted;
@@ -94,7 +94,8 @@ class ClusterView {
   void HearMembers(const std::vector<Etcd::Entry>& changes);
   // Of this node's own store. On a copy of the leader's, which may never show the next fence, a permit lasts
   // only while etcd answers.
-  void HearStamp(std::string stamp);
+  void HearAddress(std::string address, bool stated);
+  void HearTokens(StoreStanding::Tokens found);
   void HearRoster(const pb::Roster& roster);
   // Also grants the permits of the renewals that were waiting for this version or an earlier one.
   void ApplyTakedowns(Takedowns list);
@@ -149,7 +150,7 @@ class ClusterView {
   void Finish(Line& line, const Renewal& renewal) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Learn(Line& line, const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void LearnTakedowns(const pb::Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool OnCopy() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void NoteStanding() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Whether the store has told of something that etcd has not.
   bool AheadOfEtcd() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -175,9 +176,7 @@ class ClusterView {
   std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);
   bool upgraded_ ABSL_GUARDED_BY(mutex_) = false;
   bool lineup_missed_ ABSL_GUARDED_BY(mutex_) = false;
-  std::string leaders_stamp_ ABSL_GUARDED_BY(mutex_);
-  // The latest is last. A change of the store's mode gives it another, and etcd may be away just then.
-  std::vector<std::string> own_stamps_ ABSL_GUARDED_BY(mutex_);
+  StoreStanding store_ ABSL_GUARDED_BY(mutex_);
   std::string recorded_id_ ABSL_GUARDED_BY(mutex_);  // the PublicId, by etcd
   std::string rostered_id_ ABSL_GUARDED_BY(mutex_);  // and by the store
   Takedowns takedowns_ ABSL_GUARDED_BY(mutex_);

@@ -236,25 +236,49 @@ TEST_F(ClusterViewTest, LearnsNothingFromAnotherCluster) {
 
 TEST_F(ClusterViewTest, ACopyOfTheLeadersStoreGivesNoPermitWithoutEtcd) {
   pb::Record record = NewRecord(config_);
-  record.set_store_stamp("the leader's");
-  view_.HearStamp("a copy's");
+  record.mutable_store()->add_addresses("the leader's");
+  view_.HearAddress("a copy's", /*stated=*/true);
   ASSERT_TRUE(view_.HearRecord(record, BootClock::now() - 2h, /*wrote=*/true, ModelName::Default()).ok() &&
               FromStore(5).ok());
   EXPECT_EQ(Pinned(), 0);
-  for (const char* stamp : {"the leader's", "after a change of mode"}) view_.HearStamp(stamp);
+  view_.HearAddress("the leader's", /*stated=*/true);
+  ASSERT_TRUE(FromStore(5).ok());
+  EXPECT_EQ(Pinned(), 5);
+}
+
+TEST_F(ClusterViewTest, NorDoesOneAtTheSamePathOnAnotherMachine) {
+  pb::Record record = NewRecord(config_);
+  record.mutable_store()->add_addresses("/store");
+  record.mutable_store()->set_token("last");
+  record.mutable_store()->set_offered("next");
+  view_.HearAddress("/store", /*stated=*/true);
+  view_.HearTokens({{"last", false}, {"next", true}});
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now() - 2h, /*wrote=*/true, ModelName::Default()).ok() &&
+              FromStore(5).ok());
+  EXPECT_EQ(Pinned(), 0);
+  view_.HearTokens({{"last", true}, {"next", false}});  // It may be the new leader that is on a copy.
+  ASSERT_TRUE(FromStore(5).ok());
+  EXPECT_EQ(Pinned(), 5);
+}
+
+TEST_F(ClusterViewTest, AGatewayThatHasNeverHeardEtcdGoesByTheStoresOwnAddresses) {
+  view_.HearAddress("/copy", /*stated=*/false);
+  ASSERT_TRUE(FromStore(5).ok());
+  EXPECT_EQ(Pinned(), 0);
+  view_.HearAddress("/store", /*stated=*/true);
   ASSERT_TRUE(FromStore(5).ok());
   EXPECT_EQ(Pinned(), 5);
 }
 
 TEST_F(ClusterViewTest, OnACopyNothingIsServedThatEtcdHasNotNamed) {
   pb::Record record = NewRecord(config_);
-  record.set_store_stamp("the leader's");
+  record.mutable_store()->add_addresses("the leader's");
   *record.mutable_floor() = RefOf(Key(5));
   const auto pinned_after_etcd = [&] {
     EXPECT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/true, ModelName::Default()).ok());
     return Pinned();
   };
-  view_.HearStamp("a copy's");
+  view_.HearAddress("a copy's", /*stated=*/true);
   ASSERT_TRUE(FromStore(5).ok());
   ASSERT_EQ(pinned_after_etcd(), 5);
 

@@ -2,6 +2,7 @@
 
 #include "base/pause.h"
 #include "base/status.h"
+#include "roles/node/view/store_witness.h"
 #include "rollout/record/store/own_store.h"
 
 namespace genpin {
@@ -53,20 +54,13 @@ void StoreReader::Run(const std::stop_token& stop) {
 absl::Status StoreReader::CheckMayJoin() {
   if (!node_.view.IsNew()) return absl::OkStatus();
   const Instant began = BootClock::now();
-  const absl::StatusOr<pb::Roster> roster = RosterReader(catalog_).Read();
-  if (!roster.ok() || !CameWithACopy(*roster).value_or(false)) return absl::OkStatus();
+  if (!ReadOwnAddress(catalog_, node_.view).ok() || node_.view.ReadShared().store.stated())
+    return absl::OkStatus();
   const absl::Status refusal = absl::FailedPreconditionError(
       "the store is a copy that no cluster uses yet. Check --store, or give the copy an etcd of its own and "
-      "run `genpin recover`");
+      "run `genpin recover`. If the cluster has moved to it, run `genpin recover --adopt-store`");
   node_.join_check.HearStore(refusal, began);
   return refusal;
-}
-
-absl::StatusOr<bool> StoreReader::CameWithACopy(const pb::Roster& roster) {
-  const auto own = [&] { return node_.view.ReadShared().store_stamp; };
-  if (roster.store_stamp().empty() || IsSameStore(roster.store_stamp(), own())) return false;
-  RETURN_IF_ERROR(ReadOwnStamp(catalog_, node_.view));
-  return !own().empty() && !IsSameStore(roster.store_stamp(), own());
 }
 
 absl::Status StoreReader::ReadFence() {
@@ -99,8 +93,7 @@ absl::Status StoreReader::ReadFence() {
     RETURN_IF_ERROR(Annotate(lineup.status(), "cannot read the models and routes from the store"));
     RETURN_IF_ERROR(node_.view.HearLineup(*config, *lineup));
   }
-  if (node_.view.ReadShared().store_stamp.empty())
-    RETURN_IF_ERROR(Annotate(ReadOwnStamp(catalog_, node_.view), "cannot list the store"));
+  RETURN_IF_ERROR(Annotate(ReadOwnAddress(catalog_, node_.view), "cannot tell whether the store is a copy"));
   // A gateway that has been away must not answer before it knows who has come meanwhile.
   if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
   absl::Status others = AwaitOtherFences(0s);
@@ -136,9 +129,9 @@ absl::Status StoreReader::AwaitOtherFences(Duration patience) {
 
 absl::Status StoreReader::ReadRoster() {
   ASSIGN_OR_RETURN(const pb::Roster roster, rosters_.Read());
-  // It then names the original's replicas.
-  ASSIGN_OR_RETURN(const bool copied, CameWithACopy(roster));
-  if (!copied) node_.view.HearRoster(roster);
+  RETURN_IF_ERROR(ReadOwnAddress(catalog_, node_.view));
+  // A copy's names the original's replicas.
+  if (!node_.view.ReadShared().store.OnCopy()) node_.view.HearRoster(roster);
   return absl::OkStatus();
 }
 

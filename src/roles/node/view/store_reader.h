@@ -28,8 +28,6 @@ class StoreReader {
  private:
   void Run(const std::stop_token& stop);
   absl::Status CheckMayJoin();
-  // Whether it was written in another store than this one.
-  absl::StatusOr<bool> CameWithACopy(const pb::Roster& roster);
   absl::Status ReadFence();
   void BeginOtherFences(const pb::ClusterConfig& config);
   // The outcome of those readings that end within that time.

@@ -22,7 +22,6 @@ constexpr Duration kRetryInterval = 500ms;
 // A gateway may not need the store for days. This finds a fault before a takedown or a restart does.
 constexpr Duration kCheckInterval = 15s;
 constexpr Duration kRecheckInterval = 2s;
-constexpr Duration kStampInterval = 30s;
 // Before peers are asked. The leader waits 8 s.
 constexpr Duration kPatienceWithStore = 1s;
 constexpr Duration kRelayInterval = 200ms;
@@ -30,22 +29,9 @@ constexpr int kSecondsBetweenWarnings = 10;
 
 }  // namespace
 
-absl::Status ReadOwnStamp(const StoreLayout& catalog, ClusterView& view) {
-  const absl::StatusOr<std::string> stamp = catalog.ReadStamp();
-  if (stamp.ok()) view.HearStamp(*stamp);
-  return absl::IsNotFound(stamp.status()) ? absl::OkStatus() : stamp.status();
-}
-
 TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
     : node_(node), catalog_(catalog), follower_([this](const std::stop_token& stop) { Follow(stop); }) {
-  if (!node.gateway()) {
-    // Controllers go by what nodes report, and another store may come to be mounted in the same place.
-    scout_ = std::jthread([this](const std::stop_token& stop) {
-      const StoreDeadline deadline(stop);
-      while (Pause(stop, kStampInterval)) ReadOwnStamp(catalog_, node_.view).IgnoreError();
-    });
-    return;
-  }
+  if (!node.gateway()) return;
   scout_ = std::jthread([this](const std::stop_token& stop) { Scout(stop); });
   relay_ = std::jthread([this](const std::stop_token& stop) { Relay(stop); });
 }
@@ -130,7 +116,7 @@ bool TakedownFollower::JudgeBranch() {
   const ClusterView::Shared heard = node_.view.ReadShared();
   const TakedownKey& bound = heard.takedowns_bound;
   // A copy's own versions may allow what the cluster has taken down, whatever they are built on.
-  const bool own_way = heard.on_copy && bound.version > 0 && known.version > bound.version;
+  const bool own_way = heard.store.OnCopy() && bound.version > 0 && known.version > bound.version;
   const absl::StatusOr<TakedownKey> ours = known.version > bound.version ? Log().KeyAt(bound.version) : bound;
   if (!own_way && !ours.ok()) return absl::IsDataLoss(ours.status());  // It has been cleaned up.
   const bool stray = own_way || ours->Contradicts(bound);
@@ -190,10 +176,6 @@ absl::Status TakedownFollower::ReadAhead() {
 
 absl::Status TakedownFollower::CheckStore() const {
   RETURN_IF_ERROR(catalog_.ReadConfig().status());
-  RETURN_IF_ERROR(ReadOwnStamp(catalog_, node_.view));
-  if (node_.view.ReadShared().on_copy)
-    return absl::FailedPreconditionError(
-        "its store is not the leading controller's, so one is a copy; check --store");
   RETURN_IF_ERROR(catalog_.ReadFence().status());
   return Log().CheckComplete(node_.view.ReadShared().takedowns_wanted.version);
 }

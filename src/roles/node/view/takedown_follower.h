@@ -17,9 +17,6 @@
 
 namespace genpin {
 
-// Tells `view` the store's stamp. One that the listing does not show is no sign of a copy.
-absl::Status ReadOwnStamp(const StoreLayout& catalog, ClusterView& view);
-
 class TakedownFollower {
  public:
   TakedownFollower(NodeContext& node, StoreLayout catalog);

@@ -2,8 +2,6 @@
 // way, under the same positions, so its log counts only as far as etcd names it.
 #pragma once
 
-#include <string>
-
 #include "absl/synchronization/mutex.h"
 #include "base/file.h"
 #include "io/etcd/etcd.h"
@@ -14,10 +12,10 @@ namespace genpin {
 // Thread-safe.
 class LeadersStore {
  public:
-  // It keeps the stamp in `data_dir`, if there is one, for a start without etcd.
+  // It keeps what it hears in `data_dir`, if there is one, for a start without etcd.
   explicit LeadersStore(const Path& data_dir);
 
-  // Takes the leader's stamp from etcd, if that answers.
+  // Asks etcd which store that is.
   void Ask(Etcd& etcd, Duration timeout);
   // FAILED_PRECONDITION if `own` is known to be another store.
   absl::Status Check(const StoreLayout& own) const;
@@ -25,7 +23,7 @@ class LeadersStore {
  private:
   const Path file_;
   mutable absl::Mutex mutex_;
-  std::string stamp_ ABSL_GUARDED_BY(mutex_);
+  pb::Record heard_ ABSL_GUARDED_BY(mutex_);  // only its store and its public id
 };
 
 }  // namespace genpin

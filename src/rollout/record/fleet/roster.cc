@@ -62,7 +62,6 @@ absl::Status RosterKeeper::Keep(const LiveNodes& nodes, const pb::Record& record
   if (!serving.empty() && std::ranges::all_of(serving, is_covered)) book_->Forget(now);
 
   pb::Roster roster;
-  roster.set_store_stamp(record.store_stamp());
   roster.set_public_id(record.public_id());
   for (const AddressBook::Entry& entry : std::views::values(book_->entries())) {
     pb::Member& member = *roster.add_replicas() = entry.member;

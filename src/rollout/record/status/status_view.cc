@@ -297,6 +297,7 @@ void AddCanary(const LiveNodes& nodes, const pb::Record& record, pb::ClusterStat
   if (canary.course() != pb::Canary::UNDECIDED)
     shown.set_state(canary.course() == pb::Canary::RETREAT ? "retreating" : "promoting");
   shown.set_percent(canary.terms().percent());
+  shown.set_open_percent(OpenPercent(record));
   shown.set_bake_seconds(canary.terms().bake_seconds());
   shown.set_judged(!canary.terms().judge().empty());
   shown.set_retreat_reason(canary.retreat_reason());
@@ -361,6 +362,11 @@ pb::ClusterStatus StatusOfOneModel(const ClusterState& state) {
       std::max<size_t>(state.queued_takedowns.size(), record.has_takedowns_offered() ? 1 : 0));
   if (status.takedowns_pending() > 0) status.set_takedowns_wait_for(TakedownsWaitFor(state));
   *status.mutable_rollout() = RolloutOf(groups, newest);
+  for (const auto& [purpose, failure] : state.failed_takedowns) {
+    status.add_problems(absl::StrCat("a pending takedown has failed: ", failure,
+                                     "; repeat it, or give the whole list to `genpin takedown replace`"));
+  }
+  for (const auto& [name, notice] : state.notices) status.add_problems(notice);
   status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
   AddControllers(state, status);
   AddNodes(state, record, status);

@@ -3,7 +3,7 @@
 // A backup stores a hold before it reads anything. The clean-up decides what is unused, and then looks for
 // holds. So what it deletes without having seen one was unused before the backup began.
 //
-// A hold's name has the store's stamp, so it holds nothing in the copy that takes it along.
+// The copy takes the hold along, and its recovery gives that up.
 #pragma once
 
 #include <chrono>
@@ -16,7 +16,7 @@
 
 namespace genpin {
 
-inline constexpr char kBackupHolds[] = "default/backups/";  // STAMP-ID
+inline constexpr char kBackupHolds[] = "default/backups/";  // hold-ID
 // A hold of this age has lost its backup.
 inline constexpr std::chrono::hours kLongestBackup{24};
 

@@ -1,7 +1,6 @@
 #include "rollout/record/store/own_store.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/status.h"
 
@@ -34,24 +33,6 @@ absl::Status CheckKnowsFloor(const StoreLayout& catalog, const pb::Record& recor
   return BehindError(absl::StrCat("generation ", record.floor().id(), ", which the cluster serves"));
 }
 
-bool AnyReports(const LiveNodes& nodes, std::string_view stamp) {
-  return std::ranges::any_of(std::views::values(nodes), [&](const pb::NodeStatus& node) {
-    return IsSameStore(node.store_stamp(), stamp);
-  });
-}
-
-// The cluster stays on the store of its last leader, until all nodes have moved to another.
-bool IsInUse(std::string_view stamp, const ClusterState& state) {
-  const std::string& last =
-      state.record->store_stamp().empty() ? state.store_arrival : state.record->store_stamp();
-  if (!last.empty() && !IsSameStore(last, stamp))
-    return AnyReports(state.nodes, stamp) && !AnyReports(state.nodes, last);
-  const auto objects = [](const pb::NodeStatus& node) {
-    return IsGateway(node) && !node.store_stamp().empty();
-  };
-  return AnyReports(state.nodes, stamp) || std::ranges::none_of(std::views::values(state.nodes), objects);
-}
-
 }  // namespace
 
 absl::Status StoreWithoutCluster(std::string_view cluster) {
@@ -72,26 +53,10 @@ absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& rec
   return CheckKnowsFloor(catalog, record);
 }
 
-absl::StatusOr<bool> IsSharedWithNodes(const StoreLayout& catalog, const LiveNodes& nodes) {
-  ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
-  return AnyReports(nodes, stamp);
-}
-
-absl::Status CheckInUse(std::string_view stamp, const ClusterState& state) {
-  if (IsInUse(stamp, state)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      "this store is a copy of the one that the nodes use; check --store. If the cluster has moved to it, "
-      "run `genpin recover --adopt-store`");
-}
-
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state) {
   RETURN_IF_ERROR(CheckOwnStore(catalog, *state.record));
   for (const ModelName& model : state.Models())
     RETURN_IF_ERROR(CheckKnowsFloor(StoreLayout(catalog.store(), model), *state.Of(model).record));
-  if (!state.leader.empty() || !state.nodes.empty()) {
-    ASSIGN_OR_RETURN(const std::string stamp, catalog.ReadStamp());
-    RETURN_IF_ERROR(CheckInUse(stamp, state));
-  }
   const uint64_t version = state.record->lineup().version();
   if (version == 0) return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::vector<uint64_t> stored, catalog.ListNumbers(StoreLayout::kLineups));

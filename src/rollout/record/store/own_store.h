@@ -1,6 +1,6 @@
 // Whether a store is the one that the cluster lives on, and not another cluster's or an old copy.
 //
-// A copy that is level can be told only by what the nodes report. So a controller also commits only a
+// These go by its content, and identity.h tells a copy that is level. A controller also commits only a
 // generation whose very claim is in its own store, and a verdict counts only beside that claim: see
 // StoreLayout::GiveVerdictOn.
 #pragma once
@@ -19,13 +19,8 @@ absl::Status CheckOwnStore(const StoreLayout& catalog, const pb::Record& record)
 // The same, and FAILED_PRECONDITION if it is behind the record, or has gone its own way. A store that has
 // lost the floor's claim or its markers, but not both, passes, and so can be repaired.
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& record);
-// Whether a live node has reported this very store, and not a copy of it.
-absl::StatusOr<bool> IsSharedWithNodes(const StoreLayout& catalog, const LiveNodes& nodes);
-// The same check for every model, and for the lineup. `state` must have the record of `default`. If it has
-// the leader or the nodes too, a level copy fails as well.
+// The same check for every model, and for the lineup. `state` must have the record of `default`.
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const ClusterState& state);
-// Its check for a level copy alone, by the store's stamp. No I/O.
-absl::Status CheckInUse(std::string_view stamp, const ClusterState& state);
 // Whether one of those found the store at fault, and did not merely fail to read it.
 bool IsWrongStore(const absl::Status& status);
 

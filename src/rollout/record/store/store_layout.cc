@@ -92,14 +92,6 @@ bool ParseShare(std::string_view name, CanaryShare& share) {
 
 bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
-std::string_view ArrivalIn(std::string_view stamp) { return stamp.substr(0, stamp.find('_')); }
-
-bool IsSameStore(std::string_view stamp, std::string_view other) {
-  const std::string_view made = stamp.substr(ArrivalIn(stamp).size());
-  const std::string_view other_made = other.substr(ArrivalIn(other).size());
-  return made.empty() || other_made.empty() ? ArrivalIn(stamp) == ArrivalIn(other) : made == other_made;
-}
-
 std::string StoreLayout::Own(std::string_view folder) const {
   return absl::StrCat(model_.text(), "/", folder, "/");
 }
@@ -237,16 +229,7 @@ absl::Status StoreLayout::KeepSpareConfig(const pb::ClusterConfig& in_force) con
     RETURN_IF_ERROR(store_->Replace(kSpareConfig, Seal(spare)));
   }
   if (ToJson(spare) == ToJson(config)) return absl::OkStatus();
-  // Storing it again would change the store's stamp, so that is left to a recovery.
   return absl::DataLossError(absl::StrCat(kConfig, " is damaged; run `genpin recover`"));
-}
-
-absl::StatusOr<std::string> StoreLayout::ReadStamp() const {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> found, store_->List(kConfig));
-  if (found.empty() || found.front().key != kConfig) return absl::NotFoundError("the store holds no cluster");
-  std::string stamp = absl::StrCat(absl::ToUnixNanos(found.front().arrived));
-  if (const auto made = found.front().folder_made) absl::StrAppend(&stamp, "_", absl::ToUnixNanos(*made));
-  return stamp;
 }
 
 absl::StatusOr<bool> StoreLayout::HasPast() const {

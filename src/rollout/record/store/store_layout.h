@@ -20,6 +20,7 @@
 //   takedown-changes/SHA256             a change that a command has queued; see rollout/log/log.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   recoveries/NUMBER-POSITION-TOKEN    see recoveries.h
+//   identity/, tokens/                  see identity.h
 //   backups/, drains/                   see backup_holds.h and stored_drains.h
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 //   lapsed-sweeps/, spares/             see spares.h
@@ -55,12 +56,6 @@ enum class Milestone : uint8_t {
 
 // Whether a stored object is missing or damaged, where the store itself answers.
 bool IsLost(const absl::Status& status);
-
-// A stamp has the time when the store's settings arrived, which a change of their owner moves and a hard link
-// keeps. So the time when its folder was made decides instead, if the file system has told both readers.
-bool IsSameStore(std::string_view stamp, std::string_view other);
-// The part that releases before 0.7 know.
-std::string_view ArrivalIn(std::string_view stamp);
 
 // The store as one model sees it. Thread-safe, and cheap to copy. `store` must outlive it.
 class StoreLayout {
@@ -125,8 +120,6 @@ class StoreLayout {
   absl::Status MendConfig() const;
   // Stores `in_force`, which is etcd's, as the spare unless that is intact. DATA_LOSS if the config differs.
   absl::Status KeepSpareConfig(const pb::ClusterConfig& in_force) const;
-  // A text that tells the store from a copy of it, however each is reached. See IsSameStore.
-  absl::StatusOr<std::string> ReadStamp() const;
   // Whether anything was ever published or taken down. If so, only `Operator::Recover` may give an
   // empty etcd its record: the cluster might still have another.
   absl::StatusOr<bool> HasPast() const;
