@@ -1,4 +1,4 @@
-# B2650: a replica that is six hours behind drops its additions while it catches up (open)
+# B2650: a replica that was six hours behind dropped its additions while it caught up
 
 **Found by** a model testing the core, from a warning in replicas' logs.
 
@@ -11,3 +11,5 @@ For half a second, answers lacked the ten additions that they had had before. Th
 A pack that lists its segments' digests would settle it, and is a change of format. None of these was built.
 
 **Test.** `AddedShardsTest.AReaderThatPacksHaveOvertakenStillStartsOver` is expected to fail.
+
+**Fixed in 0.8.0** by the log's [epoch](../store-identity.md#the-item-logs-epoch). Only `recover` begins one, so within it a reader goes on from the midst of a pack. The test is now `AddedShardsTest.AReaderThatPacksHaveOvertakenGoesOn`.

@@ -14,6 +14,7 @@
 #include "rollout/items/log_tail.h"
 #include "rollout/items/segment_chain.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/store/recoveries.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -201,7 +202,8 @@ absl::StatusOr<bool> ItemWriter::Prepare(const EntryNotes& notes) {
   if (next == 0) {
     const bool behind =
         head_.position() < std::max({head_.entry().resumes_at(), built_.position, fence_, tail_});
-    ASSIGN_OR_RETURN(next, behind || NeedsRepeats() ? SkipAhead() : Repeat());
+    ASSIGN_OR_RETURN(const bool new_epoch, EnterEpoch());
+    ASSIGN_OR_RETURN(next, behind || new_epoch || NeedsRepeats() ? SkipAhead() : Repeat());
   }
   if (next == 0) {
     expected_ = head_.position();
@@ -212,6 +214,13 @@ absl::StatusOr<bool> ItemWriter::Prepare(const EntryNotes& notes) {
       etcd_.Run({.expect = {source_}, .writes = {{source_.key, lifted.SerializeAsString()}}}, kEtcdTimeout)
           .status());
   return true;
+}
+
+absl::StatusOr<bool> ItemWriter::EnterEpoch() {
+  if (head_.entry().epoch() == epoch_) return false;
+  ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(log_.catalog()));
+  epoch_ = recoveries.empty() ? "" : recoveries.back().token;
+  return std::exchange(*head_.mutable_entry()->mutable_epoch(), *epoch_) != epoch_ && head_.position() > 0;
 }
 
 absl::StatusOr<uint64_t> ItemWriter::CatchUp() {
@@ -244,6 +253,7 @@ absl::StatusOr<pb::ItemLogHead> ItemWriter::Survey() {
   if (absl::IsUnavailable(terms.status())) return terms.status();
   fence_ = terms.ok() ? terms->item_position() : 0;
   built_as_of_.reset();
+  epoch_.reset();
   cluster_id_ = log_.catalog().ReadConfig().value_or(pb::ClusterConfig()).cluster_id();
   return newest;
 }

@@ -43,6 +43,8 @@ class ItemWriter {
   absl::StatusOr<uint64_t> Repeat();
   // For CatchUp, when the log may have been restored or have lost entries.
   absl::StatusOr<pb::ItemLogHead> Survey();
+  // Has the next entry name the last recovery. Returns whether readers must be told of that at once.
+  absl::StatusOr<bool> EnterEpoch();
   bool NeedsRepeats() const;
   void PlanRepeats(pb::ItemLogEntry& entry) const;
 
@@ -58,6 +60,7 @@ class ItemWriter {
   uint64_t fence_ = 0;
   uint64_t tail_ = 0;  // the highest position that was used beyond the last entry; see log_tail.h
   std::string cluster_id_;
+  std::optional<std::string> epoch_;
   BuiltPosition built_;
   std::optional<std::set<uint64_t>> built_as_of_;  // the generations that were staged when that was read
   std::map<std::string, uint64_t> manifests_;

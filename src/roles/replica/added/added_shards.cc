@@ -60,21 +60,6 @@ Parts WorthNarrowing(Parts parts, size_t shards, uint64_t most_bytes) {
   return found == parts.end() ? Parts() : Parts(found, 1);
 }
 
-// False if the store has been set back, and has lost `last`.
-bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread, const SegmentName& last) {
-  if (last.position <= stream.trimmed()) return true;
-  if (std::ranges::any_of(stream.lost(), [&](uint64_t lost) { return lost >= last.position; })) return true;
-  return unread.empty() ? LastSegmentOf(stream).Mark() == last.Mark() : unread.front().Follows(last);
-}
-
-// Up to where a reader has all of a stream, once it has come as far as `read` in `chain`. That was listed
-// under a head at `end`.
-uint64_t WholeThrough(std::span<const SegmentName> chain, uint64_t read, uint64_t end) {
-  const auto lacking = std::ranges::upper_bound(chain, read, {}, &SegmentName::position);
-  if (lacking == chain.end()) return end;
-  return lacking->is_pack() ? std::max(read, lacking->previous_position) : lacking->position - 1;
-}
-
 }  // namespace
 
 AddedPart::AddedPart(std::shared_ptr<const Shard> data, std::vector<uint32_t> shards, uint32_t shard_count,
@@ -180,8 +165,21 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   const absl::MutexLock lock(advancing_);
   // What an error has left over would miss the next changes.
   if (taken_.size() > 0) RETURN_IF_ERROR(Show(view()->position, takedowns));
+  const auto claim_nothing = [&] {
+    advancing_.AssertHeld();
+    changes_read_ = 0;
+    return Show(0, takedowns);
+  };
+  if (std::exchange(epoch_, head.entry().epoch()) != head.entry().epoch()) {
+    additions_.BeginEpoch();
+    changes_cursor_.BeginEpoch();
+    const bool level = additions_.IsLevel(StreamOf(head, index().training_run()), index().position()) &&
+                       (index().attributes().empty() || changes_cursor_.IsLevel(StreamOf(head, ""), 0));
+    if (!level) RETURN_IF_ERROR(claim_nothing());
+  }
   absl::Status status = ReadChanges(head, allowance);
   if (!absl::IsResourceExhausted(status)) status.Update(ReadAdditions(head, takedowns, allowance));
+  if (additions_.contradicted() || changes_cursor_.contradicted()) status.Update(claim_nothing());
   return status;
 }
 
@@ -191,8 +189,7 @@ absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Taked
   ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, ListUnread(stream));
   const auto show = [&] {
     advancing_.AssertHeld();
-    const uint64_t whole = std::max(WholeThrough(chain, last_.position, head.position()), view()->position);
-    return Show(std::min(whole, changes_read_.load()), takedowns);
+    return Show(std::min(additions_.WholeThrough(chain, head.position()), changes_read_.load()), takedowns);
   };
   // An item must not come before a change that its addition does not undo.
   const std::span unread(
@@ -219,7 +216,7 @@ absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Taked
       RETURN_IF_ERROR(show());
       held = growth().bytes();
     }
-    last_ = name;
+    additions_.MoveTo(name);
     return absl::OkStatus();
   };
   absl::Status status = unread.empty() ? absl::OkStatus() : ReadCatalog();
@@ -321,11 +318,6 @@ absl::Status AddedShards::Fetch(const pb::ItemStream& stream, std::span<const Se
   return absl::OkStatus();
 }
 
-bool AddedShards::HasRegained(const pb::ItemStream& stream) {
-  const uint32_t regains = stream.repairs().regains();
-  return regains > 0 && std::exchange(regains_[stream.training_run()], regains) != regains;
-}
-
 // The store's packs are shorter than what the disk has gathered, so they come first.
 absl::StatusOr<std::vector<SegmentName>> AddedShards::ListAllChanges(const pb::ItemStream& stream) const {
   {
@@ -365,23 +357,19 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
   changes_read_ = std::min(changes_read_.load(), head.position());
   const pb::ItemStream& stream =
       index().attributes().empty() ? pb::ItemStream::default_instance() : StreamOf(head, "");
-  if (HasRegained(stream)) {
-    last_change_ = {};
-    parked_through_ = 0;
-  }
-  std::vector<SegmentName> unread;
-  if (last_change_.position > 0) {
-    ASSIGN_OR_RETURN(unread, log_.ListSegments(stream, last_change_.position, {.resuming = true}));
-  }
+  ASSIGN_OR_RETURN(StreamCursor::Way way, changes_cursor_.Resume(log_, stream));
+  const bool from_start = !way.unread;
   // A change that the store has lost still holds here, unless a later one replaces it.
-  if (last_change_.position == 0 || !Continues(stream, unread, last_change_)) {
-    ASSIGN_OR_RETURN(unread, ListAllChanges(stream));
+  if (from_start) {
+    parked_through_ = 0;
+    ASSIGN_OR_RETURN(way.unread, ListAllChanges(stream));
   }
+  const std::vector<SegmentName> unread = std::move(way.unread).value_or(std::vector<SegmentName>());
   if (unread.empty()) {
     changes_read_ = head.position();
     return absl::OkStatus();
   }
-  if (last_change_.position == 0 && index().position() > 0) {
+  if (from_start && index().position() > 0) {
     const StoreDeadline deadline(kPatienceWithStore);
     ReadCatalog().IgnoreError();  // here it only saves disk
   }
@@ -407,8 +395,9 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
         read.push_back(name);
         return absl::OkStatus();
       });
-  const SegmentName reached = read.empty() ? last_change_ : read.back();
-  const uint64_t whole = WholeThrough(unread, reached.position, head.position());
+  StreamCursor reached = changes_cursor_;
+  if (!read.empty()) reached.MoveTo(read.back());
+  const uint64_t whole = status.ok() ? head.position() : reached.WholeThrough(unread, head.position());
   // Part of a reading counts unless it would set values back. But a pack lacks the values that later ones
   // have replaced, so it must have come as far as the segments that are never packed.
   if (!status.ok() && (!absl::IsUnavailable(status) || whole < changes_read_ ||
@@ -426,26 +415,23 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
   later.ApplyTo(shards, 0);
   changes_.Absorb(std::move(later));
   changed_bytes_ = changes_.bytes() + parked_.bytes();
-  last_change_ = status.ok() ? unread.back() : reached;
-  changes_read_ = status.ok() ? head.position() : whole;
+  changes_cursor_ = reached;
+  changes_read_ = whole;
   if (std::ranges::any_of(read, &SegmentName::is_pack)) changes_shelf_.DropPacked(read);
   return status;
 }
 
 absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemStream& stream) {
-  if (HasRegained(stream)) last_ = {};
-  const uint64_t after = std::max(index().position(), last_.position);
-  const std::vector<SegmentName> on_disk = last_.position == 0 ? shelf_.Names() : std::vector<SegmentName>();
-  ASSIGN_OR_RETURN(std::vector<SegmentName> unread,
-                   log_.ListSegments(stream, after, {.resuming = last_.position > 0, .at_hand = on_disk}));
-  if (Continues(stream, unread, last_)) return unread;
-  LOG(WARNING) << "the store's item log has been set back, so this replica reads it anew";
-  last_ = {};
-  taken_ = {};
-  added_.clear();
-  const absl::MutexLock lock(mutex_);
-  view_ = std::make_shared<View>();
-  return absl::AbortedError("the item log has been set back");
+  ASSIGN_OR_RETURN(StreamCursor::Way way, additions_.Resume(log_, stream));
+  if (way.unread) return *std::move(way.unread);
+  if (way.set_back) {
+    LOG(WARNING) << "the item log has been restored, so this replica reads it anew";
+    taken_ = {};
+    added_.clear();
+    const absl::MutexLock lock(mutex_);
+    view_ = std::make_shared<View>();
+  }
+  return log_.ListSegments(stream, index().position(), {.at_hand = shelf_.Names()});
 }
 
 absl::Status AddedShards::Take(const pb::ItemBatch& batch, const Attributes& given, uint64_t position) {
@@ -497,7 +483,7 @@ absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns, uint64_t mos
   ASSIGN_OR_RETURN(std::shared_ptr<const AddedPart> whole, Build({}, merged, takedowns));
 
   const absl::MutexLock no_changes(advancing_);
-  if (whole && last_change_.position > before->position)
+  if (whole && changes_cursor_.last().position > before->position)
     changes_.ApplyTo({{&whole->data().attributes()}}, before->position);
   const absl::MutexLock lock(mutex_);
   View next = *view_;

@@ -20,6 +20,7 @@
 #include "roles/replica/added/recent_ids.h"
 #include "roles/replica/added/segment_relay.h"
 #include "roles/replica/added/segment_shelf.h"
+#include "roles/replica/added/stream_cursor.h"
 #include "roles/replica/served_shard.h"
 #include "rollout/items/item_log.h"
 #include "rollout/items/vector_sketch.h"
@@ -132,8 +133,6 @@ class AddedShards {
   // No more at a time than there is memory to spare for.
   absl::Status Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names,
                      absl::FunctionRef<uint64_t()> spare, ItemLog::NamedVisitor visit) const;
-  // Whether a repair has brought back a part of the stream since the last call.
-  bool HasRegained(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListAllChanges(const pb::ItemStream& stream) const;
   absl::Status ReadChanges(const pb::ItemLogHead& head, const Allowance& allowance)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
@@ -160,8 +159,9 @@ class AddedShards {
   const SegmentShelf changes_shelf_{data_dir_, {}};
 
   absl::Mutex advancing_;
-  SegmentName last_ ABSL_GUARDED_BY(advancing_);  // that was taken
-  AddedRows taken_ ABSL_GUARDED_BY(advancing_);   // and is not yet in a part
+  std::string epoch_ ABSL_GUARDED_BY(advancing_);
+  StreamCursor additions_ ABSL_GUARDED_BY(advancing_);  // at what was last taken
+  AddedRows taken_ ABSL_GUARDED_BY(advancing_);         // and is not yet in a part
   // The ids that belong here, and that the catalog has on any shard. Read when first needed.
   std::optional<std::vector<int64_t>> in_catalog_ ABSL_GUARDED_BY(advancing_);
   // With the DigestOfValues of the addition that counted.
@@ -171,10 +171,9 @@ class AddedShards {
   // Earlier ones, of ids that may be added, as no addition undoes one.
   ParkedChanges parked_ ABSL_GUARDED_BY(advancing_){data_dir_};
   uint64_t parked_through_ ABSL_GUARDED_BY(advancing_) = 0;
-  SegmentName last_change_ ABSL_GUARDED_BY(advancing_);
+  StreamCursor changes_cursor_ ABSL_GUARDED_BY(advancing_);
   std::vector<Attached> attached_ ABSL_GUARDED_BY(advancing_);
   std::set<uint32_t> ever_attached_ ABSL_GUARDED_BY(advancing_);
-  std::map<std::string, uint32_t> regains_ ABSL_GUARDED_BY(advancing_);  // by run; see pb::ItemRepairs
   std::atomic<uint64_t> changes_read_ = 0;
   std::atomic<uint64_t> changed_bytes_ = 0;
   RecentIds recent_;

@@ -21,6 +21,7 @@
 #include "rollout/items/item_writer.h"
 #include "rollout/items/lost_values.h"
 #include "rollout/items/segment_chain.h"
+#include "rollout/record/store/recoveries.h"
 #include "search/build/build.h"
 #include "search/filter/unreadable.h"
 #include "search/format/description.h"
@@ -82,7 +83,7 @@ class AddedShardsTest : public testing::Test, public Environment {
 
   Instant Now() override { return {}; }
   void Sleep(Duration /*duration*/) override {
-    CHECK_OK(writer.Step({}, [](const pb::ItemChange&) { return absl::OkStatus(); }));
+    CHECK_OK(writer->Step({}, [](const pb::ItemChange&) { return absl::OkStatus(); }));
   }
   uint64_t Random() override { return ++draws; }
 
@@ -98,6 +99,13 @@ class AddedShardsTest : public testing::Test, public Environment {
     return ItemClient(etcd, log.catalog(), *this).Append(change, Instant::max()).value();
   }
   absl::Status Advance(AddedShards& added) { return added.Advance(log.ReadHead(etcd).value(), {}); }
+  // After a loss of etcd.
+  void Recover() {
+    etcd.Restore(0);
+    CHECK_OK(NoteRecovery(log.catalog(), Random()));
+    writer.emplace(etcd, log.catalog(), *this);
+    for (int step = 0; step < 4; ++step) Sleep({});
+  }
   void DeleteWhatIsPacked() {
     for (const pb::ItemLogHead head = log.ReadHead(etcd).value();
          const auto& stream : head.entry().streams()) {
@@ -138,7 +146,7 @@ class AddedShardsTest : public testing::Test, public Environment {
   MemoryEtcd etcd;
   HookedStore store{absl::UnixEpoch};
   ItemLog log{StoreLayout(store)};
-  ItemWriter writer{etcd, log.catalog(), *this};
+  std::optional<ItemWriter> writer{std::in_place, etcd, log.catalog(), *this};
   const std::shared_ptr<SegmentReader> reader = std::make_shared<SegmentReader>(log, nullptr);
   const std::vector<uint32_t> own = {1, 3};
 };
@@ -326,7 +334,7 @@ TEST_F(AddedShardsTest, AnExportFreesTheChangesThatItReflectsButForIdsThatMayBeA
   EXPECT_EQ(Held(added), remembered);
 }
 
-TEST_F(AddedShardsTest, StopsAtALostSegmentAndStartsOverIfTheStoreIsSetBack) {
+TEST_F(AddedShardsTest, StopsAtALostSegmentAndStartsOverOnlyInANewEpoch) {
   AddedShards added(reader, manifest, own);
   Write("run", Ids(200, 50), 1);
   CHECK_OK(Advance(added));
@@ -339,27 +347,34 @@ TEST_F(AddedShardsTest, StopsAtALostSegmentAndStartsOverIfTheStoreIsSetBack) {
     CHECK_OK(store.Delete(object.key));
   etcd.Restore(0);
   Write("run", Ids(400, 50), 1);
-  Advance(added).IgnoreError();
+  EXPECT_THAT(Advance(added).message(), testing::HasSubstr("restart the replica"));
+  EXPECT_EQ(added.view()->position, 0);
+  EXPECT_EQ(Held(added), Due(Ids(200, 50), 1, own));
+
+  Recover();
   CHECK_OK(Advance(added));
   EXPECT_EQ(Held(added), Due(Ids(400, 50), 1, own));
+  // One that has lost nothing costs no reading.
+  Recover();
+  segments_read = 0;
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(added.view()->position, log.ReadHead(etcd)->position());
+  EXPECT_EQ(segments_read, 0);
 }
 
-// An open fault: B2650.
-TEST_F(AddedShardsTest, AReaderThatPacksHaveOvertakenStillStartsOver) {
+TEST_F(AddedShardsTest, AReaderThatPacksHaveOvertakenGoesOn) {
   AddedShards added(reader, manifest, own);
   for (int64_t step = 0; step < 64; ++step) {
     Write("run", Ids(kCatalog + (10 * step), 10), 1);
     if (step == 9) CHECK_OK(Advance(added));
   }
   Pack();
-  const std::vector<SegmentName> chain = log.ListSegments(StreamOf(*log.ReadHead(etcd), "run"), 0).value();
-  for (const auto objects = store.List(ItemLog::kSegments); const StoredObject& object : *objects) {
-    const auto is_it = [&](const SegmentName& name) { return object.key.ends_with(name.ToString()); };
-    if (std::ranges::none_of(chain, is_it)) CHECK_OK(store.Delete(object.key));
-  }
-  Advance(added).IgnoreError();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(added.view()->position, 10), "position");
-  CHECK_OK(Advance(added));
+  DeleteWhatIsPacked();
+  const Allowance watched{.reserve = [&](uint64_t) {
+    EXPECT_GE(added.view()->position, 10);
+    return absl::OkStatus();
+  }};
+  EXPECT_EQ(added.Advance(log.ReadHead(etcd).value(), {}, watched), absl::OkStatus());
   EXPECT_EQ(Held(added), Due(Ids(kCatalog, 640), 1, own));
 }
 
@@ -501,10 +516,21 @@ class ClaimedPositions : public AddedShardsTest, public testing::WithParamInterf
 
   // As in a backup that took the segments later, or after a leader that died before its entry.
   void LoseEtcdAndTheLastEntries() {
-    for (uint64_t position = End(), left = 1 + Draw(3); position > 1 && left > 0; --position, --left)
+    const uint64_t kept = End() - std::min(1 + Draw(3), End() - 1);
+    for (uint64_t position = End(); position > kept; --position)
       CHECK_OK(store.Delete(StoreLayout::NumberedKey(ItemLog::kEntries, position)));
-    etcd.Restore(0);
-    for (int step = 0; step < 4; ++step) Sleep({});
+    if (Draw(2) == 0) LoseSegmentsAfter(kept);
+    Recover();
+    for (uint64_t count = Draw(2) * Draw(6); count > 0; --count) WriteOne();
+  }
+  // The log then uses their positions again.
+  void LoseSegmentsAfter(uint64_t position) {
+    for (const auto streams = log.ListAllStored(); const auto& [prefix, names] : *streams) {
+      for (const SegmentName& name : names) {
+        if (name.position > position) CHECK_OK(store.Delete(prefix + name.ToString()));
+      }
+    }
+    std::erase_if(written_, [&](const Written& one) { return one.position > position; });
   }
 
   void ExpectTrue(const AddedShards& added) {

@@ -1,6 +1,6 @@
 // Where the item log ended at each `recover`. The store may have been restored from a backup then, and the
-// log uses its later positions again. So a position names the last recovery before it. See
-// journal/bugs/B1780.
+// log uses its later positions again. So a position names the last recovery before it, and each
+// recovery begins an epoch of the log, which its entries name. See journal/bugs/B1780.
 #pragma once
 
 #include <cstdint>
