@@ -153,14 +153,17 @@ def writer_of_0_6_0(monkeypatch):
 
 
 @pytest.mark.usefixtures("writer_of_0_6_0")
-def test_an_old_writer_may_send_such_a_member_too(cluster, tmp_path):
-    assert add(cluster, tmp_path, "writer", "words", [["[Music]"]])
-
-
-@pytest.mark.xfail(strict=True, reason="B2515: a list of that one member has the same bytes")
-@pytest.mark.usefixtures("writer_of_0_6_0")
 def test_an_old_writers_text_of_a_list_of_one_is_refused(cluster, tmp_path):
     assert not add(cluster, tmp_path, "writer", "words", ["[DE]"])
+
+
+@pytest.mark.usefixtures("writer_of_0_6_0")
+def test_an_old_writer_may_send_such_a_member_once_the_list_is_declared_as_texts(cluster, tmp_path):
+    cluster.run("schema declare", "labels=strings")
+    assert add(cluster, tmp_path, "writer", "labels", [["[Music]", "[Live]"]])
+    assert not add(cluster, tmp_path, "writer", "labels", [["[Music]"]])
+    cluster.run("schema declare", "labels=texts")
+    assert add(cluster, tmp_path, "writer", "labels", [["[Music]"]])
 
 
 def test_an_unsigned_integer_never_wraps_into_a_float(cluster, tmp_path):

@@ -79,7 +79,7 @@ def test_a_change_binds_at_once_and_outlasts_additions_rollouts_and_disks(
 
     pq.write_table(pa.table({"item_id": changed, "craetor": changed}), tmp_path / "typo.parquet")
     refused = cluster.run("items set", "--attributes", tmp_path / "typo.parquet", check=False)
-    assert refused.returncode == 1 and 'no generation has the attribute "craetor"' in refused.stderr
+    assert refused.returncode == 1 and 'the cluster has no attribute "craetor"' in refused.stderr
 
 
 def test_forgotten_attributes_need_a_change_as_the_note_says(start_cluster, attributed, tmp_path):
@@ -210,22 +210,3 @@ def test_filters_are_answered_in_part_if_the_reader_of_a_change_dies(start_clust
             summary = cluster.start_load(attributed[0], 50, 3, *patient, *flags).summary()
             assert summary["complete"] == summary["sent"], summary
         others.stop()
-
-
-def test_a_value_that_a_rollback_cannot_read_passes_no_condition_or_cap(start_cluster, attributed, tmp_path):
-    named = attributed[0].unsealed_copy(tmp_path / "named")
-    named.attributes.unlink(missing_ok=True)
-    pq.write_table(pa.table({"item_id": np.load(named.ids)[:1], "creator": ["ann"]}), named.attributes)
-    cluster = start_cluster(2, 1)
-    first = cluster.publish(named)
-    request = attributed[0].first_requests(1)[0] | {"filter": []}
-    best = [int(item) for item in cluster.query(request)[1]["itemIds"][:4]]
-    cluster.publish(attributed[1])
-    set_creators(cluster, best, [7, 8, 9, None])
-    cluster.rollback(first)
-
-    assert marked(cluster, **request) >= set(best)
-    blocks = {"filter": [{"attribute": "creator", "none_of": ["7"], "allow_missing": True}]}
-    for fields in blocks, {"cap": {"attribute": "creator", "most": 5}}:
-        assert marked(cluster, **request | fields) & set(best) == {best[3]}
-        assert "cannot hold" in str(cluster.query(request | fields | {"explain_item_id": best[0]}))

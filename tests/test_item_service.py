@@ -151,7 +151,11 @@ def column(name, **values):
         ({"vectors": [1]}, "INVALID_ARGUMENT", "128 dimensions"),
         ({"vectors": [np.inf] * 128}, "INVALID_ARGUMENT", "not finite"),
         ({"item_ids": []}, "INVALID_ARGUMENT", "no item_ids"),
-        ({"attributes": column("regoin", strings=["DE"])}, "INVALID_ARGUMENT", "no generation has"),
+        (
+            {"attributes": column("regoin", strings=["DE"])},
+            "INVALID_ARGUMENT",
+            "the cluster has no attribute",
+        ),
         ({"attributes": column("creator", strings=["me"])}, "INVALID_ARGUMENT", "is an int64"),
         ({"attributes": column("creator", ints=[1, 2])}, "INVALID_ARGUMENT", "is an int64"),
         ({"attributes": 2 * column("creator")}, "INVALID_ARGUMENT", "two attributes"),

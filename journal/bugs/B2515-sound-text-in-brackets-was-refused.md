@@ -1,4 +1,4 @@
-# B2515: sound tags, titles and versions were refused (open)
+# B2515: sound tags, titles and versions were refused
 
 **Found by** a model testing the fixes to the clients and input files.
 
@@ -8,8 +8,11 @@
 
 **Fix.** The writer now sets `fixed_type` on the string that was in no list, and only that is refused. Text whose first bracket closes early is no list. A short float is refused only in a column of numbers. A file whose only version is `2.0` is ambiguous, and still needs Parquet.
 
-**What remains.** The writer of 0.6.0 sends the text `[DE]` and a list of that one member as the same bytes. Both pass as a member, as they did in that release. Refusing both would stop sound uploads during an upgrade.
+**What remained.** The writer of 0.6.0 sends the text `[DE]` and a list of that one member as the same bytes. Both passed as a member, as they did in that release.
 
-**Test.** `test_an_old_writer_may_send_such_a_member_too`, `OnlyAColumnOfNumbersWasSavedAsFloats` and a new case of `test_other_text_may_have_brackets`, which failed before. `test_an_old_writers_text_of_a_list_of_one_is_refused` shows the rest.
+**Second fix.** The mark is on the true list again, as `AttributeValue.list`, and a list refuses an unmarked single string in brackets. What the first attempt lacked was a way out for old writers: `genpin schema declare NAME=texts`.
+Telling 0.7.0's writer from 0.6.0's by the request's `attempt` would have spared the former, but is one more guess, and says nothing of other clients.
 
-**Cost.** What remains.
+**Test.** `test_an_old_writers_text_of_a_list_of_one_is_refused`, which was expected to fail, and `test_an_old_writer_may_send_such_a_member_once_the_list_is_declared_as_texts`.
+
+**Cost.** A writer from before 0.8 that sends a list whose only member is in brackets is refused, until it is upgraded or the attribute is declared. The refusal says so.

@@ -1,4 +1,4 @@
-# B2552: a write to a dropped attribute counted for another with an alike name (open)
+# B2552: a write to a dropped attribute counted for another with an alike name
 
 **Found by** the model that fixed B2550, in looking for the same mistake elsewhere.
 
@@ -17,3 +17,7 @@
 **A second attempt** stops the common way there. If the serving generation has both attributes, an export in which a logged value would reach the other one is held for `fresh-gap`.
 `test_an_export_is_held_if_a_dropped_attributes_values_would_reach_another` failed before. The hold also meets an attribute that was renamed by serving both names for a while, unless the export's `--position` is after those writes.
 It does not cover a generation that 0.6.0 published, a rollback, a new model's first generation (which a model testing the hold showed), or a change from before the `--position` to an id that is added later. Replicas would have to know each earlier generation's attributes for those, and cleaned-up ones are gone.
+
+**The third attempt** ends it: the cluster has [one schema](../one-schema.md), in which alike names cannot coexist, so the hold above is gone. The conversion of an old store finds the spellings in the log, and no export may have
+such an attribute until an operator has said whether they were the same. A separate one is then in the manifest's `not_for`. The expected failure became `AnOldWriteNeverReachesAnAttributeThatWasServedBesideItsOwn`.
+A generation that an earlier release published answers as it did until it is replaced, and `schema declare` names it.

@@ -22,3 +22,6 @@
 
 A model testing this found that a generation with both names that is published after the write gets the value in both, against a new sentence of the manual. The sentence was wrong, and is corrected.
 One attribute has the name that was given, and the other was serving the confirmed change, which must hold in later generations. Marking every copy would undo it.
+
+**Since [one schema](../one-schema.md),** no two models can come to differ in this way, and the renaming, the copies and their costs are gone. Where an old store has them, the cluster knows that they are two attributes,
+so the write is accepted and reaches only the one that it names. The tests above became `AValueNeverReachesAnAttributeThatWasServedBesideItsOwn` and `tests/test_attributes_in_doubt.py`.

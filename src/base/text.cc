@@ -23,8 +23,6 @@ bool CouldBeList(std::string_view text) {
   return ends != "()" || text == ends || HasCommaOrQuote(text);
 }
 
-bool LooksLikeList(std::string_view text) { return CouldBeList(text) && HasCommaOrQuote(text); }
-
 std::string ValidUtf8(std::string_view text) {
   std::string valid(text);
   for (size_t at = 0; (at += utf8_range::SpanStructurallyValid(text.substr(at))) < text.size(); ++at) {

@@ -9,9 +9,8 @@ namespace genpin {
 // inside a character, and protobuf's readers refuse a whole message over one such string.
 std::string ValidUtf8(std::string_view text);
 
-// Whether it is a list of strings as JSON, Python or a database writes one.
-bool LooksLikeList(std::string_view text);
-// That, or one with a single bare member or none, such as {DE}.
+// Whether it is a list of strings as JSON, Python or a database writes one, even with a single bare member or
+// none, such as {DE}.
 bool CouldBeList(std::string_view text);
 
 }  // namespace genpin

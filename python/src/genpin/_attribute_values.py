@@ -53,9 +53,9 @@ def _encode_cell(cell: Any, exact_below: int) -> pb.AttributeValue:
     if all(isinstance(value, int) for value in values):
         return pb.AttributeValue(ints=int64s(values), fixed_type=max(values, default=0) >= 2**63)
     if isinstance(values[0], str):
-        return pb.AttributeValue(
-            strings=values, fixed_type=not is_list and values[0].rstrip().endswith(tuple("]})"))
-        )
+        # Controllers of 0.7.0 know the text of a list only by `fixed_type`.
+        in_brackets = not is_list and values[0].rstrip().endswith(tuple("]})"))
+        return pb.AttributeValue(strings=values, list=is_list, fixed_type=in_brackets)
     # One that is whole and has stayed a float may be a rounded integer.
     return pb.AttributeValue(
         floats=values, fixed_type=any(isinstance(it, float) and it.is_integer() for it in values)

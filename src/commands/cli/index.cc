@@ -16,6 +16,7 @@
 #include "commands/publish/stored_index.h"
 #include "commands/seal/checked_items.h"
 #include "commands/seal/export_files.h"
+#include "rollout/items/stored_schema.h"
 #include "search/filter/declaration.h"
 #include "search/format/description.h"
 #include "search/format/limits.h"
@@ -124,6 +125,7 @@ absl::Status Build(Arguments arguments) {
   if (!arguments.store.empty()) {
     ASSIGN_OR_RETURN(store, OpenStore(arguments.store));
     RETURN_IF_ERROR(Annotate(StoreLayout(*store).ReadConfig().status(), "--store must be that of a cluster"));
+    ASSIGN_OR_RETURN(arguments.types.known, ReadClusterSchema(*store));
   }
   ASSIGN_OR_RETURN(const IndexDirectory directory, IndexDirectory::Begin(arguments.out));
   std::thread([stop, workplace = directory.workplace()] {

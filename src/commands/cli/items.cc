@@ -3,6 +3,7 @@
 #include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
 #include "commands/cli/progress_bar.h"
+#include "commands/cli/schema_flag.h"
 #include "commands/input/s3_copies.h"
 #include "commands/items/add_items.h"
 #include "commands/items/repair_items.h"
@@ -48,7 +49,8 @@ void DefineSet(CLI::App& set) {
       ->required()
       ->check(CheckInput);
   set.add_option("--id-column", options->id_column, "If the ids' column has another name");
-  OnCluster(set, [options](Operator& cluster) -> absl::Status {
+  OnCluster(set, [options, read_schema = AddSchemaFlag(set)](Operator& cluster) -> absl::Status {
+    ASSIGN_OR_RETURN(options->declared, read_schema());
     SetLastWords("",
                  "\nStopped. Some of the new values may take effect; run this again to be sure of all.\n");
     ProgressBar bar;
@@ -79,7 +81,8 @@ void DefineAdd(CLI::App& add) {
   // it on only for a run that was published unsealed. See journal/seals.md.
   add.add_flag("--unsealed", options->unsealed, "Admit vectors without proof that they are from that run")
       ->envname("GENPIN_UNSEALED");
-  OnCluster(add, [options](Operator& cluster) -> absl::Status {
+  OnCluster(add, [options, read_schema = AddSchemaFlag(add)](Operator& cluster) -> absl::Status {
+    ASSIGN_OR_RETURN(options->declared, read_schema());
     ProgressBar bar;
     ASSIGN_OR_RETURN(const AddedItems added, AddItems(cluster, *options, bar.AsProgress()));
     for (const std::string& note : added.notes) bar.Print(note);

@@ -306,16 +306,13 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
     RETURN_IF_ERROR(Annotate(by_id.status(), path.string()));
     file.by_id_ = *std::move(by_id);
     ASSIGN_OR_RETURN(file.attributes_.columns, ReadColumns(table, *partitions, schema));
-    Schema meant;
     for (size_t number = 0; pb::Attribute& attribute : schema) {
       const Column& column = file.attributes_.columns[number++];
       RETURN_IF_ERROR(Annotate(layout.CheckIsNoIntegerWithGaps(attribute, column), path.string()));
       const pb::Attribute* const known = KnownAttribute(options.known, attribute.name());
-      if (known == nullptr) continue;
-      *meant.Add() = *known;
-      if (options.may_rename(attribute.name(), known->name())) attribute.set_name(known->name());
+      if (known != nullptr) attribute.set_name(known->name());
     }
-    return Annotate(CheckSchema(meant), path.string());
+    return Annotate(CheckSchema(schema), path.string());
   }));
   return file;
 }

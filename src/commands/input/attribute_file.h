@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -23,10 +22,6 @@ class AttributeFile {
     // A column that is a KnownAttribute gets its name and type, or is refused. So pandas may turn integers
     // with gaps into floats, and a column of only nulls needs no type.
     Schema known;
-    // Where this is false, the column gets only the type.
-    std::function<bool(std::string_view column, std::string_view name)> may_rename = [](auto...) {
-      return true;
-    };
     Schema declared;  // by --schema, besides `known`
   };
 

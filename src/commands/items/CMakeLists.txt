@@ -1,1 +1,1 @@
-genpin_library(item_commands genpin_items genpin_operator genpin_publish)
+genpin_library(item_commands genpin_items genpin_conversion genpin_operator genpin_publish)

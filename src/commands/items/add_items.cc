@@ -16,8 +16,10 @@
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/ignored_values.h"
 #include "rollout/items/item_client.h"
+#include "rollout/items/stored_schema.h"
 #include "rollout/items/write_schema.h"
 #include "rollout/manifest/row_tags.h"
+#include "search/filter/spelling.h"
 
 namespace genpin {
 namespace {
@@ -39,7 +41,7 @@ absl::Status CheckSeal(const CheckedItems& items, const pb::IndexDescription& in
   if (unsealed) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
       "%s unsealed, so nothing proves that the vectors are from training run \"%s\". Write them with "
-      "genpin.seal.write_items for a sealed run, or else give --unsealed or set GENPIN_UNSEALED=1",
+      "genpin.seal.Checkpoint for a sealed run, or else give --unsealed or set GENPIN_UNSEALED=1",
       items.seal() ? "the run was published" : "the items are", run));
 }
 
@@ -111,30 +113,27 @@ absl::StatusOr<Attributes> ReadAttributes(const AddItemsOptions& options, const 
     ASSIGN_OR_RETURN(const Path path, holds_vectors
                                           ? fetched.vectors
                                           : copies.Fetch(options.attributes, NoCompanions, [](auto...) {}));
-    const auto may_rename = [&](auto column, auto name) { return write.AreSynonyms(column, name); };
-    const auto read = [&](const Schema& types) -> absl::StatusOr<Attributes> {
-      ASSIGN_OR_RETURN(AttributeFile file,
-                       AttributeFile::Read(path, {fetched.id_column, holds_vectors, types, may_rename}));
-      ASSIGN_OR_RETURN(aligned, std::move(file).For(ids));
-      return aligned.attributes;
-    };
-    ASSIGN_OR_RETURN(const Attributes given, write.Read(read));
+    ASSIGN_OR_RETURN(AttributeFile file, AttributeFile::Read(path, {.id_column = fetched.id_column,
+                                                                    .holds_vectors = holds_vectors,
+                                                                    .known = write.known(),
+                                                                    .declared = options.declared}));
+    ASSIGN_OR_RETURN(aligned, std::move(file).For(ids));
     std::vector<std::string> warnings;
-    ASSIGN_OR_RETURN(aligned.attributes, write.Resolve(given, ids, warnings));
+    ASSIGN_OR_RETURN(aligned.attributes, write.Resolve(aligned.attributes, ids, warnings));
     for (const std::string& warning : warnings) notes.push_back(absl::StrCat("Warning: ", warning, "."));
   }
   if (aligned.absent > 0)
     notes.push_back(
         absl::StrFormat("Note: %d items have no row of attributes, and so no values.", aligned.absent));
-  for (const pb::Attribute& attribute : schema) {
-    if (FindAttribute(aligned.attributes.schema, attribute.name())) continue;
+  for (size_t number = 0; const pb::Attribute& attribute : schema) {
+    if (FindColumn(aligned.attributes.schema, schema, number++)) continue;
     notes.push_back(absl::StrFormat(
         "Note: these items have no %s, so they fail conditions on it that lack allow_missing. "
         "`genpin items set` gives them one, and adding them again does not.",
         attribute.name()));
   }
   for (const pb::Attribute& attribute : aligned.attributes.schema) {
-    if (!FindAttribute(schema, attribute.name()))
+    if (KnownAttribute(schema, attribute.name()) == nullptr)
       notes.push_back(absl::StrFormat("Note: the run's index has no attribute %s.", attribute.name()));
   }
   return std::move(aligned.attributes);
@@ -199,10 +198,11 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
   ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept,
                    ReadKeptGenerations(cluster.etcd(), cluster.catalog(), record));
   RETURN_IF_ERROR(FindRun(kept, options.training_run).status());
-  const WriteSchema write(kept, options.training_run);
+  ASSIGN_OR_RETURN(const ClusterSchema declared, AdoptKept(cluster.catalog(), kept));
+  const WriteSchema write(declared, kept, options.training_run);
   ASSIGN_OR_RETURN(const ItemFiles files, FetchItemFiles(options.files, copies, progress));
   ASSIGN_OR_RETURN(const auto items, CheckedItems::Open(files, scratch / "vectors"));
-  const pb::IndexDescription& index = write.foremost().index;
+  const pb::IndexDescription& index = ForemostOf(kept, options.training_run)->index;
   RETURN_IF_ERROR(CheckSeal(*items, index, options.unsealed));
   if (!items->seal() || !index.has_seal())
     RETURN_IF_ERROR(CheckStatedRun(files.vectors, index.training_run()));
@@ -217,6 +217,7 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
       ReadAttributes(options, files, items->ids(), index.attributes(), write, copies, added.notes));
   Pieces pieces(*items, index, attributes);
   RETURN_IF_ERROR(pieces.CheckAll());
+  RETURN_IF_ERROR(DeclareWritten(cluster.catalog(), kept, attributes.schema).status());
   const size_t rows = items->ids().size();
   ASSIGN_OR_RETURN(added.position, AppendAll(cluster, pieces.size(), rows,
                                              std::bind_front(&Pieces::ReadChecked, &pieces), progress));

@@ -8,12 +8,14 @@
 #include "base/progress.h"
 #include "commands/input/items.h"
 #include "rollout/operator/operator.h"
+#include "search/filter/attributes.h"
 
 namespace genpin {
 
 struct AddItemsOptions {
   ItemFiles files;
   Path attributes;  // may be empty
+  Schema declared;  // by --schema
   std::string training_run;
   bool unsealed = false;
 };

@@ -10,39 +10,32 @@
 #include "commands/seal/export_files.h"
 #include "rollout/items/attribute_fence.h"
 #include "rollout/items/batch_columns.h"
+#include "rollout/items/stored_schema.h"
 #include "rollout/items/write_schema.h"
 
 namespace genpin {
 namespace {
 
-absl::StatusOr<Attributes> ReadAs(const Path& path, const AttributeFile::Options& options,
-                                  const WriteSchema& schema, std::vector<int64_t>& ids) {
-  ASSIGN_OR_RETURN(const AttributeFile file, AttributeFile::Read(path, options));
-  // A misspelt column would leave the old values in force.
-  for (const std::string& name : file.untyped()) RETURN_IF_ERROR(schema.CheckKnown(name));
-  for (const pb::Attribute& attribute : file.attributes().schema)
-    RETURN_IF_ERROR(schema.CheckKnown(attribute.name()));
-  if (!ids.empty() && !std::ranges::equal(ids, file.ids()))
-    return absl::AbortedError(absl::StrCat(path.string(), " changed while it was read"));
-  ids.assign(file.ids().begin(), file.ids().end());
-  return file.attributes();
-}
-
-absl::StatusOr<Attributes> Read(const SetItemsOptions& options, const WriteSchema& schema,
-                                const Progress& progress, std::vector<int64_t>& ids) {
-  absl::StatusOr<Attributes> given;
+absl::StatusOr<AttributeFile> Read(const SetItemsOptions& options, const WriteSchema& schema,
+                                   const Progress& progress) {
+  absl::StatusOr<AttributeFile> file;
   RETURN_IF_ERROR(WithScratchDirectory([&](const Path& scratch) {
     const S3Copies copies(scratch);
     const absl::StatusOr<Path> path = copies.Fetch(options.attributes, NoCompanions, progress);
-    const auto may_rename = [&](auto column, auto name) { return schema.AreSynonyms(column, name); };
-    const auto read = [&](const Schema& types) {
-      return ReadAs(*path, {.id_column = options.id_column, .known = types, .may_rename = may_rename}, schema,
-                    ids);
-    };
-    given = path.ok() ? schema.Read(read) : path.status();
-    return absl::Status(given.status().code(), copies.WithUrls(given.status().message()));
+    file = path.ok()
+               ? AttributeFile::Read(
+                     *path,
+                     {.id_column = options.id_column, .known = schema.known(), .declared = options.declared})
+               : path.status();
+    return absl::Status(file.status().code(), copies.WithUrls(file.status().message()));
   }));
-  return given;
+  // A misspelt column would leave the old values in force.
+  for (const std::string& name : file->untyped()) RETURN_IF_ERROR(schema.Find(name).status());
+  for (const pb::Attribute& attribute : file->attributes().schema) {
+    if (!FindAttribute(options.declared, attribute.name()))
+      RETURN_IF_ERROR(schema.Find(attribute.name()).status());
+  }
+  return file;
 }
 
 }  // namespace
@@ -53,15 +46,18 @@ absl::StatusOr<uint64_t> SetItems(Operator& cluster, const SetItemsOptions& opti
   ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
   ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept,
                    ReadKeptGenerations(cluster.etcd(), cluster.catalog(), record));
-  const WriteSchema schema(kept);
-  std::vector<int64_t> ids;
-  ASSIGN_OR_RETURN(const Attributes given, Read(options, schema, progress, ids));
+  ASSIGN_OR_RETURN(const ClusterSchema declared, AdoptKept(cluster.catalog(), kept));
+  const WriteSchema schema(declared, kept);
+  ASSIGN_OR_RETURN(const AttributeFile file, Read(options, schema, progress));
+  const std::span<const int64_t> ids = file.ids();
+  const Attributes& given = file.attributes();
   if (ids.empty() || given.columns.empty())
     return absl::InvalidArgumentError(
         absl::StrCat(options.attributes.string(), " names no item or no attribute"));
   std::vector<std::string> warnings;
   ASSIGN_OR_RETURN(const Attributes attributes, schema.Resolve(given, ids, warnings));
   for (const std::string& warning : warnings) say(absl::StrCat("Warning: ", warning, "."));
+  RETURN_IF_ERROR(DeclareWritten(cluster.catalog(), kept, attributes.schema).status());
   const std::vector<size_t> starts = CutIntoBatches(ids.size(), 0, attributes);
   const auto make = [&](size_t number) -> absl::StatusOr<pb::ItemChange> {
     pb::ItemChange change;

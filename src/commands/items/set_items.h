@@ -7,12 +7,14 @@
 #include "base/file.h"
 #include "base/progress.h"
 #include "rollout/operator/operator.h"
+#include "search/filter/attributes.h"
 
 namespace genpin {
 
 struct SetItemsOptions {
   Path attributes;
   std::string id_column;
+  Schema declared;  // by --schema
 };
 
 // Returns the log's position, once no response can go by an old value.

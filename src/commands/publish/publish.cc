@@ -22,6 +22,7 @@
 #include "commands/publish/tower_checks/sample.h"
 #include "commands/publish/tower_checks/tower_trial.h"
 #include "rollout/items/item_gap.h"
+#include "rollout/items/stored_schema.h"
 #include "rollout/manifest/manifest.h"
 #include "search/filter/attributes.h"
 #include "search/fit/fit.h"
@@ -144,6 +145,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   ApplyAsOf(baseline, absl::Now(), *manifest.mutable_index(), pair.notes);
   RETURN_IF_ERROR(
       CheckPosition(baseline.head, manifest.index(), baseline.kept, baseline.model, baseline.trimmed));
+  RETURN_IF_ERROR(FitToSchema(catalog, baseline.kept, *manifest.mutable_index()));
   manifest.set_format(kManifestFormat);
   manifest.set_training_run(manifest.index().training_run());
   RETURN_IF_ERROR(RequireFilters(options.required_filters, manifest));

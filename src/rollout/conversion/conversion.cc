@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/status.h"
+#include "rollout/conversion/attributes.h"
 #include "rollout/conversion/ignored_changes.h"
 #include "rollout/conversion/old_generations.h"
 #include "rollout/conversion/old_settings.h"
@@ -26,6 +27,7 @@ constexpr std::array kSteps = {
     ConversionStep{"the runs that 0.6.0 has trimmed", BarForgottenRuns},
     ConversionStep{"the routes", ConvertRoutes},
     ConversionStep{"the item log of a restored cluster", NameIgnoredChanges},
+    ConversionStep{"the attributes", ConvertAttributes},  // last, as its doubts may stay for long
 };
 
 // A command with `--model` reads only that model's record.

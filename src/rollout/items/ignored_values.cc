@@ -26,8 +26,8 @@ class Comparison {
              const Attributes& given)
       : sketches_(sketches) {
     Schema served;
-    for (const pb::Attribute& attribute : schema) {
-      if (FindAttribute(given.schema, attribute.name())) *served.Add() = attribute;
+    for (size_t number = 0; const pb::Attribute& attribute : schema) {
+      if (FindColumn(given.schema, schema, number++)) *served.Add() = attribute;
     }
     given_ = given.Under(served, ids.size());
     for (size_t row = 0; row < ids.size(); ++row) items_[ids[row]].row = row;

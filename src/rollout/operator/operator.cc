@@ -47,7 +47,8 @@ const pb::HistoryEntry* FindOwn(const pb::Record& record, const pb::Claim& claim
   return own ? entry : nullptr;
 }
 
-std::string_view FateOf(const pb::HistoryEntry& entry) {
+std::string FateOf(const pb::HistoryEntry& entry) {
+  if (!entry.misfit().empty()) return absl::StrCat("was withdrawn, since ", entry.misfit());
   if (entry.unclaimed()) {
     return "was withdrawn, since the controllers' store lacks its claim; give this command and the "
            "controllers the same --store";

@@ -21,17 +21,18 @@ const pb::Attribute* KnownAttribute(const Schema& known, std::string_view column
   return similar.size() == 1 ? similar[0] : nullptr;
 }
 
+bool IsNotFor(const pb::Attribute& one, const pb::Attribute& other) {
+  return std::ranges::count(one.not_for(), other.name()) > 0;
+}
+
 std::optional<uint32_t> FindColumn(const Schema& columns, const Schema& schema, size_t attribute) {
   const pb::Attribute& own = schema[static_cast<int>(attribute)];
-  const auto is_for_old_readers = [](const pb::Attribute& column) {
-    return std::ranges::count(column.not_for(), column.name()) > 0;
-  };
   const std::optional<uint32_t> exact = FindAttribute(columns, own.name());
-  if (exact && !is_for_old_readers(columns[static_cast<int>(*exact)])) return exact;
+  if (exact && !IsNotFor(columns[static_cast<int>(*exact)], own)) return exact;
   const std::string plain = PlainName(own.name());
   for (uint32_t number = 0; const pb::Attribute& column : columns) {
     if (PlainName(column.name()) == plain && KnownAttribute(schema, column.name()) == &own &&
-        std::ranges::count(column.not_for(), own.name()) == 0 && !is_for_old_readers(column))
+        !IsNotFor(column, own) && !IsNotFor(own, column) && !IsNotFor(column, column))
       return number;
     ++number;
   }
@@ -41,9 +42,8 @@ std::optional<uint32_t> FindColumn(const Schema& columns, const Schema& schema, 
 std::optional<Column> ColumnFor(const Attributes& write, const Schema& schema, size_t attribute) {
   const std::optional<uint32_t> number = FindColumn(write.schema, schema, attribute);
   if (!number) return std::nullopt;
-  Schema one;
-  (*one.Add() = schema[static_cast<int>(attribute)]).set_name(write.schema[static_cast<int>(*number)].name());
-  return write.Under(one, write.columns[*number].size()).columns[0];
+  return ConvertedColumn(write.columns[*number], write.schema[static_cast<int>(*number)],
+                         schema[static_cast<int>(attribute)]);
 }
 
 }  // namespace genpin

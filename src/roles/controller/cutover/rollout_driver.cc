@@ -5,6 +5,7 @@
 #include "absl/log/log.h"
 #include "absl/time/clock.h"
 #include "base/status.h"
+#include "rollout/items/stored_schema.h"
 #include "rollout/record/canary.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/inventory.h"
@@ -280,8 +281,22 @@ absl::Status RolloutDriver::Do(const step::Probe& step) {
 }
 
 absl::Status RolloutDriver::Do(const step::Clear& /*step*/) {
-  ASSIGN_OR_RETURN(memory_.staged.verdict, catalog_.GiveVerdictOn(staged_.claim, Verdict::kCleared));
-  return absl::OkStatus();
+  std::string misfit;
+  // `publish` has checked this, but another model or a write may have declared an attribute since.
+  if (memory_.staged.profiles && !StagedIsRollback(record_)) {
+    ASSIGN_OR_RETURN(misfit, DeclareServed(catalog_, memory_.staged.profiles->staged.attributes));
+  }
+  ASSIGN_OR_RETURN(
+      memory_.staged.verdict,
+      catalog_.GiveVerdictOn(staged_.claim, misfit.empty() ? Verdict::kCleared : Verdict::kDead));
+  if (misfit.empty() || memory_.staged.verdict != Verdict::kDead) return absl::OkStatus();
+  const uint64_t id = record_.staged().id();
+  pb::Record record = record_;
+  WithdrawStaged(record, pb::HistoryEntry::ABORTED);
+  for (pb::HistoryEntry& entry : *record.mutable_history()) {
+    if (entry.claim().generation().id() == id) entry.set_misfit(misfit);
+  }
+  return Do(step::Rewrite{record, absl::StrCat("withdrew generation ", id, ", since ", misfit)});
 }
 
 absl::Status RolloutDriver::Do(const step::Retreat& /*step*/) {

@@ -6,7 +6,6 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "rollout/items/entry_notes.h"
-#include "search/filter/attributes.h"
 
 namespace genpin {
 namespace {
@@ -32,7 +31,6 @@ absl::Status GapWatch::Look(const pb::Record& record) {
     gap_.reset();
     unmended_.reset();
     takedowns_ = {};
-    lost_values_.reset();
   }
   if (!record.has_staged() || StagedIsRollback(record)) return absl::OkStatus();
   ASSIGN_OR_RETURN(std::string lost_writes, FindLostWrites(record));
@@ -98,17 +96,13 @@ absl::StatusOr<std::string> GapWatch::FindGap(const pb::Record& record) {
     ASSIGN_OR_RETURN(const ModelName model,
                      ModelName::Parse(ClaimInHistory(record, record.staged()).model()));
     from.model = model;
-    if (LostValues::ArePossible(staged_.attributes(), from.index.attributes()))
-      lost_values_.emplace(log_, staged_, from.index.attributes());
     gap_.emplace(log_, std::move(from),
                  KeptGeneration{record.staged().id(), KeptGeneration::Role::kStaged, staged_, model});
   }
   // `publish` has checked this, but before its upload.
   if (const absl::Status usable = CheckPosition(head, staged_, {}, {}, trimmed_); !usable.ok())
     return absl::StrCat("may lack added items, as ", usable.message());
-  ASSIGN_OR_RETURN(const std::string lost, lost_values_ ? lost_values_->Describe(head) : "");
-  ASSIGN_OR_RETURN(const std::string missing, FindMissing(record, head, *gap_));
-  return absl::StrCat(lost, lost.empty() || missing.empty() ? "" : ". It also ", missing);
+  return FindMissing(record, head, *gap_);
 }
 
 absl::StatusOr<std::string> GapWatch::FindMissing(const pb::Record& record, const pb::ItemLogHead& head,

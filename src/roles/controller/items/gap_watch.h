@@ -7,7 +7,6 @@
 
 #include "absl/synchronization/mutex.h"
 #include "rollout/items/item_gap.h"
-#include "rollout/items/lost_values.h"
 #include "rollout/items/unmended_writes.h"
 #include "rollout/record/objections.h"
 #include "rollout/record/takedowns/takedown_log.h"
@@ -41,7 +40,6 @@ class GapWatch {
   std::optional<ItemGap> gap_;
   std::optional<UnmendedWrites> unmended_;
   Takedowns takedowns_;
-  std::optional<LostValues> lost_values_;  // if any are possible
 
   mutable absl::Mutex mutex_;
   std::string judged_ ABSL_GUARDED_BY(mutex_);

@@ -49,14 +49,12 @@ absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVi
   const auto read_string = [&](std::string_view text) {
     could_be_list = CouldBeList(text);
     strings.push_back(StringValue(text));
-    if (has_list_text != nullptr) *has_list_text |= LooksLikeList(text);
     return ValidUtf8(text) == text ? absl::OkStatus() : Malformed();
   };
   const auto read_cell = [&](std::string_view cell) {
     strings.clear();
     RETURN_IF_ERROR(Split(cell, v1::AttributeValue::kStringsFieldNumber, read_string, numbers));
-    if (has_list_text != nullptr)
-      *has_list_text |= strings.size() == 1 && could_be_list && numbers.fixed_type();
+    if (has_list_text != nullptr) *has_list_text |= strings.size() == 1 && could_be_list && !numbers.list();
     return visit(numbers, strings);
   };
   return Split(wire, v1::AttributeColumn::kValuesFieldNumber, read_cell, rest);

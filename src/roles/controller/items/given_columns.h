@@ -12,7 +12,7 @@ namespace genpin {
 struct GivenColumns {
   Attributes attributes;
   Schema fixed;            // those with a value whose type is fixed
-  Schema with_list_texts;  // and those with a string that looks like a list
+  Schema with_list_texts;  // and those with a string in brackets that is not said to be in a list
 };
 
 // Returns the AttributeColumns in that field of `wire`, each with the type that its values have, and parses

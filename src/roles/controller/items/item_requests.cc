@@ -13,25 +13,48 @@
 namespace genpin {
 namespace {
 
+// For values that would mean something else in the attribute's type.
+absl::Status CheckMeanings(const GivenColumns& given, const WriteSchema& schema) {
+  for (const pb::Attribute& column : given.fixed) {
+    ASSIGN_OR_RETURN(const pb::Attribute* const own, schema.Find(column.name()));
+    if (own->type() == column.type()) continue;
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the attribute \"%s\" is %s, and %s; give it the attribute's type from its source on",
+                        own->name(), TypeName(*own),
+                        column.type() == pb::Attribute::FLOAT ? "a float may have lost digits"
+                                                              : "an integer is 2^63 or more"));
+  }
+  for (const pb::Attribute& column : given.with_list_texts) {
+    ASSIGN_OR_RETURN(const pb::Attribute* const own, schema.Find(column.name()));
+    if (!own->list() || own->text()) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the attribute \"%s\" is a list, and a value in brackets may be the text of one; parse that first. "
+        "If it "
+        "is a member, set the value's `list`, as the Python writer does from 0.8 on, or run `genpin schema "
+        "declare %s=texts`",
+        own->name(), own->name()));
+  }
+  return absl::OkStatus();
+}
+
 template <class Request>
 absl::StatusOr<CheckedWrite> WriteOf(const Request& request, const GivenColumns& given,
                                      const WriteSchema& schema) {
   const std::span<const int64_t> ids = request.item_ids();
   if (ids.empty()) return absl::InvalidArgumentError("the request has no item_ids");
   for (size_t number = 0; const pb::Attribute& attribute : given.attributes.schema) {
-    RETURN_IF_ERROR(schema.CheckKnown(attribute.name()));
+    RETURN_IF_ERROR(schema.Find(attribute.name()).status());
     if (const size_t values = given.attributes.columns[number++].size(); values != ids.size()) {
       return absl::InvalidArgumentError(absl::StrFormat("the attribute \"%s\" has %d values for %d ids",
                                                         attribute.name(), values, ids.size()));
     }
   }
-  for (const pb::Attribute& column : given.fixed) RETURN_IF_ERROR(schema.CheckServedAs(column));
-  for (const pb::Attribute& column : given.with_list_texts)
-    RETURN_IF_ERROR(schema.CheckIsNoList(column.name()));
+  RETURN_IF_ERROR(CheckMeanings(given, schema));
   CheckedWrite write;
   ASSIGN_OR_RETURN(const Attributes attributes, schema.Resolve(given.attributes, ids, write.warnings));
   *write.batch.mutable_ids() = request.item_ids();
   SetColumns(attributes, 0, write.batch);
+  write.columns = attributes.schema;
   if (request.has_attempt()) write.attempt = request.attempt();
   return write;
 }
@@ -59,26 +82,28 @@ absl::Status CheckTags(const v1::AddItemsRequest& request, const pb::IndexDescri
 
 }  // namespace
 
-absl::StatusOr<CheckedWrite> CheckAddition(std::string_view wire, const std::vector<KeptGeneration>& kept) {
+absl::StatusOr<CheckedWrite> CheckAddition(std::string_view wire, const ClusterSchema& schema,
+                                           const std::vector<KeptGeneration>& kept) {
   v1::AddItemsRequest request;
   ASSIGN_OR_RETURN(const GivenColumns given,
                    ParseWithColumns(wire, v1::AddItemsRequest::kAttributesFieldNumber, request));
   RETURN_IF_ERROR(FindRun(kept, request.training_run()).status());
-  const WriteSchema schema(kept, request.training_run());
-  ASSIGN_OR_RETURN(CheckedWrite write, WriteOf(request, given, schema));
-  write.generation = &schema.foremost();
+  ASSIGN_OR_RETURN(CheckedWrite write,
+                   WriteOf(request, given, WriteSchema(schema, kept, request.training_run())));
+  write.generation = ForemostOf(kept, request.training_run());
   RETURN_IF_ERROR(CheckVectors(write.generation->index, request.item_ids(), request.vectors()));
   RETURN_IF_ERROR(CheckTags(request, write.generation->index));
   write.batch.mutable_vectors()->Swap(request.mutable_vectors());
   return write;
 }
 
-absl::StatusOr<CheckedWrite> CheckChange(std::string_view wire, const std::vector<KeptGeneration>& kept) {
+absl::StatusOr<CheckedWrite> CheckChange(std::string_view wire, const ClusterSchema& schema,
+                                         const std::vector<KeptGeneration>& kept) {
   v1::SetAttributesRequest request;
   ASSIGN_OR_RETURN(const GivenColumns given,
                    ParseWithColumns(wire, v1::SetAttributesRequest::kAttributesFieldNumber, request));
   if (given.attributes.schema.empty()) return absl::InvalidArgumentError("the request has no attributes");
-  return WriteOf(request, given, WriteSchema(kept));
+  return WriteOf(request, given, WriteSchema(schema, kept));
 }
 
 v1::ItemLogState StateOf(const std::vector<KeptGeneration>& kept) {
@@ -91,7 +116,7 @@ v1::ItemLogState StateOf(const std::vector<KeptGeneration>& kept) {
     run.set_serving(run.serving() || one.role == KeptGeneration::Role::kServing);
     run.set_staged(run.staged() || one.role == KeptGeneration::Role::kStaged);
     if (run.dim() != 0) continue;
-    const pb::IndexDescription& index = WriteSchema(kept, run.name()).foremost().index;
+    const pb::IndexDescription& index = ForemostOf(kept, run.name())->index;
     run.set_dim(index.dim());
     run.set_checkpoint(index.seal().checkpoint());
     *run.mutable_steps() = index.seal().steps();

@@ -12,6 +12,7 @@
 #include "rollout/items/attribute_fence.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/item_gap.h"
+#include "rollout/items/stored_schema.h"
 #include "rollout/items/vector_sketch.h"
 #include "rollout/record/store/own_store.h"
 
@@ -55,20 +56,6 @@ absl::Status AsOutage(const absl::Status& status) { return absl::UnavailableErro
 
 void EndAll(const CallQueue::Calls& calls, const absl::Status& why) {
   for (const auto& call : calls) call->End(why);
-}
-
-// Ends those that fail.
-std::vector<CheckedCall> CheckAll(const CallQueue::Calls& calls, const std::vector<KeptGeneration>& kept,
-                                  decltype(CheckChange) check) {
-  std::vector<CheckedCall> sound;
-  for (const auto& call : calls) {
-    if (absl::StatusOr<CheckedWrite> write = check(call->request(), kept); write.ok()) {
-      sound.push_back({*std::move(write), call});
-    } else {
-      call->End(write.status());
-    }
-  }
-  return sound;
 }
 
 }  // namespace
@@ -122,9 +109,10 @@ absl::StatusOr<std::shared_ptr<const ItemService::Kept>> ItemService::ReadKept()
   }
   RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));  // Or else its manifests would pass for lost.
   ASSIGN_OR_RETURN(std::vector<KeptGeneration> generations, ReadKeptGenerations(etcd_, catalog_, record));
+  ASSIGN_OR_RETURN(ClusterSchema schema, AdoptKept(catalog_, generations));
   const absl::MutexLock lock(mutex_);
-  return kept_ =
-             std::make_shared<const Kept>(std::move(record), std::move(in_use), std::move(generations), now);
+  return kept_ = std::make_shared<const Kept>(std::move(record), std::move(in_use), std::move(generations),
+                                              std::move(schema), now);
 }
 
 // The runs are read afterwards, so that a writer learns of each that was staged before its addition.
@@ -187,11 +175,45 @@ std::optional<uint64_t> ItemService::Append(const JoinedCalls& joined, CallQueue
   return std::nullopt;
 }
 
+std::vector<CheckedCall> ItemService::CheckAll(const Calls& calls, const Kept& kept, Checker check) {
+  ClusterSchema schema = kept.schema;
+  const auto declare = [&](const Schema& columns) {
+    absl::StatusOr<ClusterSchema> stored = DeclareWritten(catalog_, kept.generations, columns);
+    if (!stored.ok() || *stored != kept.schema) {
+      const absl::MutexLock lock(mutex_);
+      kept_.reset();
+    }
+    if (!stored.ok()) return absl::IsAborted(stored.status()) ? stored.status() : AsOutage(stored.status());
+    schema = *std::move(stored);
+    return absl::OkStatus();
+  };
+  const auto is_new = [&](const pb::Attribute& column) {
+    const pb::SchemaEntry* const entry = schema.Find(column.name());
+    return entry == nullptr || entry->unused();
+  };
+  std::vector<CheckedCall> sound;
+  for (bool is_current = false; const auto& call : calls) {
+    absl::StatusOr<CheckedWrite> write = check(call->request(), schema, kept.generations);
+    // The attribute may have been declared a moment ago.
+    if (absl::IsInvalidArgument(write.status()) && !std::exchange(is_current, true) && declare({}).ok() &&
+        schema != kept.schema)
+      write = check(call->request(), schema, kept.generations);
+    absl::Status status = write.status();
+    if (status.ok() && std::ranges::any_of(write->columns, is_new)) status = declare(write->columns);
+    if (status.ok()) {
+      sound.push_back({*std::move(write), call});
+    } else {
+      call->End(status);
+    }
+  }
+  return sound;
+}
+
 void ItemService::Add(const Calls& calls) {
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
   std::map<const KeptGeneration*, std::vector<CheckedCall>> by_run;
-  for (CheckedCall& one : CheckAll(calls, (*kept)->generations, CheckAddition)) {
+  for (CheckedCall& one : CheckAll(calls, **kept, CheckAddition)) {
     std::vector<CheckedCall>& of_run = by_run[one.generation];
     of_run.push_back(std::move(one));
   }
@@ -245,7 +267,7 @@ void ItemService::FindRepeats(const Kept& kept, const KeptGeneration& generation
 void ItemService::Set(const Calls& calls) {
   const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
   if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
-  std::vector<CheckedCall> sound = CheckAll(calls, (*kept)->generations, CheckChange);
+  std::vector<CheckedCall> sound = CheckAll(calls, **kept, CheckChange);
   if (sound.empty()) return;
   const JoinedCalls joined(std::move(sound));
   if (!Append(joined, new_changes_, changes_)) return;

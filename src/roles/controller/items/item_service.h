@@ -40,12 +40,16 @@ class ItemService {
     pb::Record record;
     std::vector<GenerationKey> in_use;  // by any model
     std::vector<KeptGeneration> generations;
+    ClusterSchema schema;  // as it is stored
     Instant read_at;
   };
+  using Checker = decltype(&CheckChange);
 
   Operator NewOperator(Environment& environment = RealEnvironment()) const;
   // As of now.
   absl::StatusOr<std::shared_ptr<const Kept>> ReadKept();
+  // Declares the attributes that the calls are first to use, and ends the calls that fail.
+  std::vector<CheckedCall> CheckAll(const Calls& calls, const Kept& kept, Checker check);
   void Begin(CallQueue& next, const Calls& calls) const;
   // Appends them as one change, and returns its position. Each call then has that as its mark, and its reply
   // so far in place of its request. Or else it has been ended or passed on: to `begin` if it needs a new

@@ -19,7 +19,6 @@
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_packer.h"
 #include "rollout/items/item_writer.h"
-#include "rollout/items/lost_values.h"
 #include "rollout/items/segment_chain.h"
 #include "rollout/record/store/recoveries.h"
 #include "search/build/build.h"
@@ -672,32 +671,6 @@ TEST(AttributeChangesTest, AValueHoldsUnderEveryTypeThatCanHoldIt) {
   EXPECT_THAT(under(5, Type::STRING, Type::STRING, /*list=*/true), testing::ElementsAre(5));
   EXPECT_THAT(under(FloatValue(2.5), Type::FLOAT, Type::INT64), testing::ElementsAreArray(kUnreadable));
   EXPECT_THAT(under(18, Type::INT64, Type::STRING), testing::ElementsAreArray(kUnreadable));
-}
-
-TEST_F(AddedShardsTest, ValuesThatAGenerationCannotHoldAreCounted) {
-  pb::IndexDescription index = manifest->index();
-  const auto lost = [&] { return LostValues(log, index).Describe(log.ReadHead(etcd).value()).value(); };
-  index.set_position(Write("", Ids(0, 50), 18));
-  Write("run", Ids(200, 3), 1);
-  Write("", Ids(201, 4), 18);
-  index.mutable_attributes(0)->set_type(pb::Attribute::FLOAT);
-  EXPECT_EQ(lost(), "");
-  index.mutable_attributes(0)->set_type(pb::Attribute::STRING);
-  EXPECT_THAT(lost(), testing::HasSubstr("gave 5 items"));
-}
-
-TEST_F(AddedShardsTest, ALaterWriteMayLoseAValueAndOnlyAChangeMendsIt) {
-  pb::IndexDescription index = manifest->index();
-  index.mutable_attributes(0)->set_type(pb::Attribute::FLOAT);
-  LostValues values(log, index);
-  const auto loses_after = [&](const std::string& run, Value rating) {
-    Write(run, {200}, rating);
-    return !values.Describe(log.ReadHead(etcd).value()).value().empty();
-  };
-  EXPECT_TRUE(loses_after("run", INT64_MAX));
-  EXPECT_TRUE(loses_after("run", 1));
-  EXPECT_FALSE(loses_after("", 1));
-  EXPECT_TRUE(loses_after("", INT64_MAX));
 }
 
 TEST_F(AddedShardsTest, TheDiskKeepsTheRunsInUseAndTheLatestTwoOthers) {

@@ -1,0 +1,63 @@
+# One schema for the cluster
+
+**Invariant.** An attribute has one name and one type. All generations that have served since 0.8, and all columns that the item log has got since, agree on both, in every model.
+
+## The problem
+
+Up to 0.7.0 each generation had its own names and types, and the log kept a write as it was given. Every reader then decided what a column meant. That took `WriteSchema` (278 lines), which read a file once for each
+serving model, logged a column under each spelling, and listed the names that it was `not_for`. It also took a hold, `LostValues`, which read the log for each export with other attributes.
+B2008, B2009, B2550, B2552, B2555 and B2556 are all that one decision going wrong, and each fix added a rule. None could be complete, since the log did not say whether `ageRating` and `age_rating` were one attribute.
+
+## When is an attribute declared?
+
+A schema that only grows makes a mistake permanent, and the likeliest mistake is a first export in which pandas has made `creator` a float.
+
+| Option | Outcome |
+|---|---|
+| `publish` declares before it stages | A held or aborted export takes the name for good. |
+| The same, but a later publish may replace a declaration that nothing uses | It must know that no other publish lies between its declaration and its staging, which nothing records. |
+| The same, with `schema drop` | It needs a scan of the log that races with writers, and a person for the commonest mistake. |
+| **The leader declares just before a generation first serves, and a writer just before it appends** | Chosen. Nothing is provisional, so nothing is ever taken back. `publish` only checks. |
+
+The cost is one more way to be withdrawn: of two models that stage one new name with two types, the second to get there is aborted, with the reason.
+`schema declare` is a person's word and may be mistyped, so it alone can be corrected, until an export or a write has gone by it. Both clear that mark in the compare-and-swap that checks them.
+
+## What is stored
+
+The schema is a sealed object under rising numbers in the store, and etcd has no copy, so there is nothing to reconcile. Each change takes two numbers, which is its spare.
+If all are lost, the kept generations are adopted again. Only attributes that no kept generation has are then forgotten.
+
+- **Numbers in the log, in place of names,** were not built. With one name for each attribute, the name is as good a key. Numbers would have needed a new format of the log, which replicas of 0.7.0 could not read during an upgrade.
+- **A type `TIME`** would make nodes of 0.7.0 refuse the index. So `time` and `text` are marks on a float and a string. They change only how files are read, and so can be added later. Old stores need that, as they have times as floats.
+- **Only exact names in readers** was my first plan, with a list of former names in each manifest. It needs a mark on each new generation, and all of the old matching beside it for the old ones.
+  Since alike names now *are* one name, the old matching is right for everything new, and a manifest only lists the exceptions in `not_for`. A cluster without doubts has none, so its manifests are as before.
+
+A new write has one column for each attribute, with the declared name and type. Nodes of 0.7.0 read that as they read any other.
+
+## Old stores
+
+The conversion adopts the generations that have served, and reads the log once for spellings that no kept generation has. A logged type counts only where no generation has the name, since the writer sent whole floats as integers.
+What does not agree is *in doubt*. The log cannot tell a respelling from a dropped twin, so an operator must. Until then:
+
+| Option | Outcome |
+|---|---|
+| No schema until all is settled | One attribute would leave all others unguarded, or stop their writes. |
+| Readers take only exact names | Every confirmed change from before a respelling is undone at the upgrade, which is the likelier case. |
+| Doubtful values become unreadable | Nothing leaks, but those items vanish from filtered answers at the upgrade, in the likelier case for no reason. And replicas would have to reload at the settlement. |
+| **Old generations answer as they did, and no new one is admitted** | Chosen. The upgrade changes no answer, and no generation of this release rests on a guess. |
+
+So a generation that an earlier release published, and that took a dropped twin's values, goes on taking them until it is replaced. `schema declare --separate` names it.
+
+The step fails while a name is in doubt, which stops nothing else, so that `status` shows the command.
+
+Writes go on in doubt, since a moderator cannot wait. They are logged under the spelling that was given, `not_for` those that a generation has had beside it. That also ends the refusal that B2556 had left.
+
+## What went
+
+`LostValues` and its hold, the copies of a column for each spelling, the reading of a file for each model, and `Misleads`, `Rivals` and `WithBoth`.
+`kUnreadable`, `not_for` and the alike match in `FindColumn` stay for as long as a store may hold a generation or a change from before 0.8. Changes are kept for good, so that is not only the rollback targets.
+
+## Tests
+
+`Drawn.TheSchemaIsJustWhatHasServedOrBeenWrittenAndThoseAgree` draws checks, stagings, canaries, aborts, rollbacks, writes by stale caches and damaged objects for two models, with the real driver.
+`OldAttributes.AnExportGetsJustTheValuesThatTheOperatorCallsItsOwn` draws old stores and settlements. `tests/test_attributes_in_doubt.py` opens a store that 0.7.0 made with each kind of doubt.
