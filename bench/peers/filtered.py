@@ -1,4 +1,7 @@
-"""Faiss with an id selector. It is given each request's eligible items as a bitmap, at no charge."""
+"""Faiss with an id selector. It is given each request's eligible items as a bitmap, at no charge.
+
+It is spared the cap, and requests with liked items are left out.
+"""
 
 import itertools
 import json
@@ -12,9 +15,10 @@ import faiss
 import numpy as np
 from numpy.typing import NDArray
 
-from harness.attributes import Column, empty_columns, with_file
+from harness import bloom
+from harness.attributes import Attributes
 from harness.record import Request
-from peers.workload import COUNT, TIE_TOLERANCE, Floats, Rows, embed
+from peers.workload import TIE_TOLERANCE, Floats, Rows, embed
 
 LISTS = 1024
 RECIPE = f"IVF{LISTS},PQ64x4fsr,RFlat"  # within 7% of the sweep's best for either target
@@ -32,17 +36,20 @@ class Question:
 
 
 def _questions(
-    export: Path, requests: Path, count: int, vectors: Floats, columns: dict[str, Column]
+    export: Path, requests: Path, count: int, vectors: Floats, attributes: Attributes
 ) -> Iterator[Question]:
-    rows = np.arange(len(vectors))
+    rows, ids = np.arange(len(vectors)), np.load(export / "item_ids.npy")
     with requests.open() as lines:
         for vector, line in zip(embed(export, requests, count), lines, strict=False):
-            eligible = rows
-            for condition in Request.from_json(json.loads(line)).filter:
-                eligible = eligible[columns[condition.attribute].passes(condition, eligible)]
-            if len(eligible) == 0:
+            request, eligible = Request.from_json(json.loads(line)), rows
+            for condition in request.filter:
+                eligible = eligible[attributes[condition.attribute].passes(condition, eligible, range(1))[0]]
+            eligible = eligible[~np.isin(ids[eligible], request.excluded)]
+            if request.exclude_bloom:
+                eligible = eligible[~bloom.may_hold(request.exclude_bloom, ids[eligible])]
+            if len(eligible) == 0 or len(request.liked):
                 continue
-            scores, wanted = (vectors @ vector)[eligible], min(COUNT, len(eligible))
+            scores, wanted = (vectors @ vector)[eligible], min(request.count, len(eligible))
             last = np.partition(scores, -wanted)[-wanted]
             bitmap = np.packbits(np.isin(rows, eligible, kind="table"), bitorder="little")
             yield Question(vector, bitmap, eligible[scores >= last - TIE_TOLERANCE * abs(last)], wanted)
@@ -56,7 +63,7 @@ def _try(index: faiss.Index, questions: list[Question], probes: int, rescored: i
         lists = faiss.SearchParametersIVF(nprobe=probes, sel=selector)
         settings = faiss.IndexRefineSearchParameters(k_factor=rescored, base_index_params=lists)
         started = time.thread_time()
-        _, found = index.search(question.vector[None], COUNT, params=settings)
+        _, found = index.search(question.vector[None], question.count, params=settings)
         seconds += time.thread_time() - started
         recalls.append(min(1, np.isin(question.best_rows, found).sum() / question.count))
     return 1e6 * seconds / len(questions), float(np.mean(recalls)), min(recalls)
@@ -71,7 +78,7 @@ def measure(export: Path, attributes: Path, files: list[Path], queries: int) -> 
         rows = order[np.searchsorted(ids, sought, sorter=order) % len(ids)]
         return np.where(ids[rows] == sought, rows, -1)
 
-    columns = with_file(empty_columns(attributes, len(ids)), attributes, rows_of)
+    columns = Attributes(len(ids), [(attributes, rows_of)], [], rows_of)
     faiss.omp_set_num_threads(len(os.sched_getaffinity(0)))
     index = faiss.index_factory(vectors.shape[1], RECIPE, faiss.METRIC_INNER_PRODUCT)
     index.train(np.ascontiguousarray(vectors[:: max(1, len(vectors) // TRAINING_ROWS)]))

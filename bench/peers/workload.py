@@ -54,8 +54,8 @@ def embed(export: Path, requests: Path, count: int) -> Floats:
     with requests.open() as lines:
         for request in map(json.loads, itertools.islice(lines, count)):
             inputs = {
-                "item_ids": np.array([request["item_ids"]], np.int64),
-                "weights": np.array([request["weights"]], np.float32),
+                "item_ids": np.array([request["item_ids"] or [0]], np.int64),
+                "weights": np.array([request["weights"] or [0]], np.float32),
             }
             vectors.append(tower.run(["user_vector"], inputs)[0][0])
     return np.array(vectors, np.float32)
