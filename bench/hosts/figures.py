@@ -68,6 +68,7 @@ def cost(plan: Plan, meters: dict[str, Any], rate: float) -> dict[str, Any]:
         roles[role] = {
             "hosts": len(own),
             "cores": sum(meter["cores"] for meter in own),
+            "processors": Counter(meter["processor"] for meter in own),
             "process_cores": round(used[role], 2),
             "machine_cores": round(used["machine"], 2),
             "stolen_cores": round(used["stolen"], 2),

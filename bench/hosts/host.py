@@ -45,7 +45,8 @@ def churn(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
 
 def fetch(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
     if "load" in me.roles:
-        plan.get("requests.jsonl", flags.dir / "requests.jsonl")
+        for name in ("requests.jsonl", "load_flags.txt"):
+            plan.get(name, flags.dir / name)
 
 
 def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.Popen[bytes]:
@@ -60,6 +61,7 @@ def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.P
     command += [f"--rate={rate}", f"--sample={flags.sample // len(generators)}"]
     command += [f"--seconds={flags.seconds}", f"--warmup={WARMUP_S}", f"--record={flags.dir}/record"]
     command += [f"--timeout-ms={flags.timeout_ms}", f"--start-at={flags.at}", *plan.tls_flags("client")]
+    command += (flags.dir / "load_flags.txt").read_text().split()
     return subprocess.Popen(command + ["--unary"] * flags.unary, stdout=subprocess.PIPE)
 
 
@@ -76,7 +78,7 @@ def run(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
         raise SystemExit("no time could be stolen; --steal needs root")
     if load:
         result["load"] = json.loads(load.communicate()[0])
-        for name in ("record", "record.events"):
+        for name in ("record", "record.events", "record.details"):
             plan.put(f"{flags.name}/{me.name}.{name}", flags.dir / name)
     # Hosts end up to a few seconds apart, and one that reports at once would disturb the others' last second.
     time.sleep(1)

@@ -32,6 +32,12 @@ def _machine() -> dict[str, float]:
     return {"machine": (user + nice + system + irq + softirq) / _TICKS, "stolen": steal / _TICKS}
 
 
+def _processor() -> str:
+    lines = Path("/proc/cpuinfo").read_text().partition("\n\n")[0].splitlines()
+    facts = {name.strip(): value.strip() for name, _, value in (line.partition(":") for line in lines)}
+    return "{}, family {}, model {}".format(*map(facts.get, ("model name", "cpu family", "model")))
+
+
 def _metrics(plan: Plan, servers: list[Server]) -> dict[str, float]:
     trust = ssl.create_default_context(cafile=plan.certs and plan.certs / "client/ca.pem")
     opener = urllib.request.build_opener(
@@ -69,4 +75,10 @@ def measure(plan: Plan, servers: list[Server], start: float, seconds: int) -> di
             cpu.setdefault(name, []).append(round(max(0, now[name] - before[name]), 2))
         before = now
     metrics = {"first": first_metrics, "last": _metrics(plan, servers)}
-    return {"cores": os.cpu_count(), "cpu": cpu, "memory": memory, "metrics": metrics}
+    return {
+        "cores": os.cpu_count(),
+        "processor": _processor(),
+        "cpu": cpu,
+        "memory": memory,
+        "metrics": metrics,
+    }

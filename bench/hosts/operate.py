@@ -11,12 +11,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import feeding
 import figures
 from plan import Host, Plan, new_parser, read_plan
 
 from harness import program
 from harness.checker import check
 from harness.export import Export
+from harness.feed.figures import FeedFigures
+from harness.feed.workload import LINES
 from harness.record import read_events, read_exchanges
 from harness.timeline import Publication, Takedown, Timeline
 
@@ -27,7 +30,24 @@ def status(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
 
 
 def share(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
-    plan.put("requests.jsonl", flags.requests)
+    _share(plan, flags, flags.requests, [])
+    feeding.forget(flags.dir)
+
+
+def share_feed(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    feed = feeding.choose(flags.dir, flags.items, flags.seed, flags.lines, 60 * flags.aged)
+    _share(plan, flags, feed.requests, feed.exports[0].load_flags)
+    print(*(export.directory for export in feed.exports), sep="\n")
+
+
+def _share(plan: Plan, flags: argparse.Namespace, requests: Path, load_flags: list[str]) -> None:
+    (flags.dir / "load_flags.txt").write_text(" ".join(load_flags) + "\n")
+    plan.put("requests.jsonl", requests)
+    plan.put("load_flags.txt", flags.dir / "load_flags.txt")
+
+
+def write(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    feeding.write(plan, flags.dir, flags.until)
 
 
 def build(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
@@ -60,6 +80,8 @@ def _roll_out(plan: Plan, flags: argparse.Namespace, export: str, index: str, co
 
 def publish(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     export, index = Export(flags.export.resolve()), flags.index.resolve()
+    if feed := feeding.chosen(flags.dir):
+        export = next((each for each in feed.exports if each.directory == export.directory), export)
     files = [f"--tower={export.tower}", f"--index={index}", f"--histories={export.histories}"]
     _roll_out(plan, flags, str(export.directory), str(index), ["publish", *files, *flags.more])
 
@@ -95,7 +117,7 @@ def _fetch_all(plan: Plan, prefix: str, names: list[str], suffix: str, into: Pat
 
 
 def _join_records(plan: Plan, run: str, into: Path) -> Path:
-    for suffix in (".record", ".record.events"):
+    for suffix in (".record", ".record.events", ".record.details"):
         parts = _fetch_all(plan, run, plan.names("load"), suffix, into)
         if absent := set(plan.names("load")) - set(parts):
             raise SystemExit(f"no record of {run} from {', '.join(sorted(absent))}; has the run ended?")
@@ -111,6 +133,7 @@ def _join_timelines(plan: Plan, flags: argparse.Namespace, into: Path) -> Timeli
     others = [name for name in plan.names("operator") if name != flags.me]
     for path in _fetch_all(plan, "timeline", others, ".json", into).values():
         timeline.publications += Timeline.read(path).publications
+    feeding.add_writes(flags.dir, timeline)
     timeline.write(into / "timeline.json")
     return timeline
 
@@ -134,6 +157,11 @@ def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     result["generator_max_lag_ms"] = max(
         meters[n]["load"]["generator_max_lag_ms"] for n in plan.names("load")
     )
+    if feed := feeding.chosen(flags.dir):
+        own_figures = FeedFigures.of(record, feed.plan, timeline)
+        failures = feeding.last_failures(flags.dir)
+        result["feed"] = {"figures": str(own_figures), "failed_writes": failures}
+        result["sustained"] &= own_figures.met and not failures
     result["unmeasured_hosts"] = len(plan.hosts) - len(meters)
     print(json.dumps({name: value for name, value in result.items() if name != "seconds"}), flush=True)
     if flags.no_check:
@@ -144,7 +172,7 @@ def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     own = _own_timeline(flags)
     elsewhere = {entry.generation for entry in timeline.publications if entry not in own.publications}
     sample = [one for one in read_exchanges(record) if one.response.generation not in elsewhere]
-    verdict = check(sample, events, timeline, flags.shards)
+    verdict = check(sample, events, timeline, flags.shards, forks=True)
     (into / "report.json").write_text(json.dumps(result | {"verdict": verdict.to_json()}))
     print(verdict)
     sys.exit(0 if verdict.passed else 1)
@@ -159,6 +187,17 @@ def main() -> None:
     command = commands.add_parser("share", help="give the load hosts their requests")
     command.add_argument("requests", type=Path)
     command.set_defaults(act=share)
+    command = commands.add_parser("feed", help="make the feed workload, share it, and print its two exports")
+    command.add_argument("--items", type=int, required=True)
+    command.add_argument("--seed", type=int, required=True)
+    command.add_argument("--lines", type=int, default=LINES, help="of the file of requests")
+    command.add_argument(
+        "--aged", type=int, default=0, metavar="MINUTES", help="of writes that `write` begins with"
+    )
+    command.set_defaults(act=share_feed)
+    command = commands.add_parser("write", help="make the feed's writes, from where they last stopped")
+    command.add_argument("--until", type=float, required=True, help="in Unix time")
+    command.set_defaults(act=write)
     command = commands.add_parser("build", help="build an index, and write it to the store")
     command.add_argument("export", type=Path)
     command.add_argument("index", type=Path)

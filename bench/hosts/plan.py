@@ -9,7 +9,14 @@ from pathlib import Path
 STORE_ROLES = ("store", "volume", "front")
 ROLES = (*STORE_ROLES, "etcd", "controller", "gateway", "replica", "straggler", "load", "operator")
 ETCD_PORT, ETCD_PEER_PORT, S3_PORT, MASTER_PORT = 2379, 2380, 8333, 9333
-PORTS = {"gateway": 7400, "replica": 7410, "controller": 7420, "straggler": 7409, "front": 8343}
+PORTS = {
+    "gateway": 7400,
+    "replica": 7410,
+    "controller": 7420,
+    "items": 7421,
+    "straggler": 7409,
+    "front": 8343,
+}
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 

@@ -98,6 +98,7 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
         command += ["--cores=2"]
     if server.role == "controller":
         command += [f"--shards={flags.shards}", f"--replicas={flags.replicas}"]
+        command += [f"--items-listen=0.0.0.0:{port_of('items', server.number)}"]
         command += [f"--row-width={flags.row_width}"] if flags.row_width else []
         command += [f"--store-readers={flags.store_readers}"] if flags.store_readers else []
     return command

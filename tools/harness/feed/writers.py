@@ -37,15 +37,22 @@ class Writers:
         cluster_flags: list[str],
         timeline: Timeline,
         directory: Path,
+        done_s: float = 0,
     ) -> None:
-        """`directory` takes the changes' files. An aged feed's earlier writes are made in a rush."""
+        """`directory` takes the changes' files. An aged feed's earlier writes are made in a rush.
+
+        To go on where earlier writers stopped, give their timeline and their `done_s`.
+        """
         self._writer, self._cluster_flags, self._timeline = writer, cluster_flags, timeline
         self._directory, self._aged_s = directory, feed.aged_s
         self._uploads = feed.uploads(feed.aged_s + LONGEST_RUN_S)
         self._attributes = parquet.read_table(self._uploads.attributes)
-        self._calls = calls(feed, self._uploads.times)
+        self._calls = itertools.dropwhile(lambda call: call.at < done_s, calls(feed, self._uploads.times))
+        self.done_s = done_s  # of the schedule
         self._live_runs: list[str] = []
         self._given: Counter[str] = Counter()  # the last id, by run
+        for addition in timeline.additions:
+            self._given |= Counter({addition.training_run: addition.ids[-1]})
         self.failures: list[str] = []
         self._most_lag_s = 0.0  # of a call's start
 
@@ -61,8 +68,9 @@ class Writers:
     def running(self) -> Iterator[None]:
         """Leaving waits for the calls that are under way."""
         self._live_runs, stop = self._writer.state().live_runs, threading.Event()
-        if self._aged_s:
+        if self.done_s < self._aged_s:
             self._catch_up()
+            self.done_s = self._aged_s
         with ThreadPoolExecutor(_MOST_CALLS) as pool:
             dispatching = pool.submit(self._dispatch, pool, stop)
             try:
@@ -72,8 +80,9 @@ class Writers:
                 dispatching.result()
 
     def _dispatch(self, pool: ThreadPoolExecutor, stop: threading.Event) -> None:
-        start, attempts = time.time() - self._aged_s, []
+        start, attempts = time.time() - self.done_s, []
         for call in self._calls:
+            self.done_s = call.at
             if stop.wait(max(0, start + call.at - time.time())):
                 break
             due_ns = int(1e9 * (start + call.at))
