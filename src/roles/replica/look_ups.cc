@@ -10,6 +10,7 @@ Sections WithFoundItems(Sections reply, const Sections& request,
   SectionsBuilder more;
   more.Join(reply, 0);
   std::string found;
+  std::vector<float> vector;
   for (auto [query, ids] : request.Entries(SectionId::kLookUp)) {
     found.clear();
     for (int64_t id = 0; Consume(ids, &id);) {
@@ -18,7 +19,9 @@ Sections WithFoundItems(Sections reply, const Sections& request,
         const std::optional<uint32_t> item = target.shard->places().Find(id);
         if (!item) continue;
         const LoadedShard& shard = target.shard->data();
-        AppendFoundItem(shard.items(), shard.attributes().Current()->attributes(), *item, found);
+        vector.resize(shard.dim());
+        shard.CopyVector(*item, vector);
+        AppendFoundItem(id, shard.number(), vector, shard.attributes().Current()->attributes(), *item, found);
         break;
       }
     }

@@ -33,7 +33,7 @@ class ServedShard : public Resident {
   explicit ServedShard(std::shared_ptr<const LoadedShard> data,
                        std::shared_ptr<const IdPlaces> places = nullptr)
       : data_(std::move(data)),
-        places_(places ? std::move(places) : std::make_shared<IdPlaces>(data_->items().ids)) {}
+        places_(places ? std::move(places) : std::make_shared<IdPlaces>(data_->ids())) {}
 
   // A Loader, but for the back end and the takedowns.
   static absl::StatusOr<std::unique_ptr<ServedShard>> Load(const ScanBackEnd& back_end,

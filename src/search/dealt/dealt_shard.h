@@ -1,6 +1,7 @@
 // The replica's half of an index that was dealt at random.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "search/dealt/lane_tiles.h"
 #include "search/dealt/look_rules.h"
 #include "search/dealt/step_finder.h"
+#include "search/format/items.h"
 #include "search/scan/back_end.h"
 
 namespace genpin {
@@ -35,6 +37,10 @@ class DealtShard final : public LoadedShard {
   size_t dim() const override { return items_.dim; }
   size_t size() const override { return items_.size(); }
   size_t runs() const override { return runs_.size(); }
+  std::span<const int64_t> ids() const override { return items_.ids; }
+  void CopyVector(size_t item, std::span<float> vector) const override {
+    std::ranges::copy(items_.Row(item), vector.begin());
+  }
   ShardAttributes& attributes() const override { return attributes_; }
   void Prepare(ScanJob& job) const override { QueriesOf(job); }
   size_t QueryBytes(size_t shards) const override;
@@ -53,7 +59,7 @@ class DealtShard final : public LoadedShard {
   };
   const Stretch& Run(size_t run) const { return runs_[run]; }
 
-  const Items& items() const override { return items_; }
+  const Items& items() const { return items_; }
   const LaneTiles& tiles() const { return tiles_; }
   // Only if the rules are probed.
   const Strips& strips() const { return strips_; }

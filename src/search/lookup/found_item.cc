@@ -5,10 +5,11 @@
 
 namespace genpin {
 
-void AppendFoundItem(const Items& items, const Attributes& attributes, uint32_t item, std::string& bytes) {
-  Append(bytes, &items.ids[item]);
-  Append(bytes, &items.shard);
-  Append(bytes, items.Row(item).data(), items.dim);
+void AppendFoundItem(int64_t id, uint32_t shard, std::span<const float> vector, const Attributes& attributes,
+                     uint32_t item, std::string& bytes) {
+  Append(bytes, &id);
+  Append(bytes, &shard);
+  Append(bytes, vector.data(), vector.size());
   for (const Column& column : attributes.columns) {
     const auto count = static_cast<uint32_t>(column[item].size());
     Append(bytes, &count);

@@ -18,8 +18,9 @@ struct FoundItem {
   std::vector<std::vector<Value>> values;  // by attribute
 };
 
-// `attributes` are the current ones of `items`.
-void AppendFoundItem(const Items& items, const Attributes& attributes, uint32_t item, std::string& bytes);
+// It is `item` in `attributes`, which are the current ones of its shard.
+void AppendFoundItem(int64_t id, uint32_t shard, std::span<const float> vector, const Attributes& attributes,
+                     uint32_t item, std::string& bytes);
 
 struct CatalogShape {
   size_t dim;

@@ -30,7 +30,6 @@
 #include "search/codes/eligibility.h"
 #include "search/filter/tiled/attribute_index.h"
 #include "search/format/description.h"
-#include "search/format/items.h"
 #include "search/scan/scan_job.h"
 #include "search/scan/scan_stats.h"
 
@@ -50,8 +49,9 @@ class LoadedShard {
   // a tail of fresh ones would, need a run that is counted from the start.
   virtual size_t runs() const = 0;
 
-  // Its ids and vectors, in this process's memory. Its attributes are those that it was loaded with.
-  virtual const Items& items() const = 0;
+  virtual std::span<const int64_t> ids() const = 0;
+  // Writes the `dim` coordinates of the item with that place in `ids`. How rows are kept is its own affair.
+  virtual void CopyVector(size_t item, std::span<float> vector) const = 0;
   // They change under `items set`, and nothing else of the shard does.
   virtual ShardAttributes& attributes() const = 0;
 

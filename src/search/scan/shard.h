@@ -1,6 +1,7 @@
 // The replica's half of one generation's index.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "base/file.h"
 #include "genpin/internal/index.pb.h"
 #include "search/codes/tiles.h"
+#include "search/format/items.h"
 #include "search/scan/back_end.h"
 #include "search/scan/codebook.h"
 
@@ -32,7 +34,11 @@ class Shard final : public LoadedShard {
   size_t dim() const override { return items_.dim; }
   size_t size() const override { return items_.size(); }
   size_t runs() const override { return tiles_.runs().size(); }
-  const Items& items() const override { return items_; }
+  std::span<const int64_t> ids() const override { return items_.ids; }
+  void CopyVector(size_t item, std::span<float> vector) const override {
+    std::ranges::copy(items_.Row(item), vector.begin());
+  }
+  const Items& items() const { return items_; }
   const Tiles& tiles() const { return tiles_; }
   const Codebook& codebook() const { return *codebook_; }
 

@@ -226,18 +226,20 @@ absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Taked
 }
 
 std::optional<VectorSketch> AddedShards::FindSketch(const View& now, int64_t id) const {
-  const auto find = [&](const Items& items, const IdPlaces& places) -> std::optional<VectorSketch> {
+  const auto find = [&](const LoadedShard& shard, const IdPlaces& places) -> std::optional<VectorSketch> {
     const std::optional<uint32_t> place = places.Find(id);
     if (!place) return std::nullopt;
-    return SketchOf(items.rows.subspan(*place * items.dim, items.dim));
+    std::vector<float> vector(shard.dim());
+    shard.CopyVector(*place, vector);
+    return SketchOf(vector);
   };
   for (const auto& part : now.parts | std::views::reverse) {
-    if (const auto sketch = find(part->items(), part->served()->places())) return sketch;
+    if (const auto sketch = find(part->data(), part->served()->places())) return sketch;
   }
   for (const Attached& one : attached_) {
     const std::shared_ptr<const LoadedShard> shard = one.shard.lock();
     const std::shared_ptr<const IdPlaces> places = one.places.lock();
-    if (const auto sketch = shard && places ? find(shard->items(), *places) : std::nullopt) return sketch;
+    if (const auto sketch = shard && places ? find(*shard, *places) : std::nullopt) return sketch;
   }
   return std::nullopt;
 }

@@ -123,7 +123,7 @@ class AddedShardsTest : public testing::Test, public Environment {
   using Rated = std::multimap<int64_t, Value>;
   static void Collect(const Shard& shard, Rated& rated) {
     const Column column = shard.attributes().Current()->attributes().columns[0];
-    for (size_t item = 0; const int64_t id : shard.items().ids) rated.emplace(id, column[item++][0]);
+    for (size_t item = 0; const int64_t id : shard.ids()) rated.emplace(id, column[item++][0]);
   }
   static Rated Held(const AddedShards& added) {
     Rated rated;
