@@ -80,11 +80,6 @@ absl::Status StopInOrder(LocalNodes nodes) {
 }
 
 absl::Status StartOrUndo(Held& held, const LocalNodes& nodes) {
-  // Before a node can take the settings over. `recover` does this for a store that is elsewhere.
-  if (const auto own = OpenStore((held.directory / "store").string()); own.ok()) {
-    if (const std::string mended = ConfirmOldSettings(StoreLayout(**own)).value_or(""); !mended.empty())
-      std::cerr << mended << '\n';
-  }
   Launcher launcher(held.directory, held.ports, held.cluster);
   absl::Status status = launcher.Start(nodes);
   if (status.ok()) status = launcher.RecoverLostRecord();
@@ -146,6 +141,8 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
     if (cluster.store().starts_with('/')) fs::create_directories(cluster.store());
     ASSIGN_OR_RETURN(const std::unique_ptr<Store> store, OpenStore(cluster.store()));
     RETURN_IF_ERROR(store->List("").status());
+    ASSIGN_OR_RETURN(const std::string mended, ConfirmOldSettings(StoreLayout(*store)));
+    if (!mended.empty()) std::cerr << mended << '\n';
     const absl::StatusOr<pb::ClusterConfig> stored = StoreLayout(*store).ReadConfig();
     size = stored.value_or(size);
     if (stored.ok() && (shape.shards.value_or(size.shards()) != size.shards() ||

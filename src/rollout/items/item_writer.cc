@@ -15,6 +15,7 @@
 #include "rollout/items/segment_chain.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/recoveries.h"
+#include "rollout/record/store/store_room.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -120,7 +121,8 @@ class EntryComposer final : public LogComposer {
     const std::string bytes = segment.SerializeAsString();
     const SegmentName name = SegmentName::After(LastSegmentOf(stream), position, Sha256Of(bytes));
     const std::string key = ItemLog::SegmentPrefix(stream.training_run()) + name.ToString();
-    const absl::Status created = log_.catalog().store().Create(key, bytes);
+    const absl::Status created =
+        NoteIfFull(log_.catalog().store(), log_.catalog().store().Create(key, bytes));
     // What an earlier attempt or a lost cluster has left there may be damaged.
     RETURN_IF_ERROR(absl::IsAlreadyExists(created) ? log_.catalog().store().Replace(key, bytes) : created);
     recent_.Note(name, segment);

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/text.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/store/store_room.h"
 
 namespace genpin {
 namespace {
@@ -125,7 +126,8 @@ absl::StatusOr<std::string> LogClient::Submit(std::string_view change, uint64_t 
                                               std::string_view summary, bool with_copy,
                                               std::string_view purpose) const {
   std::string digest = Sha256Of(change);
-  const absl::Status stored = place_.catalog.store().Create(place_.changes + digest, change);
+  const absl::Status stored =
+      NoteIfFull(place_.catalog.store(), place_.catalog.store().Create(place_.changes + digest, change));
   if (!absl::IsAlreadyExists(stored)) RETURN_IF_ERROR(stored);
   pb::LogTicket ticket;
   ticket.set_after(after);
@@ -312,9 +314,10 @@ absl::Status LogWriter::Write(uint64_t version, const LogPosition& committed, co
   absl::StatusOr<std::string> entry = composer.Finish(version);
   if (absl::IsDataLoss(entry.status())) return drop_all(pb::LogReceipt::UNKNOWN, entry.status().message());
   RETURN_IF_ERROR(entry.status());
-  const absl::Status created =
+  const absl::Status created = NoteIfFull(
+      place_.catalog.store(),
       place_.catalog.store().Create(StoreLayout::NumberedKey(place_.entries, version),
-                                    StoreLayout::SealBytes(link.SerializeAsString() + *std::move(entry)));
+                                    StoreLayout::SealBytes(link.SerializeAsString() + *std::move(entry))));
   return absl::IsAlreadyExists(created) ? absl::OkStatus() : created;
 }
 

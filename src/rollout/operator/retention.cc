@@ -9,6 +9,7 @@
 #include "rollout/operator/reservation.h"
 #include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/rollback_targets.h"
+#include "rollout/record/store/store_room.h"
 
 namespace genpin {
 namespace {
@@ -138,7 +139,7 @@ absl::Status Operator::StopKeeping(uint64_t id) {
     if (pb::InventoryEntry* const entry = FindEntry(inventory, id)) entry->clear_keeper();
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(ChangeInventory(catalog(), undo).status());
+  RETURN_IF_ERROR(WithRoom(*store_, [&] { return ChangeInventory(catalog(), undo).status(); }));
   return AwaitSweep([&](const pb::GenerationIds& now) { return !absl::c_linear_search(now.kept(), id); });
 }
 
@@ -159,7 +160,7 @@ absl::StatusOr<std::vector<uint64_t>> Operator::Forget(uint64_t id) {
     }
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(ChangeInventory(catalog(), forget).status());
+  RETURN_IF_ERROR(WithRoom(*store_, [&] { return ChangeInventory(catalog(), forget).status(); }));
 
   const std::string manifest = StoreLayout::ManifestKey(generation.manifest);
   RETURN_IF_ERROR(AwaitSweep([&](const pb::GenerationIds& now) -> absl::StatusOr<bool> {

@@ -10,10 +10,10 @@
 #include "base/status.h"
 #include "roles/controller/upkeep/mend_history.h"
 #include "roles/controller/upkeep/model_records.h"
-#include "roles/controller/upkeep/store_room.h"
 #include "rollout/conversion/conversion.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/own_store.h"
+#include "rollout/record/store/store_room.h"
 #include "rollout/record/store/stored_history.h"
 
 namespace genpin {

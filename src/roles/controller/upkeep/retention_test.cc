@@ -70,6 +70,20 @@ TEST_F(Retention, AFullStoreEndsTheWaitWithinSeconds) {
   EXPECT_FALSE(IsWhole(1));
 }
 
+TEST_F(Retention, ForgetMakesRoomForItselfInAFullStore) {
+  // It has room only while the ballast is gone.
+  struct Full final : MemoryStore {
+    explicit Full(const MemoryStore& store) : MemoryStore(store) {}
+    absl::Status Create(std::string_view key, std::string_view content) override {
+      return content.empty() || !Get("default/ballast").ok() ? MemoryStore::Create(key, content)
+                                                             : absl::ResourceExhaustedError("full");
+    }
+  };
+  const auto full = std::make_shared<Full>(*store);
+  Through(full).Forget(1).IgnoreError();  // The leader has another store, and so confirms nothing.
+  EXPECT_TRUE(ReadInventory(*full)->generations(0).forgotten());
+}
+
 TEST_F(Retention, AKeepThatAReleaseOvertakesIsRefused) {
   BeforeNextVersion([&] { PublishUpTo(5); });
   EXPECT_THAT(cluster.Keep(1).message(), HasSubstr("publish its export again"));

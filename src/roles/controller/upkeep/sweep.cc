@@ -12,11 +12,11 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "io/store/deadline.h"
-#include "roles/controller/upkeep/store_room.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/backup_holds.h"
+#include "rollout/record/store/store_room.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {

@@ -17,6 +17,7 @@
 #include "rollout/manifest/manifest.h"
 #include "rollout/record/store/inventory.h"
 #include "rollout/record/store/settings_file.h"
+#include "rollout/record/store/store_room.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -269,9 +270,7 @@ absl::Status StoreLayout::NoteRecordFormat(uint32_t format) const {
 }
 
 absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {
-  const absl::Status status = store_->Upload(FileKey(file.sha256()), source, file.sha256());
-  if (absl::IsResourceExhausted(status)) store_->Create(kFull, "").IgnoreError();
-  return status;
+  return NoteIfFull(*store_, store_->Upload(FileKey(file.sha256()), source, file.sha256()));
 }
 
 absl::StatusOr<std::string> StoreLayout::PutManifest(const pb::Manifest& manifest) const {

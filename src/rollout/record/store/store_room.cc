@@ -1,4 +1,4 @@
-#include "roles/controller/upkeep/store_room.h"
+#include "rollout/record/store/store_room.h"
 
 #include <ranges>
 
@@ -20,6 +20,11 @@ absl::Status KeepBallast(Store& store) {
       found.empty() ? store.Create(kBallast, std::string(kBallastBytes, 'x')) : store.Create(kRoomCheck, "x");
   if (!status.ok() && !absl::IsAlreadyExists(status)) return Annotate(status, "the store may be full");
   return store.Delete(kRoomCheck);
+}
+
+absl::Status NoteIfFull(Store& store, absl::Status written) {
+  if (absl::IsResourceExhausted(written)) store.Create(StoreLayout::kFull, "").IgnoreError();
+  return written;
 }
 
 bool IsFull(Store& store) {
