@@ -6,54 +6,22 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
-#include "roles/replica/added/parked_changes.h"
+#include "roles/replica/added/added_parts.h"
+#include "roles/replica/added/item_versions.h"
+#include "roles/replica/added/log_reader.h"
 #include "roles/replica/added/recent_ids.h"
-#include "roles/replica/added/segment_relay.h"
-#include "roles/replica/added/segment_shelf.h"
 #include "roles/replica/added/stream_cursor.h"
-#include "roles/replica/served_shard.h"
-#include "rollout/items/item_log.h"
 #include "rollout/items/vector_sketch.h"
-#include "search/format/homes.h"
-#include "search/fresh/attribute_changes.h"
-#include "search/fresh/parts.h"
 
 namespace genpin {
-
-// Immutable, but for what it remembers. Thread-safe.
-class AddedPart {
- public:
-  AddedPart(std::shared_ptr<const Shard> data, std::vector<uint32_t> shards, uint32_t shard_count,
-            const Takedowns& takedowns);
-
-  // It has no item of any other.
-  const std::vector<uint32_t>& shards() const { return shards_; }
-  const Shard& data() const { return *data_; }
-  const Items& items() const { return data_->items(); }
-  const std::shared_ptr<const ServedShard>& served() const { return served_; }
-  uint64_t bytes() const { return bytes_; }
-  // Hides the items of all other shards. The first call for a list walks all items.
-  ServedShard::Mask Only(const std::vector<uint32_t>& shards) const;
-
- private:
-  const std::shared_ptr<const Shard> data_;
-  const std::shared_ptr<const ServedShard> served_;
-  const std::vector<uint32_t> shards_;
-  const uint32_t shard_count_;
-  const uint64_t bytes_;
-  mutable absl::Mutex mutex_;
-  mutable std::deque<std::pair<std::vector<uint32_t>, ServedShard::Mask>> masks_ ABSL_GUARDED_BY(mutex_);
-};
 
 // However short memory is, a reading or a merge may take on so much at a time.
 inline constexpr uint64_t kLeastStepBytes = 4 << 20;
@@ -86,7 +54,7 @@ class AddedShards {
   std::vector<uint32_t> shards() const;
   std::shared_ptr<const View> view() const;
   const RecentIds& recent() const { return recent_; }
-  const SegmentShelf& shelf() const { return shelf_; }
+  const SegmentShelf& shelf() const { return reader_.shelf(); }
   // It has all changes of attributes up to here, even while it is stuck on its additions.
   uint64_t changes_read() const { return changes_read_; }
   size_t items() const;
@@ -112,7 +80,9 @@ class AddedShards {
   // most so many bytes. Returns whether it did.
   absl::StatusOr<bool> Merge(const Takedowns& takedowns, uint64_t most_bytes = UINT64_MAX);
   // Swaps the changes of attributes on the disk for the store's packs, if that halves them. A load does too.
-  absl::Status PackShelvedChanges(const pb::ItemLogHead& head, uint64_t spare) const;
+  absl::Status PackShelvedChanges(const pb::ItemLogHead& head, uint64_t spare) const {
+    return reader_.PackShelvedChanges(head, spare);
+  }
 
  private:
   struct Attached {
@@ -121,19 +91,10 @@ class AddedShards {
   };
 
   const pb::IndexDescription& index() const { return manifest_->index(); }
-  bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }
   // Of the vector that is served here for that id, if any is.
   std::optional<VectorSketch> FindSketch(const View& now, int64_t id) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  void Park(std::span<const int64_t> ids, const Attributes& changes)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::Status ReadCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  // False if it belongs elsewhere, or is known to be in the catalog. Needs `advancing_`.
-  bool MayBeAdded(int64_t id) const;
-  // No more at a time than there is memory to spare for.
-  absl::Status Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names,
-                     absl::FunctionRef<uint64_t()> spare, ItemLog::NamedVisitor visit) const;
-  absl::StatusOr<std::vector<SegmentName>> ListAllChanges(const pb::ItemStream& stream) const;
   absl::Status ReadChanges(const pb::ItemLogHead& head, const Allowance& allowance)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // As far as the changes have been read.
@@ -145,31 +106,15 @@ class AddedShards {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // Makes what has been taken visible, as all of the log up to `position`.
   absl::Status Show(uint64_t position, const Takedowns& takedowns) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  // Of the rows, and what the parts have of its shards. Null if that is nothing.
-  absl::StatusOr<std::shared_ptr<const AddedPart>> Build(
-      AddedRows rows, std::span<const std::shared_ptr<const AddedPart>> parts,
-      const Takedowns& takedowns) const;
 
-  const std::shared_ptr<SegmentReader> reader_;
-  const ItemLog log_ = reader_->log();
   const std::shared_ptr<const pb::Manifest> manifest_;
-  std::vector<bool> held_;  // by shard; needs `advancing_`
-  const Path data_dir_;
-  const SegmentShelf shelf_;
-  const SegmentShelf changes_shelf_{data_dir_, {}};
+  const LogReader reader_;
 
   absl::Mutex advancing_;
   std::string epoch_ ABSL_GUARDED_BY(advancing_);
   StreamCursor additions_ ABSL_GUARDED_BY(advancing_);  // at what was last taken
   AddedRows taken_ ABSL_GUARDED_BY(advancing_);         // and is not yet in a part
-  // The ids that belong here, and that the catalog has on any shard. Read when first needed.
-  std::optional<std::vector<int64_t>> in_catalog_ ABSL_GUARDED_BY(advancing_);
-  // With the DigestOfValues of the addition that counted.
-  absl::flat_hash_map<int64_t, uint64_t> added_ ABSL_GUARDED_BY(advancing_);
-  // Those after the export's position.
-  AttributeChanges changes_ ABSL_GUARDED_BY(advancing_){index().attributes()};
-  // Earlier ones, of ids that may be added, as no addition undoes one.
-  ParkedChanges parked_ ABSL_GUARDED_BY(advancing_){data_dir_};
+  ItemVersions versions_ ABSL_GUARDED_BY(advancing_);
   uint64_t parked_through_ ABSL_GUARDED_BY(advancing_) = 0;
   StreamCursor changes_cursor_ ABSL_GUARDED_BY(advancing_);
   std::vector<Attached> attached_ ABSL_GUARDED_BY(advancing_);

@@ -1,0 +1,64 @@
+#include "roles/replica/added/item_versions.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "rollout/items/batch_columns.h"
+#include "search/filter/spelling.h"
+
+namespace genpin {
+
+ItemVersions::ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir)
+    : index_(index), parked_(std::move(data_dir)) {
+  HoldOnly(shards);
+}
+
+void ItemVersions::HoldOnly(std::span<const uint32_t> shards) {
+  held_.assign(index_.shards_size(), false);
+  for (const uint32_t shard : shards) held_[shard] = true;
+  absl::erase_if(added_, [&](const auto& one) { return !Holds(one.first); });
+  added_.rehash(0);
+}
+
+bool ItemVersions::MayBeAdded(int64_t id) const {
+  return Holds(id) && !(in_catalog_ && std::ranges::binary_search(*in_catalog_, id));
+}
+
+absl::Status ItemVersions::Add(const pb::ItemBatch& batch, const Attributes& given, AddedRows& rows) {
+  const size_t dim = index_.dim();
+  rows.columns.resize(index_.attributes_size());
+  const std::span<const int64_t> ids = batch.ids();
+  const Attributes attributes = given.Under(index_.attributes(), ids.size());
+  for (size_t row = 0; row < ids.size(); ++row) {
+    const int64_t id = ids[row];
+    if (!MayBeAdded(id) || added_.contains(id)) continue;
+    ASSIGN_OR_RETURN(const ParkedChanges::Values parked, parked_.Find(id));
+    added_.emplace(id, DigestOfValues(attributes, row));
+    const float* const vector = batch.vectors().data() + (row * dim);
+    rows.ids.push_back(id);
+    rows.vectors.insert(rows.vectors.end(), vector, vector + dim);
+    for (size_t number = 0; number < rows.columns.size(); ++number) {
+      const std::span<const Value> earlier =
+          parked.contains(number) ? parked.at(number) : attributes.columns[number][row];
+      rows.columns[number].Add(changes_.ValuesOf(number, id, earlier));
+    }
+  }
+  return absl::OkStatus();
+}
+
+bool ItemVersions::WasAddedWith(int64_t id, uint64_t digest) const {
+  const auto first = added_.find(id);
+  return first != added_.end() && first->second == digest;
+}
+
+void ItemVersions::Park(std::span<const int64_t> ids, const Attributes& changes) {
+  for (int number = 0; number < index_.attributes_size(); ++number) {
+    const std::optional<Column> column = ColumnFor(changes, index_.attributes(), number);
+    for (size_t row = 0; column && row < ids.size(); ++row) {
+      if (MayBeAdded(ids[row])) parked_.Note(ids[row], number, (*column)[row]);
+    }
+  }
+}
+
+}  // namespace genpin
