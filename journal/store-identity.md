@@ -42,5 +42,5 @@ If the chain contradicts a reader within an epoch, the store and etcd were set b
 
 ## Cost
 
-A new leader waits for the nodes before it writes: for one exchange with each, at most 1 s after the first has found the token, and 3 s if none can tell. Each node reads one or two empty objects at a change of leader, and one every 30 s.
+A new leader waits for the nodes before it writes: for one exchange with each, at most 1 s after the first has found the token, and 3 s if none can tell. Each node lists the tokens a few times at a change of leader, and once every 30 s.
 Each recovery adds one empty entry to the item log.

@@ -101,10 +101,12 @@ absl::StatusOr<std::string> WriteToken(const StoreLayout& catalog, uint64_t rand
   return token;
 }
 
+// By a listing, since S3 takes two requests to read an empty object.
 absl::StatusOr<bool> HasToken(const StoreLayout& catalog, std::string_view token) {
-  const absl::Status read = catalog.store().Get(absl::StrCat(kTokens, token)).status();
-  RETURN_IF_ERROR(absl::IsNotFound(read) ? catalog.ReadConfig().status() : read);
-  return read.ok();
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(kTokens));
+  if (std::ranges::count(objects, absl::StrCat(kTokens, token), &StoredObject::key) > 0) return true;
+  RETURN_IF_ERROR(catalog.ReadConfig().status());
+  return false;
 }
 
 absl::StatusOr<bool> HasHadToken(const StoreLayout& catalog, std::string_view token) {
