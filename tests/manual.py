@@ -32,4 +32,5 @@ def follow(blocks, directory):
             subprocess.run([*shell, "-c", code], cwd=directory, env=env, check=True, timeout=900)
     finally:
         for description in directory.glob("**/cluster.json"):
-            genpin("cluster", "down", "--dir", description.parent)
+            if description.parent.name != "default":  # A store's settings have the same name.
+                genpin("cluster", "down", "--dir", description.parent)

@@ -115,6 +115,28 @@ def test_a_cluster_on_s3_rolls_out_across_a_restart_of_the_store(start_cluster, 
     assert_serves(cluster, exports[0], cluster.rollback(first))
 
 
+def test_the_s3_store_syncs_every_write_or_says_that_it_cannot(start_cluster):
+    def chattr(*args):
+        return subprocess.run(["chattr", *args], check=False).returncode == 0
+
+    def unsynced():
+        listing = subprocess.run(["lsattr", "-R", data], capture_output=True, text=True, check=False).stdout
+        files = [line.split() for line in listing.splitlines() if " /" in line]
+        assert any(name.endswith(".dat") for _, name in files)
+        return [name for flags, name in files if "S" not in flags]
+
+    cluster = start_cluster(1, 1, "--store", "s3")
+    data = cluster.directory / "data/store-0"
+    (probe := cluster.directory / "probe").touch()
+    if supported := chattr("+S", probe):
+        assert not unsynced()
+    cluster.kill(*cluster.nodes("store"))
+    chattr("-R", "-S", data)  # As an earlier release left it.
+    said = genpin("cluster", "up", "--dir", cluster.directory).stderr
+    assert ("power" in said) != supported
+    assert not (supported and unsynced())
+
+
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
 def test_down_finds_what_an_interrupted_up_had_started(tmp_path, number):
     def running():

@@ -37,6 +37,12 @@ def test_generations_and_takedowns(tmp_path, release):
     with opened(unpack(STORED / f"store-{release}.tar.xz", tmp_path)) as cluster:
         assert served(cluster, 0, min_generation=3) == set(made.CATALOG) - made.TAKEN_DOWN
         assert taken_down(cluster) == made.TAKEN_DOWN
+        # Generation 3 rolled back from this run.
+        left = made.plain_export(tmp_path / "left", 1)
+        index = left.build_index(2, tmp_path / "index")
+        files = "--tower", left.tower, "--index", index, "--histories", left.histories
+        report = cluster.run("publish", *files, "--dry-run", "--json", check=False)
+        assert "rolled-back" in json.loads(report.stdout)["holds"]
         assert cluster.run("rollback", "--to", 2).stdout.split() == ["4"]
         assert served(cluster, 1) == set(made.CATALOG) - made.TAKEN_DOWN
 
@@ -58,6 +64,7 @@ def test_models_a_route_a_lease_and_a_repaired_item_log(tmp_path, monkeypatch, r
                 condition = {"attribute": "rating", "any_of_ints": [rating]}
                 assert served(cluster, seed, model=model, filter=[condition]) == wanted
         assert not cluster.status()["drained"]
+        wait_until(lambda: "exp=50" in cluster.run("route history", "feed").stdout, "the route's versions")
         assert made.arms(cluster) == facts["arms"]
         assert "has given up the additions to run0 at: 2." in cluster.run("items repair").stderr
         cluster.wait_for_status("no problem", lambda status: status["kept"] == [1] and not status["problems"])
@@ -65,7 +72,9 @@ def test_models_a_route_a_lease_and_a_repaired_item_log(tmp_path, monkeypatch, r
         monkeypatch.delitem(ENVIRONMENT, "GENPIN_UNSEALED")
         assert (
             made.publish(
-                cluster, Export(tmp_path / "export"), [*made.unrated(cluster), *made.position(cluster)]
+                cluster,
+                Export(tmp_path / "export"),
+                [*made.unrated(cluster), "--schema=rating=int64", *made.position(cluster)],
             )
             == 4
         )

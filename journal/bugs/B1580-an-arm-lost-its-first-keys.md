@@ -30,3 +30,5 @@ We first meant to reuse the newest lineup with equal shares. That picks the wron
 It costs `route set` up to 17 readings of the store, twice. Changes made by 0.6.0 have no link, so only the last of them is sure to be undone exactly.
 
 Each new unit test failed with the fix taken out.
+
+Since 0.8.0 a route holds its own [versions](../route-versions.md), in place of these links.

@@ -11,3 +11,5 @@
 **Test.** The end of `test_regions_give_users_the_same_arms`, which fails without the fix.
 
 **Cost.** One small object for each import. The importing region's own past of that route no longer counts.
+
+Since 0.8.0 a route holds its own [versions](../route-versions.md), in place of these links.
