@@ -104,6 +104,7 @@ def test_a_partition_is_read_from_minio_though_its_folders_have_markers(tmp_path
             listing = f"<ListBucketResult><Name>b</Name>{listed}</ListBucketResult>".encode()
             body = objects.get(unquote(url.path).removeprefix("/b/"), listing)
             self.send_response(400 if "." in prefix.split("/") else 200)
+            self.send_header("Content-Range", f"bytes 0-{len(body) - 1}/{len(body)}")
             self.send_header("Content-Length", len(body))
             self.end_headers()
             self.wfile.write(body)
