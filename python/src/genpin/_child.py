@@ -17,12 +17,24 @@ from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
 _START = "import json, sys; sys.path[:] = json.loads(sys.argv[1]); import genpin._child as it; it.serve()"
+_HUNG_UP = EOFError, ConnectionError, pickle.UnpicklingError
 
 is_child = False
 
 
 class ChildTraceback(Exception):
     """Where an error arose in the other process."""
+
+
+def _send(pipe: Connection, value: object) -> None:
+    """This protocol writes arrays and bytes straight to the pipe, and reads them into place."""
+    with open(pipe.fileno(), "wb", closefd=False) as file:
+        pickle.dump(value, file, protocol=5)
+
+
+def _receive(pipe: Connection) -> Any:
+    with open(pipe.fileno(), "rb", closefd=False) as file:
+        return pickle.load(file)
 
 
 def _end(owner: int, process: subprocess.Popen[bytes], pipe: Connection, scratch: str) -> None:
@@ -68,12 +80,14 @@ class Child:
         return self._exchange((method, args))
 
     def _exchange(self, request: object) -> Any:
-        message = pickle.dumps(request)
+        message = pickle.dumps(
+            request
+        )  # in full, so that what the child cannot read leaves nothing in the pipe
         try:
-            self._pipe.send_bytes(message)
-            result, error, trace = self._pipe.recv()
+            _send(self._pipe, message)
+            result, error, trace = _receive(self._pipe)
         except BaseException as failure:
-            has_ended = self._pipe.closed or isinstance(failure, EOFError | ConnectionError)
+            has_ended = self._pipe.closed or isinstance(failure, _HUNG_UP)
             self.close()  # After an interrupt, this call's reply would answer the next.
             if not has_ended:
                 raise
@@ -105,17 +119,17 @@ def serve() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The caller decides what an interrupt ends.
     try:
         while True:
-            message, result = pipe.recv_bytes(), None
+            message, result = _receive(pipe), None
             try:
                 what, args = pickle.loads(message)
                 if held is None:
                     held = what(*args)
                 else:
                     result = getattr(held, what)(*args)
-                reply = pickle.dumps((result, None, ""))
+                reply: object = result, None, ""
             except (Exception, SystemExit) as error:
-                reply = pickle.dumps((None, _portable(error), traceback.format_exc()))
-            pipe.send_bytes(reply)
-    except (EOFError, ConnectionError):  # The caller has died.
+                reply = None, _portable(error), traceback.format_exc()
+            _send(pipe, reply)
+    except _HUNG_UP:  # The caller has died.
         shutil.rmtree(scratch, ignore_errors=True)
         os._exit(0)
