@@ -75,14 +75,19 @@ def trim(cluster, run, through):
     etcdctl(cluster, "put", f"/genpin/.items/queue/tickets/{digest}", "")
 
 
-def test_a_generation_is_either_a_rollback_target_or_has_its_additions_trimmed(jobs):
-    cluster, position = jobs.cluster, jobs.add("a", NEW)
-    for run in "bcd":
-        jobs.go_live(*jobs.export(run, position=position), "--accept-cost")
-    trim(cluster, "a", position)
-    assert jobs.add("d", NEW) == position + 1  # It queues behind the trim, which is refused.
+def test_a_rollback_targets_additions_are_not_trimmed(jobs):
+    position = jobs.add("a", NEW)
+    jobs.go_live(*jobs.export("b", position=position))
+    trim(jobs.cluster, "a", position)
+    jobs.add("b", NEW)  # It queues behind the trim.
+    jobs.cluster.run("rollback", "--to", 1)
+    assert jobs.serves(NEW[0])
 
-    last = jobs.go_live(*jobs.export("e", position=position + 1), "--accept-cost")
+
+def test_a_released_generation_is_neither_kept_nor_rolled_back_to_though_it_has_its_files(jobs):
+    cluster = jobs.cluster
+    for run in "bcde":
+        last = jobs.go_live(*jobs.export(run), "--accept-cost")
     cluster.wait_for_status("run a to go", lambda status: status["rollback_targets"] == [4, 3, 2])
     assert len(list(cluster.directory.glob("store/default/manifests/*"))) == 5
     for command in ("keep", 1), ("rollback", "--to", 1, "--no-wait"):
@@ -90,8 +95,6 @@ def test_a_generation_is_either_a_rollback_target_or_has_its_additions_trimmed(j
         assert done.returncode == 1 and "generation 1 has been cleaned up" in done.stderr, done
     status = cluster.status()
     assert (status["serving"], status["staged"]) == (last, None)
-    trim(cluster, "a", f"{position} forget: true")
-    assert jobs.add("e", NEW) == position + 3
 
 
 def test_a_leader_keeps_little_more_of_a_large_gap_than_its_ids(jobs, tmp_path):

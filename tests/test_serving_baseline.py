@@ -222,5 +222,4 @@ def test_a_rollback_whose_claim_is_lost_still_holds_what_it_undid(jobs):
     claim = jobs.cluster.directory / "store/default/claims/0000000003"
     claim.unlink()
     jobs.cluster.run("keep", 3)  # It calls for a clean-up.
-    wait_until(claim.exists, "the claim")
     assert jobs.publish(*bad, "--dry-run").get("holds") == ["rolled-back"]

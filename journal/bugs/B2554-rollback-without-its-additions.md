@@ -23,4 +23,4 @@ It takes a generation that has been unlisted for six hours and still has its fil
 | Writing a trim only if no model's record has changed since `CheckTrim`, and staging only if the log is not trimmed further | This would close it. It changes both transactions, and there was no time to test that. |
 
 **Fixed in 0.8.0** by the [inventory](../inventory.md). A trim needs a recorded release, and `rollback` and `keep` compete with that release for one version. The check above is gone.
-`Retention.ARollbackThatAReleaseOvertakesIsRefusedAndNeverServes` and its neighbours put the one inside the other. `test_a_generation_is_either_a_rollback_target_or_has_its_additions_trimmed` shows both sides on a cluster.
+`Retention.ARollbackThatAReleaseOvertakesIsRefusedAndNeverServes` and its neighbours put the one inside the other. `tests/test_fresh_gap.py` shows both sides on a cluster.
