@@ -1,4 +1,4 @@
-"""Measure what filters, caps and Bloom filters cost, or check them through a rollout and lost shards."""
+"""Measure what each kind of request costs, or check them through writes, a rollout and lost shards."""
 
 import argparse
 import json
@@ -30,15 +30,14 @@ class Peak:
 
     def __init__(self, benchmark: Benchmark, cluster: Cluster, kind: str, seconds: int, rate: float) -> None:
         self._benchmark, self._cluster, self._seconds = benchmark, cluster, seconds
-        self._requests = written(
-            cluster, kind, requests_of(kind, benchmark.exports[0], USERS, benchmark.seed)
-        )
+        assert benchmark.feed
+        self._requests = written(cluster, kind, requests_of(kind, benchmark.feed, USERS))
         self.rate = rate  # of the answers in the last run
         self.gateway_us = 0.0  # for each of those
 
     def cpu_us(self, interface: str) -> float:
         """For each answer, on all nodes."""
-        flags = ["--requests", self._requests, *[f"--{interface}"] * (interface != "stream")]
+        flags = ["--requests", self._requests, "--vary", *[f"--{interface}"] * (interface != "stream")]
         run = self._benchmark.peak(self._cluster, self.rate, self._seconds, flags)
         check_load(self._cluster, run.load).require_pass()
         self.rate, self.gateway_us = run.answers_a_second, run.cpu_us["gateway"]
@@ -66,11 +65,15 @@ def check(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> 
 
     On a dealt index the last takes strict rounds.
     """
-    first, second = benchmark.exports
+    assert benchmark.feed
+    first, second = benchmark.feed.plain_exports
     requests = list(map(json.loads, first.filtered_requests.read_text().splitlines()))
     for number, user in enumerate([*with_seen(first, USERS, SEEN), *with_seen(second, USERS, SEEN)]):
         requests[number] = (requests[number] if number % 2 else {}) | user
-    more = "--requests", written(cluster, "mixed", requests), "--sample", 2 * flags.check
+    mixed = written(cluster, "mixed", requests)
+    with mixed.open("a") as file, benchmark.feed.requests.open() as feeds:
+        file.writelines(feeds)
+    more = "--requests", mixed, "--vary", "--sample", 2 * flags.check
     load = benchmark.start_load(cluster, flags.rate, 3600, *more)
     cluster.wait_for_traffic(load)
 
@@ -81,9 +84,10 @@ def check(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> 
         goal = answers() + flags.check / 4
         wait_until(lambda: answers() >= goal, "more answers", timeout=30 + 2 * flags.check / flags.rate)
 
-    answer_a_quarter()
-    cluster.publish(second)
-    answer_a_quarter()
+    with benchmark.writes(cluster):  # They end first, since a change waits for a replica of every shard.
+        answer_a_quarter()
+        cluster.publish(benchmark.exports[1])
+        answer_a_quarter()
     sets = sorted({node.shards[0] for node in cluster.nodes("replica")})
     for lost in sets[:1], sets[1:3]:
         cluster.kill(*(node for shard in lost for node in cluster.nodes("replica", shard=shard)))
@@ -93,18 +97,19 @@ def check(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> 
     audits = (cluster.total("gateway", f"genpin_{name}_total") for name in ("audited", "answers_under_floor"))
     say("The gateways audited {:.0f} answers, and found {:.0f} under the floor.".format(*audits))
     cluster.down()
-    say(str(check_load(cluster, load).require_pass()))
+    say(str(check_load(cluster, load, forks=True).require_pass()))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_flags(parser)
+    add_flags(parser, feed=True)
+    parser.set_defaults(feed=True)
     parser.add_argument(
         "kinds", nargs="*", choices=KINDS, metavar="kind", help=f"of {', '.join(KINDS)}; by default all"
     )
     parser.add_argument("--turns", type=int, default=3, help="of each kind, each after one of plain requests")
     parser.add_argument("--seconds", type=int, default=4)
-    parser.add_argument("--rate", type=int, default=10_000, help="of a check, or the first that is timed")
+    parser.add_argument("--rate", type=int, default=2_000, help="of a check, or the first that is timed")
     parser.add_argument("--interfaces", default="stream", help="of stream, unary and http, with commas")
     parser.add_argument(
         "--check", type=int, metavar="ANSWERS", help="check at least so many, and time nothing"
@@ -112,7 +117,7 @@ def main() -> None:
     flags = parser.parse_args()
     if flags.check:
         flags.hosts = SETS * flags.replicas
-    benchmark = Benchmark(flags, attributes=True)
+    benchmark = Benchmark(flags)
     with benchmark.cluster() as cluster:
         (check if flags.check else measure)(benchmark, cluster, flags)
 

@@ -90,13 +90,15 @@ def main() -> None:
         "--prompted", action="store_true", help="time again for each line of input, to take turns"
     )
 
-    mode = modes.add_parser("filtered", help="time Faiss with an id selector, beside bench/scan/filters.py")
+    mode = modes.add_parser("filtered", help="time Faiss with an id selector, beside bench/scan --kinds")
     mode.set_defaults(
         run=lambda args: filtered.measure(args.export, args.attributes, args.files, args.queries)
     )
     mode.add_argument("export", type=Path)
     mode.add_argument("attributes", type=Path)
-    mode.add_argument("files", type=Path, nargs="+", help="of requests, whose `filter` is obeyed")
+    mode.add_argument(
+        "files", type=Path, nargs="+", help="of requests, whose filters, seen lists and counts are obeyed"
+    )
     mode.add_argument("--queries", type=int, default=200, help="of each file")
 
     mode = modes.add_parser("sweep", help="try every design")

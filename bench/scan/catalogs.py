@@ -12,14 +12,14 @@ import numpy as np
 import onnxruntime
 
 from hard_cases import CASES
-from harness.export import Export
+from harness.export import LARGE, Export
+from harness.feed.workload import PLAIN_REQUESTS, Feed
 from harness.selection_workload import requests_of
 
 ROOT = Path(__file__).resolve().parents[2]
 HARD = [name for name in CASES if name != "tiny"]
 SHARDS = 64
 SLICE = 16  # of the shards, for a large catalog
-LARGE = 10_000_000
 
 
 @dataclass(frozen=True)
@@ -28,15 +28,15 @@ class Catalog:
     seed: int
     data: Path
     requests: int
-    attributes: bool = False
+    feed: Feed | None = None  # whose first export it is
 
     @property
     def directory(self) -> Path:
-        return self.data / f"{self.name}-{self.seed}{'-attributed' * self.attributes}"
+        return self.data / f"{self.name}-{self.seed}{f'-feed{self.feed.lines}' if self.feed else ''}"
 
     @property
     def export(self) -> Export:
-        return Export(self.directory / "export")
+        return self.feed.plain_exports[0] if self.feed else Export(self.directory / "export")
 
     @property
     def reference_items(self) -> int:
@@ -50,12 +50,12 @@ class Catalog:
     def make(self) -> None:
         if (self.directory / "exclusions.i64").exists():
             return
+        self.directory.mkdir(parents=True, exist_ok=True)
         if not self.export.requests.exists():
             command: list[object] = [ROOT / "tools/hard_cases.py", self.name]
             if self.reference_items:
                 command = [ROOT / "tools/make_export.py", "--items", self.reference_items]
                 command += ["--float16"] if self.large else []
-                command += ["--attributes"] if self.attributes else []
             command += [self.export.directory, "--seed", self.seed, "--requests", self.requests]
             subprocess.run([sys.executable, *map(str, command)], check=True)
         self._embed(self.export.histories, self.directory / "histories.f32")
@@ -63,11 +63,14 @@ class Catalog:
 
     def of_kind(self, kind: str) -> Path:
         """Returns a directory from which scan_lab takes the requests, with that kind of selection."""
+        if kind == "plain" or self.feed is None:
+            return self.directory
         directory = self.directory / kind
         if not (directory / "exclusions.i64").exists():
             directory.mkdir(exist_ok=True)
-            requests = requests_of(kind, self.export, self.requests, self.seed)
+            requests = requests_of(kind, self.feed, PLAIN_REQUESTS)
             (directory / "requests.jsonl").write_text("".join(json.dumps(each) + "\n" for each in requests))
+            self._embed(self.feed.exports[0].histories, directory / "histories.f32")
             self._embed_requests(directory / "requests.jsonl", directory)
         return directory
 
@@ -91,9 +94,12 @@ class Catalog:
         np.nan_to_num(np.array(vectors, np.float32)).tofile(out)
         return np.array(exclusions, np.int64)
 
-    def build_index(self, genpin: Path, out: Path, kept_shards: int) -> None:
+    def build_index(self, genpin: Path, out: Path, kept_shards: int, flags: list[str]) -> None:
         sources: list[object] = ["--vectors", self.export.vectors, "--ids", self.export.ids]
+        sources += ["--attributes", self.export.attributes] if self.feed else []
         command = [genpin, "index", "build", *sources, "--training-run", self.export.training_run]
-        subprocess.run(list(map(str, [*command, "--shards", SHARDS, "--out", out])), check=True, stdout=2)
+        subprocess.run(
+            list(map(str, [*command, "--shards", SHARDS, "--out", out, *flags])), check=True, stdout=2
+        )
         for unused in sorted(out.glob("shard-*.bin"))[kept_shards:]:
             unused.unlink()

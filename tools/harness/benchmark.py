@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -107,10 +107,9 @@ class Run:
 
 
 class Benchmark:
-    def __init__(self, flags: argparse.Namespace, attributes: bool = False) -> None:
+    def __init__(self, flags: argparse.Namespace) -> None:
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is brought down.
         self._flags, self._out = flags, flags.out.resolve()
-        self._attributes = attributes
         self.seed = secrets.randbelow(10**9) if flags.seed == "fresh" else int(flags.seed)
         self.mean_recall: float | None = flags.mean_recall
         self.publish_flags = ["--mean-recall", flags.mean_recall] if flags.mean_recall else []
@@ -135,9 +134,7 @@ class Benchmark:
         say("The data and the indexes are ready")
 
     def _export(self, generation: int) -> Export:
-        return reference_export(
-            self._out / "data", self._flags.items, generation, self.seed, attributes=self._attributes
-        )
+        return reference_export(self._out / "data", self._flags.items, generation, self.seed)
 
     def __str__(self) -> str:
         flags = self._flags
@@ -197,7 +194,7 @@ class Benchmark:
         during: Callable[[], object] = lambda: None,
         of: Export | None = None,
         sample: int = 10_000,
-        flags: Iterable[object] = (),
+        flags: Sequence[object] = (),
     ) -> Run:
         """Sends `rate` for `seconds`, or for as long as `during` takes if that is longer."""
         load = self.start_load(cluster, rate, 3600, "--warmup", WARMUP_S, "--sample", sample, *flags, of=of)
@@ -218,7 +215,9 @@ class Benchmark:
         answers = max(1, int((between(load.events(), start_ns, end_ns)["code"] == 0).sum()))
         cpu_us = {role: (cpu_after[role] - cpu_before[role]) * 1e6 / answers for role in cpu_after}
         failures += [f"a write failed: {why}" for why in failed_writes[earlier:][:1]]
-        feed = FeedFigures.of(load.record, self.feed.plan, cluster.timeline.snapshot()) if self.feed else None
+        feed = None
+        if self.feed and "--requests" not in flags:
+            feed = FeedFigures.of(load.record, self.feed.plan, cluster.timeline.snapshot())
         rate_answered = 1e9 * answers / (end_ns - start_ns)
         return Run(load, load.summary(), cpu_us, rate_answered, "; ".join(failures), stolen, feed)
 
