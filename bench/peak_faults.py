@@ -266,7 +266,10 @@ def main() -> int:
     rows = []
 
     def play(name: str, stage: Stage) -> None:
+        earlier = len(benchmark.failed_writes())
         result = CASES[name](stage)
+        if failed := len(benchmark.failed_writes()) - earlier:
+            result = Result(False, f"{result.figures}; {failed} writes failed")
         rows.append(f"| {name} | {'met' if result.met else 'missed'} | {result.figures} |")
         say(rows[-1])
 

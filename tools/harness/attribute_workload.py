@@ -154,7 +154,9 @@ class Filters:
         self._topic_ends = np.cumsum(np.bincount(attributes["topic"].to_numpy())) / len(attributes)
         self.kinds: dict[str, Callable[[], Fields]] = {
             "region": lambda: {"filter": [self._region()]},
-            "feed": lambda: {"filter": [self._region(), self._rating(), self._young(), self._blocked(30)]},
+            "combined": lambda: {
+                "filter": [self._region(), self._rating(), self._young(), self._blocked(30)]
+            },
             "blocked": lambda: {"filter": [self._blocked(2000)]},
             "followed": lambda: {"filter": [{"attribute": "creator", "any_of_ints": self._some(200)}]},
             "language": lambda: {"filter": [{"attribute": "language", "any_of": [self._pick(LANGUAGES)]}]},

@@ -180,6 +180,10 @@ class Benchmark:
             say(f"  {self._writers}")
             self._writers = None
 
+    def failed_writes(self) -> list[str]:
+        """Why each has failed, of the writes that are going on."""
+        return self._writers.failures.copy() if self._writers else []
+
     def start_load(
         self, cluster: Cluster, rate: int, seconds: int, *flags: object, of: Export | None = None
     ) -> Load:
@@ -201,8 +205,7 @@ class Benchmark:
         cluster.wait_for_traffic(load)
         time.sleep(WARMUP_S)
         cpu_before, machine_before, start_ns = cluster.cpu_seconds(), machine_seconds(), time.time_ns()
-        failures, failed_writes = [], self._writers.failures if self._writers else []
-        earlier = len(failed_writes)
+        failures, earlier = [], len(self.failed_writes())
         with _stealing(self._flags.steal):
             try:
                 during()
@@ -214,7 +217,7 @@ class Benchmark:
         load.stop()
         answers = max(1, int((between(load.events(), start_ns, end_ns)["code"] == 0).sum()))
         cpu_us = {role: (cpu_after[role] - cpu_before[role]) * 1e6 / answers for role in cpu_after}
-        failures += [f"a write failed: {why}" for why in failed_writes[earlier:][:1]]
+        failures += [f"a write failed: {why}" for why in self.failed_writes()[earlier:][:1]]
         feed = None
         if self.feed and "--requests" not in flags:
             feed = FeedFigures.of(load.record, self.feed.plan, cluster.timeline.snapshot())

@@ -62,6 +62,7 @@ class Writers:
             f"{max(self._given.values(), default=0):,} uploads, {len(timeline.changes):,} calls that changed "
             f"attributes and {len(timeline.takedowns):,} that took down; "
             f"{len(self.failures)} failed, and the latest began {1e3 * self._most_lag_s:.0f} ms late"
+            + "".join(f"; the first failure: {why}" for why in self.failures[:1])
         )
 
     @contextmanager
