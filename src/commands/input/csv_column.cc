@@ -31,7 +31,10 @@ const arrow::LargeStringArray& Texts(const ArrayPtr& cells) {
 
 // These give null unless they can convert all the cells.
 ArrayPtr AsFirstOf(const ArrayPtr& cells, const arrow::DataTypeVector& types) {
+  // A cast goes on after it has failed, and words an error for each cell.
+  const ArrayPtr first = cells->Slice(0, 100);
   for (const auto& type : types) {
+    if (!arrow::compute::Cast(*first, type).ok()) continue;
     if (const auto cast = arrow::compute::Cast(*cells, type); cast.ok()) return *cast;
   }
   return nullptr;

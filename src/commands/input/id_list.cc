@@ -75,7 +75,10 @@ std::vector<size_t> PlacesOf(const std::string& name, const Cells& cells) {
 }
 
 absl::Status CheckTitle(const CsvRow& above, size_t column, const IdListForm& form) {
-  const bool is_listed = column < above.cells.size() && IsId(above.cells[column]);
+  // One word in the ids' column is no title, but a row of a list that was joined on: an id, a rounded one or
+  // a link.
+  const std::string cell = column < above.cells.size() ? above.cells[column] : "";
+  const bool is_listed = HasNumberOrLink(cell) && !absl::StrContains(cell, ' ');
   if (!is_listed && (form.ignore_notes || std::ranges::none_of(above.cells, HasNumberOrLink)))
     return absl::OkStatus();
   return BadLine(above.line,

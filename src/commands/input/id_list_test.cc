@@ -134,7 +134,8 @@ TEST(FormsThatRead, HasOneForEachColumnThatCouldBeMeant) {
 
 TEST(FormsThatRead, HasNoneThatWouldSkipAnIdOrTakeOtherNumbers) {
   for (const char* text :
-       {"7\nitem_id\n8\n", "7\nclip\n8\n", "#7\n8\n", "7 8\n9\n", "item_id,views\n7x,300\n"})
+       {"7\nitem_id\n8\n", "7\nclip\n8\n", "#7\n8\n", "7 8\n9\n", "clip\n7.23457E+18\nvideo_id\n8\n",
+        "link\nhttps://tube.example/v/abc\nitem_id\n8\n", "item_id,views\n7x,300\n"})
     EXPECT_THAT(FormsThatRead(text, {}), testing::IsEmpty()) << text;
 }
 
