@@ -53,3 +53,16 @@ A JSON bound that is written in digits and that a double holds exactly was right
 
 Protobuf's parser takes both alphabets of base64, with or without padding. Of `user-10` to `user-49`, twelve are what an encoder without padding writes, and every UUID is valid in the URL-safe alphabet.
 So only the standard form with padding passes, which is what proto3 JSON's printers write. `12345678` is of that form too, and no reader can tell. `routing_id` is the way out.
+
+## What was measured
+
+A list and a table of attributes were saved in other ways, and each result compared with the original's.
+
+| File | Alike | Refused with the cause | Different |
+|---|---|---|---|
+| A takedown list of three columns | 49 | 5 | 0 |
+| A plain list of ids | 10 | 1 | 0 |
+| Attributes in CSV, with `--schema` | 28 | 23 | 17: a value or column had been changed, or a string's accents were composed otherwise |
+
+Refusing a list of a million rows and finding its command took 0.7 s of CPU. A million rows of three attributes in CSV took 7.3 s with `--schema`, and 8.4 s in 0.7.0. Each is one run on a crowded machine, and the new program was built with `-Og`.
+The first errors offered `--schema a=string` for `1/2/2027`, and `--schema age_ratng=int64` for a misspelt column. Both work, and both declare a mistake for good. So the likelier cause now comes before the flag.

@@ -5,9 +5,11 @@
 #include <arrow/record_batch.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "absl/strings/strip.h"
 #include "base/status.h"
 #include "base/text.h"
@@ -58,15 +60,61 @@ absl::Status CheckNotCut(const CsvColumn& last) {
                       last.lines.back()));
 }
 
-// A column whose type is in doubt stays text, and is added to `undeclared`.
-absl::StatusOr<ArrayPtr> TypedCells(const CsvColumn& column, const Schema& known, Schema& undeclared) {
+// The columns whose types are in doubt.
+class Undeclared {
+ public:
+  void Add(const CsvColumn& column, const pb::Attribute& fitting) {
+    *fitting_.Add() = fitting;
+    if (fitting.type() != pb::Attribute::STRING) return;
+    // As a string, a column of dates or numbers in another form could never be bounded.
+    const auto rows = std::views::iota(int64_t{0}, column.cells->length() - 1);
+    const int64_t row =
+        std::ranges::partition_point(rows,
+                                     [&](int64_t last) {
+                                       const ArrayPtr head = column.cells->Slice(0, last + 1);
+                                       return TypeThatFits({column.name, head}).attribute.type() !=
+                                              pb::Attribute::STRING;
+                                     }) -
+        rows.begin();
+    absl::StrAppendFormat(
+        &hints_,
+        " In line %d, %s makes column %s a string: if it holds numbers or dates, write them as "
+        "1234.5 or 2027-01-31 12:00:00, and nothing for no value.",
+        column.lines[row], QuotedCell(static_cast<const arrow::LargeStringArray&>(*column.cells).Value(row)),
+        column.name);
+  }
+
+  absl::Status Check(const Schema& known) const {
+    if (fitting_.empty()) return absl::OkStatus();
+    const auto names = [](const Schema& schema) {
+      return absl::StrJoin(schema, ", ", [](std::string* out, const auto& one) { *out += one.name(); });
+    };
+    const std::string unknown =
+        known.empty()
+            ? ""
+            : absl::StrFormat("there is no attribute %s, but only %s; mend a name that is misspelt. ",
+                              names(fitting_), names(known));
+    return absl::InvalidArgumentError(absl::StrCat(
+        unknown,
+        "CSV has no types, and digits could be a count, a fraction, a code or a date. Dates must be ISO.",
+        hints_, known.empty() ? " If" : " Only if they are new attributes, and",
+        " the types that follow are right, add ", FlagToDeclare(fitting_)));
+  }
+
+ private:
+  Schema fitting_;
+  std::string hints_;
+};
+
+// A column whose type is in doubt stays text.
+absl::StatusOr<ArrayPtr> TypedCells(const CsvColumn& column, const Schema& known, Undeclared& undeclared) {
   const int64_t rows = column.cells->length();
   if (column.cells->null_count() == rows) return std::make_shared<arrow::NullArray>(rows);
   if (const pb::Attribute* declared = KnownAttribute(known, column.name))
     return ConvertCells(column, *declared);
   const FittingType fitting = TypeThatFits(column);
   if (fitting.is_sure) return ConvertCells(column, fitting.attribute);
-  *undeclared.Add() = fitting.attribute;
+  undeclared.Add(column, fitting.attribute);
   return column.cells;
 }
 
@@ -110,7 +158,7 @@ absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::stri
   }
   arrow::FieldVector fields;
   arrow::ArrayVector columns;
-  Schema undeclared;
+  Undeclared undeclared;
   for (size_t i = 0; i < builders.size(); ++i) {
     const std::string& name = header.cells[i];
     // The first may be the row numbers of pandas.
@@ -129,13 +177,7 @@ absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> ParseCsvAttributes(std::stri
     fields.push_back(arrow::field(name, cells->type()));
     columns.push_back(std::move(cells));
   }
-  if (!undeclared.empty()) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("CSV has no types, and digits could be a count, a fraction, a code or a date in any "
-                     "form. Dates must be ISO. "
-                     "If the types that follow are right, add ",
-                     FlagToDeclare(undeclared)));
-  }
+  RETURN_IF_ERROR(undeclared.Check(known));
   return arrow::RecordBatch::Make(arrow::schema(fields), std::ssize(lines), columns);
 }
 

@@ -144,11 +144,13 @@ absl::StatusOr<ArrayPtr> ConvertCells(const CsvColumn& column, const pb::Attribu
   if (to.time()) {
     pb::Attribute seconds = to;
     seconds.set_time(false);
-    return Convert(
-        column, AsTimes,
-        absl::StrCat("is no ISO time like the others; write such as 2027-01-31 12:00:00, or if they are "
-                     "Unix seconds, and no spreadsheet's counts of days, add ",
-                     FlagToDeclare(seconds)));
+    std::string problem =
+        "is no ISO time like the others; write such as 2027-01-31 12:00:00, all with a zone or none";
+    if (AsFloats(column.cells)) {
+      absl::StrAppend(&problem, ", or if they are Unix seconds, and no spreadsheet's counts of days, add ",
+                      FlagToDeclare(seconds));
+    }
+    return Convert(column, AsTimes, problem);
   }
   if (to.type() == pb::Attribute::INT64) {
     return Convert(

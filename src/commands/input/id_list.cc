@@ -164,6 +164,7 @@ absl::StatusOr<IdList> Parse(std::string_view ended, const IdListForm& form) {
 
 // The cells of one line that could name a column. A mistyped id could not, since it would be skipped.
 Cells NamesIn(const CsvRow& row) {
+  if (row.cells == Cells{"", "0"}) return {"0"};  // as pandas heads a series
   Cells names;
   std::ranges::copy_if(row.cells, std::back_inserter(names),
                        [](const std::string& cell) { return !cell.empty() && !HasNumberOrLink(cell); });

@@ -127,6 +127,7 @@ TEST(FormsThatRead, HasOneForEachColumnThatCouldBeMeant) {
   using Form = IdListForm;
   EXPECT_THAT(FormsThatRead("Item ID,Video,why\n1,7,spam\n", {}),
               ElementsAre(Form{"Item ID"}, Form{"Video"}));
+  EXPECT_THAT(FormsThatRead(",0\n0,107\n", {}), ElementsAre(Form{"0"}));
   EXPECT_THAT(FormsThatRead("video\n7\n", {"clip"}), ElementsAre(Form{"video"}));
   EXPECT_THAT(FormsThatRead("Top 10\nitem_id\n7\n", {}), ElementsAre(Form{"", true}));
   EXPECT_THAT(FormsThatRead("clip,why\n7,\"see\nticket 12\"\n", {}), ElementsAre(Form{"clip", true}));
