@@ -22,7 +22,8 @@ from genpin.v1.items_pb2 import AttributeValue
 from harness.cluster import local_cluster
 from harness.program import wait_until
 
-TYPES = {"whole": -7, "real": -0.5, "word": "-", "words": ["-"]}
+# A float becomes a time once it is given one, so "moment" is apart from "real".
+TYPES = {"whole": -7, "real": -0.5, "moment": -0.5, "word": "-", "words": ["-"]}
 THEN, SECONDS = datetime(2020, 1, 31, 12, tzinfo=UTC), 1_580_472_000
 NEW_IDS = itertools.count(10**6)
 
@@ -39,7 +40,7 @@ VALUES = [
     ("whole", pa.array([2.0**60]), "4.81516E+11", None),
     ("whole", pa.array([123456789.0], pa.float32()), "12.000", None),
     (
-        "real",
+        "moment",
         pa.array([SECONDS * 10**9 + 5 * 10**8], "timestamp[ns]"),
         "2020-01-31 13:00:00.5+01",
         [SECONDS + 0.5],
@@ -126,7 +127,8 @@ def test_a_cell_has_one_meaning(cluster, tmp_path, name, typed, text, meaning):
     if meaning is None:
         return
     items, position = {item for item, _ in added}, reach(cluster, added[-1][1])
-    tests = {"whole": {"any_of_ints": meaning}, "real": dict.fromkeys(["min", "max"], *meaning[:1])}
+    bounds = dict.fromkeys(["min", "max"], *meaning[:1])
+    tests = {"whole": {"any_of_ints": meaning}, "real": bounds, "moment": bounds}
     test = tests.get(name, {"any_of": meaning[-1:]} if meaning else {"none_of": ["-"]})
     for passing in by_json(cluster, {"attribute": name} | test, position):
         assert passing & items == (items if meaning else set())
