@@ -7,6 +7,7 @@ import pytest
 
 from genpin import Refused, Writer
 from harness import faults
+from harness.cluster import local_cluster
 
 LONG = 2**60 + 1
 
@@ -90,3 +91,25 @@ def test_a_held_export_declares_only_what_is_written(start_cluster, exports, tmp
     assert "is in use" in cluster.run("schema declare", "views=float", check=False).stderr
     cluster.publish(having(exports[0], tmp_path / "mended", rating=0, creator=0, mood=0, views=0), *required)
     assert passing(cluster, rating=0, mood=3) == passing(cluster, rating=0, views=LONG) == {video}
+
+
+def test_files_are_read_by_the_schema_and_may_add_to_it(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(having(exports[0], tmp_path / "declared-first", creator=0))
+    video = int(np.load(exports[0].ids)[0])
+    (changes := tmp_path / "changes.csv").write_text(f"item_id,code,premiere\n{video},007,2030-01-01\n")
+    assert cluster.run("items set", "--attributes", changes, check=False).returncode == 1
+    cluster.run("items set", "--attributes", changes, "--schema", "code=string,premiere=time")
+    assert declared(cluster) == {"creator=int64", "code=string", "premiere=time"}
+
+    export = having(exports[0], tmp_path / "from-a-warehouse", CREATOR=5.0, CODE="7")
+    (shown := tmp_path / "schema.txt").write_text(cluster.run("schema show").stdout)
+    files = "--tower", export.tower, "--histories", export.histories
+    for flag, value in {"--store": cluster.directory / "store", "--schema": shown}.items():
+        cluster.run("publish", *files, "--index", export.build_index(1, tmp_path / flag[2:], flag, value))
+    wanted = [{"attribute": "code", "any_of": ["007"]}, {"attribute": "creator", "any_of_ints": [5]}]
+    assert cluster.query({"filter": wanted})[1]["itemIds"] == [str(video)]
+
+    cluster.run("backup", "--to", tmp_path / "backup/store")
+    with local_cluster(tmp_path / "backup", 1, 1) as restored:  # No generation has had `premiere`.
+        assert declared(restored) == declared(cluster)

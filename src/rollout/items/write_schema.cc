@@ -62,7 +62,7 @@ absl::StatusOr<const pb::Attribute*> WriteSchema::Find(std::string_view name) co
   const auto named = [](std::string* out, const pb::Attribute& one) { *out += one.name(); };
   return absl::InvalidArgumentError(absl::StrFormat(
       "the cluster has no attribute \"%s\"; %s", name,
-      known_.empty() ? "give `index build` --attributes" : "it has " + absl::StrJoin(known_, ", ", named)));
+      known_.empty() ? "give `index build` --attributes" : absl::StrCat("it has ", absl::StrJoin(known_, ", ", named), ", and `genpin schema declare` adds one")));
 }
 
 absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::span<const int64_t> ids,
