@@ -29,6 +29,7 @@ If all are lost, the kept generations are adopted again. Only attributes that no
 
 - **Numbers in the log, in place of names,** were not built. With one name for each attribute, the name is as good a key. Numbers would have needed a new format of the log, which replicas of 0.7.0 could not read during an upgrade.
 - **A type `TIME`** would make nodes of 0.7.0 refuse the index. So `time` and `text` are marks on a float and a string. They change only how files are read, and so can be added later. Old stores need that, as they have times as floats.
+  At first any write with a timestamp column added the mark too. `test_a_cell_has_one_meaning` showed that one such file then had all later numbers in CSV refused, so only an export or `schema declare` does.
 - **Only exact names in readers** was my first plan, with a list of former names in each manifest. It needs a mark on each new generation, and all of the old matching beside it for the old ones.
   Since alike names now *are* one name, the old matching is right for everything new, and a manifest only lists the exceptions in `not_for`. A cluster without doubts has none, so its manifests are as before.
 

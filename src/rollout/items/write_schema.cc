@@ -60,9 +60,11 @@ absl::StatusOr<const pb::Attribute*> WriteSchema::Find(std::string_view name) co
   const pb::Attribute* const attribute = KnownAttribute(known_, name);
   if (attribute != nullptr && std::ranges::count(attribute->not_for(), name) == 0) return attribute;
   const auto named = [](std::string* out, const pb::Attribute& one) { *out += one.name(); };
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "the cluster has no attribute \"%s\"; %s", name,
-      known_.empty() ? "give `index build` --attributes" : absl::StrCat("it has ", absl::StrJoin(known_, ", ", named), ", and `genpin schema declare` adds one")));
+  return absl::InvalidArgumentError(
+      absl::StrFormat("the cluster has no attribute \"%s\"; %s", name,
+                      known_.empty() ? "give `index build` --attributes"
+                                     : absl::StrCat("it has ", absl::StrJoin(known_, ", ", named),
+                                                    ", and `genpin schema declare` adds one")));
 }
 
 absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::span<const int64_t> ids,
@@ -83,9 +85,8 @@ absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::sp
                           TypeName(*own), ids[*row]));
     }
     pb::Attribute& logged = *resolved.schema.Add() = *own;
-    if (!Alike(column, *own)) continue;
-    logged.set_time(own->time() || column.time());
-    logged.set_text(own->text() || column.text());
+    // Only --schema gives `text`. Any timestamp gives `time`, and must not make other jobs' CSV ambiguous.
+    if (Alike(column, *own)) logged.set_text(own->text() || column.text());
   }
   RETURN_IF_ERROR(CheckDeclarable(fresh));
   RETURN_IF_ERROR(CheckSchema(resolved.schema));

@@ -46,6 +46,12 @@ TEST_F(Writes, TheLogGetsTheDeclaredNameAndType) {
   EXPECT_THAT(warnings, IsEmpty());
 }
 
+TEST_F(Writes, ATimestampDoesNotMakeAFloatATime) {
+  kept = {Having(kServing, {"score=float", "title=string"})};
+  EXPECT_EQ(DeclarationOf(Log("score=time", 0)->schema[0]), "score=float");
+  EXPECT_EQ(DeclarationOf(Log("title=text", 0)->schema[0]), "title=text");
+}
+
 TEST_F(Writes, AValueThatTheTypeCannotHoldIsRefused) {
   kept = {Having(kServing, {"score=float", "creator=int64"})};
   EXPECT_THAT(Log("score=int64", kLong).status().message(), HasSubstr("is a float, which cannot hold"));
