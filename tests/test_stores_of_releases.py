@@ -70,15 +70,12 @@ def test_models_a_route_a_lease_and_a_repaired_item_log(tmp_path, monkeypatch, r
         cluster.wait_for_status("no problem", lambda status: status["kept"] == [1] and not status["problems"])
 
         monkeypatch.delitem(ENVIRONMENT, "GENPIN_UNSEALED")
-        assert (
-            made.publish(
-                cluster,
-                Export(tmp_path / "export"),
-                [*made.unrated(cluster), "--schema=rating=int64", *made.position(cluster)],
-            )
-            == 4
-        )
-        assert served(cluster, 2) == set(made.CATALOG) - made.TAKEN_DOWN
+        flags = [*made.unrated(cluster), "--schema=rating=int64", *made.position(cluster)]
+        assert made.publish(cluster, Export(tmp_path / "export"), flags, "--no-wait") == 4
+        # The export lacks the old log's changes and uploads, though its position is later.
+        cluster.wait_for_status("the hold", lambda status: status["held_for"] == ["lost-writes"])
+        cluster.run("accept", 4, "--for", "lost-writes")
+        assert served(cluster, 2, min_generation=4) == set(made.CATALOG) - made.TAKEN_DOWN
 
 
 def has_what_was_confirmed_after_the_restore(cluster):
