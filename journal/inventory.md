@@ -13,7 +13,7 @@ Only a recorded release, six hours old, deletes a file or an addition. No missin
 ## The design
 
 One sealed, numbered, create-only list has every generation of every model, with its state, its files and its index's description. Whoever changes it takes the next number.
-A rollback enters its generation between the claim and the staging. The leader enters any other from its claim, and "has served" after the marker and before the acknowledgement. The clean-up only releases, and later deletes.
+A rollback enters its generation between the claim and the staging, and a publish just after the staging. The leader enters "has served" after the marker and before the acknowledgement. The clean-up only releases, and later deletes.
 Claims are still the source of ids and markers the fence. What they know and the list lacks is added by `CatchUp`, which never releases. The same function serves during an upgrade, when 0.7.0 writes only those.
 
 The options below were judged by their failures. None but the chosen ones was built, unless a row says so.
@@ -26,7 +26,8 @@ The options below were judged by their failures. None but the chosen ones was bu
 | Only by the clean-up, from the markers | A marker that is lost first makes the generation one that never served, which is B2465 again. |
 | **After the marker, before the acknowledgement** | What is acknowledged is recorded, and what is recorded was the floor. The wait for permits runs meanwhile, so it delays no cutover. A full store does not hold it up. |
 
-At first every publish entered its own generation. That took a dozen more calls, each a chance to fail, and kept nothing safe that its claim and the wait do not.
+At first a publish too entered its generation before the staging. That is a dozen more calls, each a chance to fail. Leaving it to the leader was wrong: the seeded test lost a claim before the next clean-up,
+and the files went as strays. So a publish enters it afterwards, and does not fail if it cannot.
 
 ### Time
 

@@ -266,7 +266,7 @@ absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, co
 
 absl::Status Operator::StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
                                   bool& overtaken) {
-  // Here a rollback and the release of its target compete. The leader enters any other claim.
+  // Here a rollback and the release of its target compete.
   const auto check = [&](const pb::Inventory& inventory) {
     return CheckListed(inventory, {claim.rollback_of(), claim.generation().manifest()});
   };
@@ -288,6 +288,8 @@ absl::Status Operator::StageClaim(const pb::Claim& claim, const StageOptions& op
   RETURN_IF_ERROR(Update(stage).status());
   // Its own publisher may not be waiting, and a restored etcd would stage it again.
   if (superseded) catalog().GiveVerdictOn(*superseded, Verdict::kDead).IgnoreError();
+  // So that its files outlast its claim. If this fails, the leader enters it later.
+  if (claim.rollback_of() == 0) ChangeInventory(catalog()).IgnoreError();
   return absl::OkStatus();
 }
 
