@@ -31,11 +31,14 @@ std::vector<PastGeneration> PastOf(const pb::Inventory& inventory, const ModelNa
                     .rollback_of = entry.rollback_of(),
                     .automatic = IsAutomaticRetreat(entry.retreat_reason()),
                     .training_run = entry.training_run(),
-                    .run = ShortDigest(entry.training_run()),
-                    .pair = entry.pair(),
-                    .model = entry.weights(),
-                    .choices = entry.choices(),
-                    .attributes = entry.attributes()});
+                    .run = ShortDigest(entry.training_run())});
+    // An export that never answered is no precedent for its retry. Only its run has had its turn.
+    if (!entry.answered()) continue;
+    PastGeneration& one = past.back();
+    one.pair = entry.pair();
+    one.model = entry.weights();
+    one.choices = entry.choices();
+    one.attributes = entry.attributes();
   }
   FindUndone(past);
   return past;
