@@ -30,7 +30,8 @@ Each rolled-back refresh costs one `accept`, even if the next export is sound.
 | A rollback between two equal exports, as after a restore | It has left nothing, and marks nothing. |
 | A canary of another run retreats | It marks the canary's run, and not the serving one. |
 | A canary of the serving run retreats by itself | It marks only that export. Nobody is there to accept, the catalog would go stale, and the next refresh meets the same bake. |
-| An operator rolls that canary back | It marks the run. The bake had found nothing, and would promote the same fault next time. |
+| An accepted export is a canary, and retreats | It lifts nothing. We first counted any export that had answered requests, and a model testing this showed the rolled-back flags then going live unheld. |
+| An operator rolls back a canary of the serving run | It marks the run. The bake had found nothing, and would promote the same fault next time. |
 
 ## Tests
 

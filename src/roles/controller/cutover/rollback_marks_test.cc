@@ -32,11 +32,15 @@ class RollbackMarks : public TestCluster {
     ASSERT_EQ(Follow(cluster, staged), absl::OkStatus());
   }
 
-  void OpenCanary(const pb::Manifest& manifest) {
+  void OpenCanary(const pb::Manifest& manifest, bool held = false) {
     pb::CanaryTerms terms;
     terms.set_percent(10);
     staged = *Stage(cluster, manifest, {.canary = terms});
     Pass(std::chrono::seconds(10));
+    if (held) {
+      ASSERT_EQ(cluster.Accept({staged.generation().id()}).status(), absl::OkStatus());
+      Pass(std::chrono::seconds(10));
+    }
     ASSERT_EQ(OpenPercent(Record()), 10);
   }
   void FailCanary() {
@@ -162,6 +166,14 @@ TEST_F(RollbackMarks, ARefreshThatFailsItsBakeHoldsOnlyItself) {
   FailCanary();
   EXPECT_FALSE(IsHeld(NewExport(1)));
   EXPECT_TRUE(IsHeld(refresh));
+}
+
+TEST_F(RollbackMarks, AnAcceptedCanaryThatFailsLiftsNoMark) {
+  ASSERT_FALSE(IsHeld(NewExport(1)) || IsHeld(NewExport(1)));
+  ASSERT_TRUE(RollBack(1).ok());
+  OpenCanary(NewExport(1), /*held=*/true);
+  FailCanary();
+  EXPECT_TRUE(IsHeld(NewExport(1)));
 }
 
 TEST_F(RollbackMarks, ARefreshThatAnOperatorRollsBackAsACanaryHoldsItsRun) {

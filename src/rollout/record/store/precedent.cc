@@ -98,9 +98,9 @@ Precedent FindMark(Past past, const Export& next) {
     const bool renames = (next.IsOfRun(left) || next.HasWeightsOf(left)) &&
                          !(Same(mark.by->run, next.run) && next.HasWeightsOf(*mark.by));
     if (!repeats && !(mark.whole_run && (own_run || renames))) continue;
-    // Such an export was held for this mark too, and so was accepted.
+    // Such an export was held for this mark too, and so was accepted. A canary counts once it is promoted.
     const auto lifts = [&](const PastGeneration& later) {
-      if (later.id < mark.by->id || later.rollback_of != 0 || !HasServed(later)) return false;
+      if (later.id < mark.by->id || later.rollback_of != 0 || !later.was_floor) return false;
       if (repeats) return SameExport(later, next);
       return Same(later.run, next.run) || (!own_run && next.HasWeightsOf(later));
     };
@@ -124,11 +124,12 @@ const PastGeneration* FindForerunner(Past past, const Export& next) {
   if (next.HasCatalogOf(serving)) {
     // A job that is retried repeats all its choices, though other attributes have replaced its own.
     if (serving.attributes == next.attributes) return &serving;
-    return last([&](const PastGeneration& one) { return SameExport(one, next); });
+    return last([&](const PastGeneration& one) { return HasServed(one) && SameExport(one, next); });
   }
   // Its manifest may be lost, which publishing it again is to mend.
   if (serving.pair.empty() && next.IsOfRun(serving)) return &serving;
-  if (const auto* found = last([&](const PastGeneration& one) { return next.HasCatalogOf(one); }))
+  if (const auto* found =
+          last([&](const PastGeneration& one) { return HasServed(one) && next.HasCatalogOf(one); }))
     return found;
   // That it resembles the serving run does not excuse its own.
   const auto* own =
