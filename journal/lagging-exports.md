@@ -18,7 +18,7 @@ What counts as having had a write:
 | Write | It is guarded until |
 |---|---|
 | A change | The serving export has the item and the attribute, and a position at or after the change. It has then had the change, or an operator has accepted its loss. Or a kept export has the value, and its snapshot may be later than the change. |
-| An upload to the serving run or to the export's own | The serving export has the item, or has a position at or after the upload. Or a kept export has it, and may have seen it added to some run after the serving position. |
+| An upload to the export's run, or to one that the model keeps | The serving export has the item, or has a position at or after the upload. Or a kept export has it, and may have seen it added to some run after the serving position. |
 
 - **A change stays guarded for as long as exports lack its item.** Otherwise a table that is a day behind would bring a new video with its first rating, twelve exports after the correction. This is why `publish` reads all of the changes' stream, as each replica does. It keeps only those in memory that are after the serving position, or of items and attributes that the serving export lacks.
 - **A value alone proves nothing.** A rating goes from 18 to 0 and back, and the serving export has 18 from before both. So each manifest notes `latest_position`, beyond which its export cannot have seen.
@@ -58,7 +58,30 @@ A leader whose clock is behind would date writes too early, so times never go ba
 
 ## What it costs
 
-`experiments/lagging_exports/cost.cc` measures it.
+`experiments/lagging_exports/cost.cc 40000000 2 1` has 40M items in 64 shards with six attributes. Two hours pass between exports, with 250 uploads a second, which is the feed's mean with its bursts, and 300 changes. Two earlier hours of changes are in the log too. Each write is a call of its own, which is the worst case.
+The store is in memory. This is one run, on four cores of a machine with a load average of 100 to 400, and with only the files of these checks optimised. So the times are upper bounds.
+
+| Who | Export | Seconds | CPU seconds | Peak, MiB | Read of the log, MiB |
+|---|---|---|---|---|---|
+| `publish` | Sound | 44 | 87 | 873 | 1,132 |
+| | Sound, with a position ten minutes back | 54 | 91 | 845 | 1,068 |
+| | An hour behind: 844,259 changes and 900,000 uploads lost | 56 | 107 | 612 | 1,132 |
+| The leader, `lost-writes` | Sound, or over 1,000 of a kind lost | It reads only the manifest | | | |
+| | A new leader, after an hour's hold for 283 changes and 250 uploads | 1.0 | 1.0 | 346 | 59 |
+| The leader, `fresh-gap` | 70 minutes of uploads | 3.5 | 12 | 62 | 538 |
+
+346 MiB was too much for a leader: a pack of 32 MiB takes ten times that once its small batches are parsed. It now passes over packs of over 1 MiB while the store has their members, which is for six hours.
+After four hours the head had 52 times, and 3,942 bytes in all.
+
+## What was checked
+
+`lagging_exports_test.cc` draws uploads, changes, edits of the warehouse alone, takedowns, packs, trims, changes of leader, rollbacks and exports of two models, with right and wrong flags. It checks that no guarded write is undone, and that none is held which a kept export has seen and had. It found each of nine faults that we planted in the rules above, within 24 seeds.
+
+## Wrong guesses
+
+- We guarded only uploads to the serving run and to the export's own, since no other is served. A model that tested the hold uploaded to a run, rolled back from it, and published a lagging export. The upload was then before every position, and `items missing` would never have listed it again.
+- With that mended, the seeded test held an upload that a kept export had seen. Only a copy was left in the log, since the run of the first addition had been trimmed. The trimmed ids now count too.
+- `--as-of ""`, as from an empty file, passed for no flag.
 
 ## What is left
 

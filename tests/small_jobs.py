@@ -40,6 +40,7 @@ class Jobs:
         """Returns the flags of `publish`. `blur` is how much noise the tower has."""
         out, files = self.items(run, ids, ages)
         files += [] if position is None else ["--position", position]
+        files += [] if ages is None else ["--schema", f"{self.attribute}=int64"]
         files += [] if as_of is None else ["--as-of", as_of]
         genpin("index", "build", *files, "--shards", self.cluster.shards, "--out", out / "index")
         table = item_vectors(ord(run)) + np.float32(blur) * item_vectors(0)

@@ -38,7 +38,8 @@ def test_a_slow_export_is_held_for_what_the_serving_run_has_from_its_own_export(
 def test_an_index_with_another_position_is_no_retry(jobs):
     right = jobs.export("a", OLD[1:], jobs.position())
     position = jobs.add("a", NEW)
-    jobs.go_live(*jobs.export("a", OLD[1:], jobs.position()), "--if-serving", 1)
+    assert jobs.held_for(*jobs.export("a", OLD[1:], jobs.position()), "--if-serving", 1) == ["lost-writes"]
+    jobs.cluster.run("accept")
     assert jobs.publish(*right, "--if-serving", 1)["outcome"] == "refused"
     jobs.go_live(*right, "--if-serving", 2)
     assert jobs.serves(NEW[0], position)

@@ -29,7 +29,9 @@ def rate(jobs):
 
 def for_adults(jobs, model=""):
     request = {"item_ids": [1], "filter": [{"attribute": "age", "min": 18}], "model": model}
-    return list(map(int, jobs.cluster.query(request)[1].get("item_ids", [])))
+    code, answer = jobs.cluster.query(request)
+    assert code == 200, answer
+    return list(map(int, answer.get("itemIds", [])))
 
 
 def test_a_late_position_is_held_through_a_change_of_leader_until_the_writes_are_repeated(jobs):
@@ -73,7 +75,7 @@ def test_the_time_of_the_job_keeps_the_writes_of_the_last_minutes(jobs):
 
 def test_sound_exports_are_not_held_but_an_earlier_snapshot_is_older(jobs):
     jobs.go_live(*jobs.export("a", VIDEOS, jobs.position(), 18 * (VIDEOS == RATED)))
-    jobs.go_live(*jobs.export("a", OLD, jobs.position(), AGES))
+    jobs.go_live(*jobs.export("a", OLD[:-1], jobs.position(), AGES[:-1]))
     assert for_adults(jobs) == [] and not jobs.serves(NEW[0])
     now = time.time()
     jobs.go_live(*jobs.export("a", OLD[1:], ages=AGES[1:], as_of=now))  # whose position is lower

@@ -43,7 +43,7 @@ def test_an_export_that_lacks_most_uploads_is_held(jobs):
     assert jobs.publish(*jobs.export("b", VIDEOS, position), "--dry-run")["outcome"] == "checked"
     outdated = jobs.export("b", VIDEOS[:700], position)
     assert jobs.publish(*outdated, "--dry-run")["items_removed"] == 1300
-    assert jobs.held_for(*outdated) == ["small", "quality"]
+    assert jobs.held_for(*outdated) == ["small", "lost-writes", "quality"]
 
 
 @pytest.mark.parametrize("cut", [701, 1999])

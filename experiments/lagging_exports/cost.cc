@@ -70,11 +70,11 @@ class Feed : public Environment {
   Instant Now() override { return Instant(); }
   void Sleep(Duration /*duration*/) override {
     const EntryNotes notes{.clock = [this] { return absl::FromUnixSeconds(1'800'000'000 + seconds_); }};
-    CHECK_OK(writer_.Step(notes, [](const pb::ItemChange&) { return absl::OkStatus(); }));
+    CHECK_OK(writer_->Step(notes, [](const pb::ItemChange&) { return absl::OkStatus(); }));
   }
   uint64_t Random() override { return random_(); }
 
-  pb::ItemLogHead Head() { return log.ReadHead(etcd_).value(); }
+  pb::ItemLogHead Head() { return log.ReadHead(*etcd_).value(); }
 
   void Run(int seconds, bool with_uploads) {
     for (const int end = seconds_ + seconds; seconds_ < end; ++seconds_) {
@@ -82,9 +82,13 @@ class Feed : public Environment {
       Change();
       if (seconds_ % 30 != 0) continue;
       const pb::ItemLogHead head = Head();
+      etcd_.emplace();  // since each of its calls replays its whole history
+      CHECK_OK(etcd_->Run({.writes = {{ItemLog::kHeadKey, head.SerializeAsString()}}}, {}));
+      writer_.emplace(*etcd_, log.catalog(), *this);
       for (const pb::ItemStream& stream : head.entry().streams()) CHECK_OK(PackStream(log, stream));
-      if (seconds_ % 600 == 0)
-        CHECK_OK(ItemTrimmer(etcd_, log.catalog(), *this, {}).Sweep([&] { return kept; }));
+      // What packs replace stays for six hours, but only that of the last hour is read here.
+      if (seconds_ % 600 == 0 && trims)
+        CHECK_OK(ItemTrimmer(*etcd_, log.catalog(), *this, {}).Sweep([&] { return kept; }));
     }
   }
 
@@ -127,11 +131,12 @@ class Feed : public Environment {
   CountingStore store;
   const ItemLog log{StoreLayout(store)};
   std::vector<KeptGeneration> kept;
+  bool trims = true;
 
  private:
   int64_t items() const { return std::ssize(values_) / kChangedAttributes; }
   void Append(const pb::ItemChange& change) {
-    CHECK_OK(ItemClient(etcd_, log.catalog(), *this).Append(change, Instant::max()));
+    CHECK_OK(ItemClient(*etcd_, log.catalog(), *this).Append(change, Instant::max()));
   }
 
   void Upload() {
@@ -173,8 +178,8 @@ class Feed : public Environment {
   std::vector<int32_t> values_;
   std::mt19937_64 random_{1};
   int seconds_ = 0;
-  MemoryEtcd etcd_;
-  ItemWriter writer_{etcd_, log.catalog(), *this};
+  std::optional<MemoryEtcd> etcd_{std::in_place};
+  std::optional<ItemWriter> writer_{std::in_place, *etcd_, log.catalog(), *this};
 };
 
 void Measure(int64_t items, int earlier_hours, int ids_in_a_call) {
@@ -189,6 +194,7 @@ void Measure(int64_t items, int earlier_hours, int ids_in_a_call) {
   serving.index.set_latest_position(feed.Head().position());
   const uint64_t at_snapshot = feed.Head().position();
   std::vector<Items> shards = feed.Snapshot();
+  feed.trims = false;
   feed.Run(kHour, true);
 
   KeptGeneration next{

@@ -178,9 +178,11 @@ const Command kIndex(20, [](CLI::App& app) {
       ->check(CLI::Range(1, UINT16_MAX));
   CLI::Option* as_of =
       build
-          .add_option("--as-of", arguments->as_of,
-                      "When the snapshot was taken that the export was read from, as 2027-01-31T08:00:00Z or "
-                      "in Unix seconds; without it, the whole item log applies")
+          // Bound to the variable, an empty value would pass for none.
+          .add_option_function<std::string>(
+              "--as-of", [arguments](const std::string& text) { arguments->as_of = text; },
+              "When the snapshot was taken that the export was read from, as 2027-01-31T08:00:00Z or "
+              "in Unix seconds; without it, the whole item log applies")
           ->type_name("TIME");
   build
       .add_option("--position", arguments->positions,

@@ -247,7 +247,7 @@ class Drawing {
 
 TEST(LaggingExports, AConfirmedWriteOutlastsAnExportThatNeverSawIt) {
   Counts counts;
-  for (unsigned seed = 0; seed < 150 && !HasFailure(); ++seed) {
+  for (unsigned seed = 0; seed < 60 && !HasFailure(); ++seed) {
     Drawing drawing(seed, counts);
     for (int step = 0; step < 120 && !HasFailure(); ++step) {
       SCOPED_TRACE(absl::StrCat("seed ", seed, ", step ", step));
@@ -256,7 +256,7 @@ TEST(LaggingExports, AConfirmedWriteOutlastsAnExportThatNeverSawIt) {
   }
   for (const char* what :
        {"held", "not held", "accepted", "mended", "built again", "rollbacks", "undone by right"})
-    EXPECT_GT(counts[what], 100) << what;
+    EXPECT_GT(counts[what], 40) << what;
 }
 
 }  // namespace

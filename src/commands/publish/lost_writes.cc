@@ -1,6 +1,7 @@
 #include "commands/publish/lost_writes.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -41,13 +42,14 @@ class LossFinder {
     const bool has_own = std::ranges::any_of(baseline.kept, [&](const KeptGeneration& one) {
       return is_earlier(one) && one.model == baseline.model;
     });
+    const KeptGeneration* serving = nullptr;
     for (const KeptGeneration& one : baseline.kept) {
       const bool own = one.model == baseline.model;
-      if (own && one.role == kServing && serving_ == nullptr) serving_ = &one;
+      if (own && one.role == kServing && serving == nullptr) serving = &one;
       if (is_earlier(one) && (own || !has_own)) earlier_.push_back(&one.index);
     }
-    if (serving_ != nullptr && !serving_->lost) {
-      last_ = &serving_->index;
+    if (serving != nullptr && !serving->lost) {
+      last_ = &serving->index;
     } else if (!earlier_.empty()) {
       last_ = std::ranges::max(earlier_, {}, &pb::IndexDescription::position);
     }
@@ -63,10 +65,15 @@ class LossFinder {
       }
     };
     const std::string& run = index_.training_run();
-    RETURN_IF_ERROR(VisitAdditions(run, last_->position(), index_.position(), note));
-    if (serving_ != nullptr && serving_->index.training_run() != run)
-      RETURN_IF_ERROR(
-          VisitAdditions(serving_->index.training_run(), last_->position(), index_.position(), note));
+    // A rollback leaves the uploads of a later run behind, and the next export is to bring them back.
+    std::map<std::string, uint64_t> runs = {{run, 0}};  // each with the lowest position of its generations
+    for (const KeptGeneration& one : baseline_.kept) {
+      if (one.model != baseline_.model || one.role == kStaged) continue;
+      uint64_t& lowest = runs.try_emplace(one.index.training_run(), UINT64_MAX).first->second;
+      lowest = std::min(lowest, one.index.position());
+    }
+    for (const auto& [name, lowest] : runs)
+      RETURN_IF_ERROR(VisitAdditions(name, std::max(lowest, last_->position()), index_.position(), note));
     if (uploads.empty()) return uploads;
     for (const Items& shard : shards_) {
       for (const int64_t id : shard.ids) uploads.erase(id);
@@ -128,16 +135,20 @@ class LossFinder {
       }
     }
     // Writers copy an upload from run to run, so an export that came before the copy may still have seen it.
+    const auto note = [&](int64_t id, uint64_t position) {
+      const auto found = had.find(id);
+      if (found != had.end() && last_->position() < position && position <= found->second) uploads.erase(id);
+    };
     for (const pb::ItemStream& stream : baseline_.head.entry().streams()) {
       if (stream.training_run().empty()) continue;
       RETURN_IF_ERROR(VisitAdditions(stream.training_run(), last_->position(), furthest,
                                      [&](const pb::ItemBatch& batch, uint64_t position) {
-                                       for (const int64_t id : batch.ids()) {
-                                         const auto found = had.find(id);
-                                         if (found != had.end() && position <= found->second)
-                                           uploads.erase(id);
-                                       }
+                                       for (const int64_t id : batch.ids()) note(id, position);
                                      }));
+    }
+    for (const TrimmedIds& record : baseline_.trimmed) {
+      if (!had.empty() && record.through > last_->position())
+        RETURN_IF_ERROR(UnlessLost(record.Visit(log_, note)));
     }
     return absl::OkStatus();
   }
@@ -197,7 +208,6 @@ class LossFinder {
   const Baseline& baseline_;
   const pb::IndexDescription& index_;
   const std::span<const Items> shards_;
-  const KeptGeneration* serving_ = nullptr;
   std::vector<const pb::IndexDescription*> earlier_;
   // The serving one, or else the earlier one with the highest position.
   const pb::IndexDescription* last_ = &pb::IndexDescription::default_instance();

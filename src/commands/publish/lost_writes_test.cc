@@ -99,6 +99,15 @@ TEST_F(LostWritesTest, AnUploadOfAnItemThatWasDroppedIsGuardedAnew) {
   EXPECT_THAT(HeldFor("c"), HasSubstr("drop 1 upload (item 2)"));
 }
 
+TEST_F(LostWritesTest, AnUploadThatARollbackHasLeftBehindIsStillGuarded) {
+  GoLive("b");
+  Add("b", 3);
+  Serve(served[{}][1]);
+  EXPECT_THAT(HeldFor("c"), HasSubstr("drop 1 upload (item 3)"));
+  Serve(Checked("c"));
+  EXPECT_EQ(HeldFor("d"), "");
+}
+
 TEST_F(LostWritesTest, AnotherModelsExportCountsOnlyForAFirstGeneration) {
   GoLive("w", "wide");
   Set(1, "age", 18);

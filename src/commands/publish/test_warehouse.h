@@ -68,12 +68,19 @@ class Warehouse : public Environment {
   uint64_t Random() override { return ++draws_; }
 
   absl::Time Time() const { return absl::FromUnixSeconds(1'800'000'000) + passed; }
-  pb::ItemLogHead Head() { return log.ReadHead(etcd_).value(); }
-  void ChangeLeader() { writer_ = std::make_unique<ItemWriter>(etcd_, log.catalog(), *this); }
+  pb::ItemLogHead Head() { return log.ReadHead(*etcd_).value(); }
+  // etcd keeps only the head, since each of its calls replays its whole history.
+  void ChangeLeader() {
+    const pb::ItemLogHead head = Head();
+    etcd_.emplace();
+    if (head.position() > 0)
+      CHECK_OK(etcd_->Run({.writes = {{ItemLog::kHeadKey, head.SerializeAsString()}}}, {}));
+    writer_.emplace(*etcd_, log.catalog(), *this);
+  }
   void PackAndTrim() {
     const pb::ItemLogHead head = Head();
     for (const pb::ItemStream& stream : head.entry().streams()) CHECK_OK(PackStream(log, stream));
-    CHECK_OK(ItemTrimmer(etcd_, log.catalog(), *this, {}).Sweep([&] { return Kept(); }));
+    CHECK_OK(ItemTrimmer(*etcd_, log.catalog(), *this, {}).Sweep([&] { return Kept(); }));
   }
 
   // These two write to the log alone, and return the position.
@@ -160,13 +167,15 @@ class Warehouse : public Environment {
 
  private:
   uint64_t Append(const pb::ItemChange& change) {
-    return ItemClient(etcd_, log.catalog(), *this).Append(change, Instant::max()).value();
+    if (++appended_ % 20 == 0) ChangeLeader();
+    return ItemClient(*etcd_, log.catalog(), *this).Append(change, Instant::max()).value();
   }
 
   uint64_t draws_ = 0;
+  uint64_t appended_ = 0;
   uint64_t generations_ = 0;
-  MemoryEtcd etcd_;
-  std::unique_ptr<ItemWriter> writer_;
+  std::optional<MemoryEtcd> etcd_{std::in_place};
+  std::optional<ItemWriter> writer_;
 };
 
 }  // namespace genpin

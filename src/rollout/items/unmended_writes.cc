@@ -18,6 +18,21 @@ namespace {
 using Change = pb::LostWrites::Change;
 
 constexpr int kExamples = 3;
+// Changes that came one by one take ten times their size once they are parsed, and a leader has little
+// memory.
+constexpr uint64_t kLargestPack = 1 << 20;
+
+// The changes after a position, in small objects if the store still has those.
+absl::StatusOr<std::vector<SegmentName>> ListChanges(const ItemLog& log, const pb::ItemStream& stream,
+                                                     uint64_t after) {
+  const auto is_small = [](const SegmentName& name) { return !name.is_pack() || name.bytes <= kLargestPack; };
+  ASSIGN_OR_RETURN(std::vector<SegmentName> chain, log.ListSegments(stream, after));
+  if (std::ranges::all_of(chain, is_small)) return chain;
+  ASSIGN_OR_RETURN(std::vector<SegmentName> large, log.ListStored("", SegmentName::kPack));
+  std::erase_if(large, is_small);
+  absl::StatusOr<std::vector<SegmentName>> small = log.ListSegments(stream, after, {.without = large});
+  return absl::IsDataLoss(small.status()) ? chain : small;
+}
 
 // Returns how many went.
 template <typename List>
@@ -81,27 +96,30 @@ bool UnmendedWrites::CanBeMended() const {
 }
 
 absl::Status UnmendedWrites::Update(const pb::ItemLogHead& head) {
-  const auto visit = [&](std::string_view run, auto note) {
-    return VisitBatches(log_, StreamOf(head, run), lost_.checked_at(), head.position(), note);
-  };
+  if (head.position() <= lost_.checked_at()) return absl::OkStatus();
   if (lost_.uploads() > 0) {
     absl::flat_hash_set<int64_t> lacking(lost_.listed_uploads().begin(), lost_.listed_uploads().end());
-    RETURN_IF_ERROR(visit(index_.training_run(), [&](const pb::ItemBatch& batch, uint64_t) {
-      for (const int64_t id : batch.ids()) lacking.erase(id);
-    }));
+    RETURN_IF_ERROR(VisitBatches(log_, StreamOf(head, index_.training_run()), lost_.checked_at(),
+                                 head.position(), [&](const pb::ItemBatch& batch, uint64_t) {
+                                   for (const int64_t id : batch.ids()) lacking.erase(id);
+                                 }));
     MendUploads(lost_, [&](int64_t id) { return !lacking.contains(id); });
   }
   if (lost_.changes() > 0) {
     absl::flat_hash_set<int64_t> ids;
     for (const Change& change : lost_.listed_changes()) ids.insert(change.id());
-    absl::Status noted;
-    RETURN_IF_ERROR(visit("", [&](const pb::ItemBatch& batch, uint64_t) {
-      if (std::ranges::any_of(batch.ids(), [&](int64_t id) { return ids.contains(id); }))
-        noted.Update(NoteChanges(batch));
+    const pb::ItemStream& stream = StreamOf(head, "");
+    ASSIGN_OR_RETURN(const std::vector<SegmentName> names, ListChanges(log_, stream, lost_.checked_at()));
+    RETURN_IF_ERROR(log_.ReadSegments(stream, names, [&](const pb::ItemSegment& segment) -> absl::Status {
+      for (const pb::ItemBatch& batch : segment.batches()) {
+        if (PositionOf(segment, batch) > lost_.checked_at() &&
+            std::ranges::any_of(batch.ids(), [&](int64_t id) { return ids.contains(id); }))
+          RETURN_IF_ERROR(NoteChanges(batch));
+      }
+      return absl::OkStatus();
     }));
-    RETURN_IF_ERROR(noted);
   }
-  lost_.set_checked_at(std::max(lost_.checked_at(), head.position()));
+  lost_.set_checked_at(head.position());
   return absl::OkStatus();
 }
 
