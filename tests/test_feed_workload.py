@@ -1,6 +1,7 @@
 """The feed workload is what it is defined to be, and the checker judges its answers. No cluster runs here."""
 
 import base64
+import itertools
 import json
 import time
 from collections import Counter
@@ -12,7 +13,7 @@ import pytest
 from pyarrow import parquet
 
 from genpin import SeenFilter
-from harness import program
+from harness import attribute_workload, program
 from harness.checker import check
 from harness.feed.figures import FeedFigures
 from harness.feed.shares import measure_shares
@@ -211,3 +212,19 @@ def test_one_kind_may_not_bear_the_refusals(feed, tmp_path):
 
     figures = figures_of(feed, tmp_path, refuse_one_liked)
     assert not figures.met and (figures.refused["liked"], figures.refused["main"]) == (1 / 300, 0)
+
+
+def test_attributes_that_are_drawn_in_pieces_follow_the_same_topics(feed, monkeypatch):
+    monkeypatch.setattr(attribute_workload, "_PIECE", 50_000)
+    ids = feed.catalog.all_ids()
+    pieces = list(attribute_workload.draw_attributes(ids, feed.catalog.topics(), feed.seed, 1))
+    assert np.array_equal(np.sort(np.concatenate([piece["item_id"] for piece in pieces])), ids)
+
+    def commonest(piece, name, topic):
+        return Counter(piece[name].filter(piece["topic"].to_numpy() == topic).to_pylist()).most_common(1)[0][
+            0
+        ]
+
+    assert len(pieces) == 3
+    for name, topic in itertools.product(("language", "age_rating", "creator"), range(3)):
+        assert len({commonest(piece, name, topic) for piece in pieces}) == 1
