@@ -70,7 +70,7 @@ The store is in memory. This is one run, on four cores of a machine with a load 
 | | A new leader, after an hour's hold for 283 changes and 250 uploads | 1.0 | 1.0 | 346 | 59 |
 | The leader, `fresh-gap` | 70 minutes of uploads | 3.5 | 12 | 62 | 538 |
 
-346 MiB was too much for a leader: a pack of 32 MiB takes ten times that once its small batches are parsed. It now passes over packs of over 1 MiB while the store has their members, which is for six hours.
+346 MiB was too much for a leader: a pack of 32 MiB takes ten times that once its small batches are parsed. It now passes over packs of over 1 MiB while the store has their members, which is for six hours. With 1M items and the same writes, that took 2.2 s and 2 MiB, and `publish` took 15 s and 335 MiB for a sound export.
 After four hours the head had 52 times, and 3,942 bytes in all.
 
 ## What was checked
