@@ -153,7 +153,7 @@ def test_a_wiped_or_restored_etcd_brings_back_no_generation_and_no_id(start_serv
             code, response = sleeper.query({})
             assert code != 200 or int(response["generation"]) == second
             time.sleep(0.1)
-        cluster.run("recover")
+        cluster.run("recover", "--same-cluster")
         assert cluster.publish(exports[0]) > second
         cluster.wait_until_ready()
     assert_all_complete(load)

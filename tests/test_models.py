@@ -111,7 +111,7 @@ def test_models_and_routes_outlast_etcd_and_the_disks(start_cluster, exports):
         for node in lost:
             faults.wipe_disk(node)
         cluster.restart(*lost)
-        cluster.run("recover")
+        cluster.run("recover", "--same-cluster")
         cluster.wait_until_ready()
         assert arms(cluster.nodes("gateway")[0]) == sides
         latest = cluster.rollback(tried)

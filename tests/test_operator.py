@@ -114,7 +114,7 @@ def test_takedowns_hold_across_generations_restarts_and_recover(start_serving, e
         faults.wipe_disk(node)
     cluster.restart(*everyone)
     cluster.wait_for_status("advice", lambda status: "genpin recover" in status["waiting_for"])
-    cluster.run("recover")
+    cluster.run("recover", "--same-cluster")
     assert cluster.rollback(1) == 3
     assert not answer(cluster) & banned
     assert states(cluster) == {1: "retired", 2: "retired", 3: "serving"}
