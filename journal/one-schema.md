@@ -22,6 +22,8 @@ A schema that only grows makes a mistake permanent, and the likeliest mistake is
 The cost is one more way to be withdrawn: of two models that stage one new name with two types, the second to get there is aborted, with the reason.
 `schema declare` is a person's word and may be mistyped, so it alone can be corrected, until an export or a write has gone by it. Both clear that mark in the compare-and-swap that checks them.
 
+At first `items add` let any Parquet column declare itself, since 0.7.0 took unknown columns with a note. A typo, or pandas's floats, then fixed a name for good without a word. It now needs `--schema`, as `items set` does.
+
 ## What is stored
 
 The schema is a sealed object under rising numbers in the store, and etcd has no copy, so there is nothing to reconcile. Each change takes two numbers, which is its spare.

@@ -99,6 +99,12 @@ def test_files_are_read_by_the_schema_and_may_add_to_it(start_cluster, exports, 
     video = int(np.load(exports[0].ids)[0])
     (changes := tmp_path / "changes.csv").write_text(f"item_id,code,premiere\n{video},007,2030-01-01\n")
     assert cluster.run("items set", "--attributes", changes, check=False).returncode == 1
+    misspelt = having(exports[0], tmp_path / "misspelt", craetor=0)
+    added = "--vectors", misspelt.vectors, "--ids", misspelt.ids, "--attributes", misspelt.attributes
+    done = cluster.run(
+        "items add", *added, "--training-run", misspelt.training_run, "--unsealed", check=False
+    )
+    assert 'no attribute "craetor"' in done.stderr
     cluster.run("items set", "--attributes", changes, "--schema", "code=string,premiere=time")
     assert declared(cluster) == {"creator=int64", "code=string", "premiere=time"}
 

@@ -37,6 +37,10 @@ spec:
                   set --
                   if [ -e as_of.txt ]; then set -- --as-of "$(cat as_of.txt)"
                   elif [ -s position.txt ]; then set -- --position $(cat position.txt); fi
+                  if [ -e attributes.parquet ]; then
+                      cluster schema show >/mnt/scratch/schema.txt || true  # `publish` checks the types in any case
+                      set -- "$@" --schema /mnt/scratch/schema.txt
+                  fi
                   genpin index build --vectors item_vectors.npy --ids item_ids.npy --shards "$SHARDS" \
                       --training-run "$(cat training_run.txt)" --out /mnt/scratch/index \
                       $(if_there --attributes attributes.parquet) "$@"

@@ -117,6 +117,11 @@ absl::StatusOr<Attributes> ReadAttributes(const AddItemsOptions& options, const 
                                                                     .holds_vectors = holds_vectors,
                                                                     .known = write.known(),
                                                                     .declared = options.declared}));
+    // A misspelt column would leave the items without that attribute, and take its own name for good.
+    for (const pb::Attribute& column : file.attributes().schema) {
+      if (!FindAttribute(options.declared, column.name()))
+        RETURN_IF_ERROR(write.Find(column.name()).status());
+    }
     ASSIGN_OR_RETURN(aligned, std::move(file).For(ids));
     std::vector<std::string> warnings;
     ASSIGN_OR_RETURN(aligned.attributes, write.Resolve(aligned.attributes, ids, warnings));

@@ -41,6 +41,12 @@ auto FindAlike(auto& forms, const pb::Attribute& attribute) {
 
 bool IsEmpty(const pb::SchemaEntry& entry) { return !entry.has_declared() && entry.found().empty(); }
 
+// Releases before 0.8 stored a time as any float. Such an entry has the float declared and the time found,
+// until an operator says which it is, or an export that it is a time.
+bool MayBeTime(const pb::SchemaEntry& entry) {
+  return entry.found_size() == 1 && entry.found(0).time() && Alike(entry.found(0), entry.declared());
+}
+
 std::set<std::string> OtherSpellings(const pb::SchemaEntry& entry, std::string_view name) {
   std::set<std::string> names;
   for (const pb::Attribute& form : entry.found()) {
@@ -112,12 +118,13 @@ pb::SchemaEntry& ClusterSchema::EntryFor(std::string_view name) {
 Schema ClusterSchema::Known(const Schema& preferred) const {
   Schema known;
   for (const pb::SchemaEntry& entry : stored_.entries()) {
-    if (entry.has_declared()) *known.Add() = entry.declared();
+    if (entry.has_declared()) *known.Add() = MayBeTime(entry) ? entry.found(0) : entry.declared();
     for (const pb::Attribute& form : entry.found()) {
       if (entry.has_declared() && !Has(entry.declared().not_for(), form.name())) continue;
       const std::optional<uint32_t> earlier = FindAttribute(known, form.name());
       if (earlier && FindAlike(preferred, form) == preferred.end()) continue;
       pb::Attribute& one = (earlier ? known[static_cast<int>(*earlier)] : *known.Add()) = form;
+      one.set_time(one.type() == pb::Attribute::FLOAT);
       AddNotFor(one, TwinsOf(entry, form.name()));
       if (!entry.has_declared()) continue;
       AddNotFor(one, OtherSpellings(entry, form.name()));
@@ -136,6 +143,7 @@ void ClusterSchema::Doubt(const pb::Attribute& found) {
   }
   if (entry.has_declared()) {
     if (Alike(entry.declared(), found)) return;
+    if (MayBeTime(entry)) forms.Clear();
     if (FindAlike(forms, entry.declared()) == forms.end()) *forms.Add() = entry.declared();
     entry.clear_declared();
   }
@@ -149,7 +157,11 @@ void ClusterSchema::Adopt(const Schema& served) {
         AddNotFor(attribute, std::array{other.name()});
     }
     pb::SchemaEntry& entry = EntryFor(attribute.name());
-    if (IsEmpty(entry)) *entry.mutable_declared() = Bare(attribute);
+    if (IsEmpty(entry)) {
+      *entry.mutable_declared() = Bare(attribute);
+      if (attribute.type() == pb::Attribute::FLOAT && !attribute.time())
+        (*entry.add_found() = entry.declared()).set_time(true);
+    }
     Doubt(attribute);
     if (entry.found().empty()) entry.clear_unused();
   }
@@ -178,6 +190,7 @@ absl::Status ClusterSchema::DeclareExport(Schema& attributes) {
     }
     if (!Alike(entry.declared(), attribute)) return Misfit(attribute, entry.declared());
     AddMarks(attribute, *entry.mutable_declared());
+    if (attribute.time() && MayBeTime(entry)) entry.clear_found();
     entry.clear_unused();
     *attribute.mutable_not_for() = entry.declared().not_for();
   }
@@ -189,7 +202,8 @@ absl::Status ClusterSchema::DeclareWritten(const Schema& columns) {
     pb::SchemaEntry& entry = EntryFor(column.name());
     if (IsEmpty(entry)) *entry.mutable_declared() = Bare(column);
     if (entry.has_declared() && Alike(entry.declared(), column)) {
-      AddMarks(column, *entry.mutable_declared());
+      // Only --schema gives `text`. Any timestamp gives `time`, and must not make other jobs' CSV ambiguous.
+      if (column.text()) entry.mutable_declared()->set_text(true);
     } else if (FindAlike(entry.found(), column) == entry.found().end()) {
       return absl::AbortedError(absl::StrFormat(
           "the attribute \"%s\" has been declared otherwise meanwhile, and nothing was written; try again",
@@ -213,6 +227,7 @@ absl::Status ClusterSchema::Settle(const Settlement& settlement) {
     if (!entry.unused() && Alike(declared, attribute) &&
         (listed.empty() || std::ranges::is_permutation(declared.not_for(), attribute.not_for()))) {
       AddMarks(attribute, declared);
+      if (MayBeTime(entry)) entry.clear_found();
       return absl::OkStatus();
     }
     if (!entry.unused()) {

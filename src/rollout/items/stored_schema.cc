@@ -62,8 +62,13 @@ absl::StatusOr<ClusterSchema> ChangeSchema(const StoreLayout& catalog,
 
 absl::StatusOr<Schema> ReadClusterSchema(Store& store) {
   ASSIGN_OR_RETURN(const ClusterSchema schema, ReadSchema(StoreLayout(store)));
-  Schema known = schema.Known();
-  for (pb::Attribute& attribute : known) attribute.clear_not_for();
+  Schema known;
+  for (pb::Attribute& attribute : schema.Known()) {
+    // Whether an earlier release's float is a time is then the file's to say, or --schema's.
+    if (attribute.time() && !schema.Find(attribute.name())->declared().time()) continue;
+    attribute.clear_not_for();
+    *known.Add() = std::move(attribute);
+  }
   return known;
 }
 

@@ -48,6 +48,19 @@ TEST_F(StoredSchema, TimeAndTextAreMarksThatStay) {
   EXPECT_THAT(Known(), ElementsAre("at=time", "title=text"));
 }
 
+// B2840.
+TEST_F(StoredSchema, AnEarlierReleasesFloatIsReadAsATimeUntilSomeoneSaysWhichItIs) {
+  const std::vector kept = {Having(KeptGeneration::Role::kServing, {"until=float", "score=float"})};
+  const auto for_writes = [&] { return AdoptKept(catalog, kept).value().Known(); };
+  ASSERT_TRUE(DeclareWritten(catalog, kept, for_writes()).ok());
+  ASSERT_EQ(Serve({"until=float", "score=float"}), "");  // 0.7.0 may have built it.
+  EXPECT_TRUE(std::ranges::all_of(for_writes(), &pb::Attribute::time));
+  EXPECT_THAT(Known(), testing::IsEmpty());
+  ASSERT_TRUE(Serve({"until=time"}).empty() && Settle({Declared("score=float")}).ok());
+  EXPECT_FALSE(for_writes()[1].time());
+  EXPECT_THAT(Known(), ElementsAre("until=time", "score=float"));
+}
+
 TEST_F(StoredSchema, AnOperatorMayCorrectADeclarationUntilItIsUsed) {
   ASSERT_TRUE(Settle({Declared("Mood=float")}).ok() && Settle({Declared("mood=string")}).ok());
   ASSERT_TRUE(Settle({Declared("views=float")}).ok() && Settle({Declared("views=int64")}).ok());

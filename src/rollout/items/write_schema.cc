@@ -85,7 +85,6 @@ absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::sp
                           TypeName(*own), ids[*row]));
     }
     pb::Attribute& logged = *resolved.schema.Add() = *own;
-    // Only --schema gives `text`. Any timestamp gives `time`, and must not make other jobs' CSV ambiguous.
     if (Alike(column, *own)) logged.set_text(own->text() || column.text());
   }
   RETURN_IF_ERROR(CheckDeclarable(fresh));

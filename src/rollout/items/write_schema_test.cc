@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "rollout/items/batch_columns.h"
 #include "rollout/items/test_schema.h"
 #include "search/filter/spelling.h"
 #include "search/filter/unreadable.h"
@@ -38,6 +39,7 @@ class Writes : public testing::Test {
 
 TEST_F(Writes, TheLogGetsTheDeclaredNameAndType) {
   kept = {Having(kServing, {"age_rating=float", "regions=strings"})};
+  ASSERT_EQ(schema.DeclareExport(*kept[0].index.mutable_attributes()), absl::OkStatus());
   const Attributes logged = Log("AGE RATING=int64", 18).value();
   EXPECT_THAT(logged.columns[0][0], ElementsAre(FloatValue(18)));
   ASSERT_EQ(logged.schema.size(), 1);
@@ -48,13 +50,14 @@ TEST_F(Writes, TheLogGetsTheDeclaredNameAndType) {
 
 TEST_F(Writes, ATimestampDoesNotMakeAFloatATime) {
   kept = {Having(kServing, {"score=float", "title=string"})};
+  ASSERT_EQ(schema.DeclareExport(*kept[0].index.mutable_attributes()), absl::OkStatus());
   EXPECT_EQ(DeclarationOf(Log("score=time", 0)->schema[0]), "score=float");
   EXPECT_EQ(DeclarationOf(Log("title=text", 0)->schema[0]), "title=text");
 }
 
 TEST_F(Writes, AValueThatTheTypeCannotHoldIsRefused) {
   kept = {Having(kServing, {"score=float", "creator=int64"})};
-  EXPECT_THAT(Log("score=int64", kLong).status().message(), HasSubstr("is a float, which cannot hold"));
+  EXPECT_THAT(Log("score=int64", kLong).status().message(), HasSubstr("which cannot hold"));
   EXPECT_FALSE(Log("creator=float", FloatValue(0x1p60)).ok());
   EXPECT_FALSE(Log("creator=string", 1).ok());
 }
@@ -113,7 +116,10 @@ TEST_F(Writes, AValueNeverReachesAnAttributeThatWasServedBesideItsOwn) {
               .ok());
     }
     const std::string& name = names[random() % 2];
-    const Attributes logged = Log(name + "=int64", 4, random() % 2 == 0 ? "" : "run").value();
+    pb::ItemBatch batch;
+    batch.add_ids(kIds[0]);
+    SetColumns(Log(name + "=int64", 4, random() % 2 == 0 ? "" : "run").value(), 0, batch);
+    const Attributes logged = ColumnsOf(batch).value();
     for (const KeptGeneration& one : kept) {
       const Schema& own = one.index.attributes();
       for (int number = 0; number < own.size(); ++number)
