@@ -248,25 +248,6 @@ absl::StatusOr<Table> OpenAnyFormat(const Path& path, const AttributeFile::Optio
   return Table::Of(path, *rows, choose);
 }
 
-// Up to 0.7.0 a time was stored as a float, so the cluster's float may be one, and CSV may have it as a
-// spreadsheet's count of days.
-absl::Status CheckIsNoTimeInDays(const pb::Attribute& attribute, const Column& column) {
-  if (attribute.type() != pb::Attribute::FLOAT || attribute.time()) return absl::OkStatus();
-  const Value first = FloatValue(25'569);     // 1970
-  const Value last = FloatValue(73'051);      // 2100
-  const Value never = FloatValue(2'958'465);  // 9999-12-31
-  const std::span<const Value> values = column.values();
-  const auto days = std::ranges::count_if(
-      values, [&](Value value) { return (value >= first && value <= last) || value == never; });
-  if (days == 0 || 2 * (days + std::ranges::count(values, FloatValue(0))) < std::ssize(values))
-    return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      absl::StrFormat("column %s could be a spreadsheet's counts of days; write dates such as 2027-01-31, or "
-                      "if they are plain "
-                      "numbers, add %s",
-                      attribute.name(), FlagToDeclare(attribute)));
-}
-
 // Each id in `hi` with its row in `lo`, in the order of the ids' bits.
 std::vector<hwy::uint128_t> Sorted(std::span<const int64_t> ids) {
   std::vector<hwy::uint128_t> sorted(ids.size());
@@ -328,8 +309,6 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
     for (size_t number = 0; pb::Attribute& attribute : schema) {
       const Column& column = file.attributes_.columns[number++];
       RETURN_IF_ERROR(Annotate(layout.CheckIsNoIntegerWithGaps(attribute, column), path.string()));
-      if (!IsTable(path) && KnownAttribute(given.declared, attribute.name()) == nullptr)
-        RETURN_IF_ERROR(Annotate(CheckIsNoTimeInDays(attribute, column), path.string()));
       const pb::Attribute* const known = KnownAttribute(options.known, attribute.name());
       if (known != nullptr) attribute.set_name(known->name());
     }

@@ -126,14 +126,6 @@ TEST(AttributeFile, ATimeInCsvIsIsoUnlessItIsDeclaredAsSeconds) {
               ElementsAre(FloatValue(47484)));
 }
 
-TEST(AttributeFile, TheClustersFloatMayBeATimeOfAnEarlierRelease) {
-  EXPECT_THAT(ReadCsv("item_id,a\n1,47484\n2,0\n", {"a=float"}).status().message(),
-              HasSubstr("--schema a=float"));
-  EXPECT_EQ(ReadCsv("item_id,a\n1,47484\n", {"a=float"}, {"a=float"}).status(), absl::OkStatus());
-  for (const char* cells : {"1,1893456000\n", "1,1970-01-01 13:00:00\n", "1,47484\n2,5\n3,0.5\n"})
-    EXPECT_EQ(ReadCsv(absl::StrCat("item_id,a\n", cells), {"a=float"}).status(), absl::OkStatus()) << cells;
-}
-
 TEST(AttributeFile, AsksForADeclarationOnlyAfterTheLikelierCauses) {
   EXPECT_THAT(ReadCsv("item_id,age_ratng\n1,18\n", {"age_rating=int64"}).status().message(),
               HasSubstr("no attribute age_ratng, but only age_rating"));
