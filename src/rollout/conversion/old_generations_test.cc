@@ -112,7 +112,7 @@ TEST_F(OldGenerations, AnOldIndexOfARunThatMayHaveBeenForgottenIsRefused) {
   };
   EXPECT_EQ(check("of 0.6.0", 0), absl::OkStatus());  // Nothing was ever trimmed.
   ASSERT_TRUE(ItemClient(world.etcd, catalog, world).Append(trim, Instant::max()).ok());
-  EXPECT_THAT(check("of 0.6.0", 0).message(), HasSubstr("export the catalog anew"));
+  EXPECT_THAT(check("of 0.6.0", 0).message(), HasSubstr("the item log is trimmed up to 1"));
   EXPECT_EQ(check("of 0.6.0", trim.trim()), absl::OkStatus());
   for (const char* run : {"of 0.7.0", "serving", "new"}) EXPECT_EQ(check(run, 0), absl::OkStatus()) << run;
 }

@@ -48,7 +48,11 @@ absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
                                                      const std::vector<Fence>& markers) {
   const uint64_t floor = markers.empty() ? 0 : markers.back().floor.id;
   if (floor == 0) return std::vector<PastGeneration>();
-  ASSIGN_OR_RETURN(const pb::Inventory inventory, ReadInventory(catalog, markers));
+  ASSIGN_OR_RETURN(pb::Inventory inventory, ReadInventory(catalog.store()));
+  // Whoever entered the floor as such entered all that came before it.
+  const pb::InventoryEntry* const serving = FindEntry(inventory, floor);
+  if (serving == nullptr || !serving->was_floor() || KeyOf(serving->generation()) != markers.back().floor)
+    RETURN_IF_ERROR(CatchUp(catalog, markers, inventory));
   ASSIGN_OR_RETURN(const auto unconverted, inventory.complete() ? std::vector<StoredObject>()
                                                                 : catalog.store().List(catalog.Own("past")));
   if (!unconverted.empty()) {
