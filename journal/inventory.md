@@ -70,3 +70,16 @@ It still takes a hold, since `forget` and a full store do not wait.
 
 `Releases.AloneDeleteAndOnlyAfterSixHours` draws publishes, aborts, rollbacks, keeps, forgets, stray uploads, lost and damaged records, wrong dates and restarts. Other leaders step in between a writer's read and its write.
 It judges each deletion by the true time, and at the end the store must hold exactly the files of what is not released.
+
+## What it costs the simulation
+
+Every call is a chance for a fault there, and a rollback now makes about eleven more, an acknowledgement nine and a publish one. `KeepsEveryPromiseAndHeals` passes with 24,168 commits, where it needs over 24,000.
+`KeepsEveryPromiseWithoutRetries` finds no violation, but **misses its floor of 28,500 commits**. Other changes of 0.8.0 are in these runs too, so how much is the inventory's is not established.
+
+| | Commits in 15,000 runs |
+|---|---|
+| As designed | 28,343 |
+| The past is read without listing the claims (kept) | 28,349 |
+| Also three attempts at each change of the inventory (taken out) | 28,352 |
+
+So lost replies are not the cause. Crashes and slow calls between the marker and the acknowledgement are the next guess.
