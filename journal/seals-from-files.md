@@ -23,12 +23,12 @@ The vectors alone would pass a cache that is 1% stale, or stale for items outsid
 
 The price is that a repair of `export_tower` makes another checkpoint. `same_items_as` covers that, and runs that earlier releases sealed too:
 a checkpoint whose sampled vectors are an export's to 0.1% takes that export's id. We first meant to leave those runs to the old package, but one `Writer.upload` must embed for the old run and the new one, and a process has one package.
-The 0.1% allows for float16, and is no proof: a model that differs only in items outside the sample passes. So the caller must ask for it.
+The 0.1% allows for float16, and is no proof: a model that differs only in items outside the sample passed. Now [every row is compared](bugs/B2802-same-items-as-compared-a-sample.md), unless [items have features](bugs/B2804-same-items-as-with-features.md).
 
 ## Smaller decisions
 
 - **The manifest lists the files.** A bare digest of the directory would turn a stray log file into a mismatch of ids at `publish`, hours later. Now the job stops at once, and names the file. A driver gets the id without reading the weights.
-- **`finish_checkpoint` loads the checkpoint once.** A mistake found in the item job could not be mended, since the trainer's model is gone by then.
+- **`finish_checkpoint` loads the checkpoint itself.** A mistake found in the item job could not be mended, since the trainer's model is gone by then.
 - **The files are watched after the load,** since a model may map them. A change of size, inode or times has the file read again.
 - **The tower has a process of its own,** since exporters merge and quantise in place.
 - **The altered export comes from a second load.** A deep copy failed on locks and on `weight_norm`. Finding the arrays to alter does walk the loaded model, but an array that it misses only weakens that one check or causes a refusal.

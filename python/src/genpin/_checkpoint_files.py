@@ -10,6 +10,7 @@ from pathlib import Path
 OWN = Path("genpin")  # the folder that finish_checkpoint adds
 MANIFEST = OWN / "checkpoint.json"
 CODE = OWN / "code.py"
+LOADS_DIFFER = OWN / "loads_differ.txt"  # there if load leaves some weights to chance
 _FORMAT = 1
 
 

@@ -4,8 +4,9 @@ import ast
 import importlib
 import pickle
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from copy import deepcopy
+from dataclasses import replace
 from os import PathLike
 from pathlib import Path
 from types import ModuleType
@@ -16,10 +17,19 @@ import numpy as np
 from genpin import _export_files as files
 from genpin import _known_vectors as known
 from genpin._checkpoint import Checkpoint
-from genpin._checkpoint_files import CODE, MANIFEST, OWN, Manifest, digests_of, file_names
+from genpin._checkpoint_files import (
+    CODE,
+    LOADS_DIFFER,
+    MANIFEST,
+    OWN,
+    Manifest,
+    Watch,
+    digests_of,
+    file_names,
+)
 from genpin._child import Child
 from genpin._eval_mode import evaluating
-from genpin._loaded import embed_batch, embed_request
+from genpin._loaded import Loaded, embed_batch, embed_request
 from genpin._messages import Request
 from genpin._row_files import read_rows
 from genpin._rows import as_ids
@@ -80,12 +90,43 @@ def _id_of_export(export: str | PathLike[str], ids: np.ndarray, vectors: np.ndar
             f"{export} has only {len(own)} of {len(ids)} sampled items: take items from its catalog"
         )
     rows[places].check()
-    if (worst := known.differences(vectors[own], rows.vectors[places]).max()) > _SAME_ITEMS:
+    _check_same(export, vectors[own], rows.vectors[places])
+    return rows.checkpoint
+
+
+def _check_same(export: str | PathLike[str], found: np.ndarray, due: np.ndarray) -> None:
+    if (worst := known.differences(found, due).max()) > _SAME_ITEMS:
         raise ValueError(
             f"the model's item vectors differ from those in {export} by up to {worst:.1%}: load the weights "
             "of that export, and embed with its features and in its precision"
         )
-    return rows.checkpoint
+
+
+def _check_every_row(export: str | PathLike[str], directory: Path, manifest: Manifest) -> None:
+    with closing(Child(Loaded, directory, manifest, ["item"])) as child:
+        for rows in read_rows(export).batches(_LARGEST_BATCH):
+            rows.check()
+            _check_same(export, child.call("embed_items", np.array(rows.ids)).vectors, rows.vectors)
+
+
+def _is_finished(
+    directory: Path, code: ModuleType, model: Any, id_column: str | None, due_id: str | None
+) -> bool:
+    """Whether it is already a checkpoint of just these files, this code and this model."""
+    try:
+        manifest = Manifest.read(directory)
+        if manifest.id_column != id_column or due_id not in (None, manifest.checkpoint_id):
+            return False
+        if (directory / CODE).read_bytes() != _source_of(code):
+            return False
+        Watch(directory, manifest).check_all()
+        items, users = known.Known(directory, "item"), known.Known(directory, "user")
+        with evaluating(model):
+            items.check(embed_batch(code, model, items.inputs(), id_column)[1])
+            users.check(np.stack([embed_request(code, model, Request(**it)) for it in users.inputs()]))
+    except (FileNotFoundError, LookupError, ValueError):
+        return False
+    return True
 
 
 @contextmanager
@@ -130,6 +171,8 @@ def finish_checkpoint(
 
     `same_items_as` is an earlier export whose item vectors this model gives too. The checkpoint then takes
     that export's id, so that its rows and towers fit that run.
+
+    A checkpoint that is already finished with these files, this code and this model stays as it is.
     """
     path = Path(directory).resolve()
     code = importlib.import_module(code) if isinstance(code, str) else code
@@ -145,14 +188,23 @@ def finish_checkpoint(
         ids, item_vectors = embed_batch(code, model, pickle.loads(item_inputs), id_column)
         user_vectors = [embed_request(code, model, Request(**it)) for it in pickle.loads(user_inputs)]
     earlier_id = None if same_items_as is None else _id_of_export(same_items_as, ids, item_vectors)
+    if _is_finished(path, code, model, id_column, earlier_id):
+        return Checkpoint(path)
 
     with _unfinished(path):
+        (path / LOADS_DIFFER).unlink(missing_ok=True)
         (path / CODE).write_bytes(source)
         known.save(path, "item", item_inputs, item_vectors)
         known.save(path, "user", user_inputs, np.stack(user_vectors))
         name = code.__spec__.name if code.__spec__ else code.__name__  # These differ under `python -m`.
         manifest = Manifest(name, id_column, earlier_id, digests_of(path, file_names(path)))
-        Child(Trial, path, manifest).close()
+        with closing(Child(Trial, path, manifest)) as trial:
+            loads_differ = trial.call("loads_differ")
+        if same_items_as is not None and id_column is None:  # An export has no features: see B2804.
+            _check_every_row(same_items_as, path, manifest)
+        if loads_differ:
+            (path / LOADS_DIFFER).write_text("load leaves some weights random, so each job loads twice.\n")
+            manifest = replace(manifest, files=manifest.files | digests_of(path, [LOADS_DIFFER.as_posix()]))
     written = [path / name for name in manifest.files]
     files.sync([*written, *{file.parent for file in written}, path.parent])
     with files.replacing(path / OWN, MANIFEST.name) as out:

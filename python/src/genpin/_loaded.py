@@ -2,8 +2,10 @@
 
 import importlib
 import sys
+import tempfile
 import warnings
 from collections.abc import Mapping
+from copy import deepcopy
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import spec_from_file_location
 from pathlib import Path
@@ -13,14 +15,19 @@ from typing import Any
 import numpy as np
 
 from genpin._arrays import as_array
-from genpin._checkpoint_files import CODE, Manifest, Watch
+from genpin._checkpoint_files import CODE, LOADS_DIFFER, Manifest, Watch
 from genpin._eval_mode import no_gradients, switch
-from genpin._known_vectors import Known
+from genpin._known_vectors import TOLERANCE, Known, differences
 from genpin._messages import Request
 from genpin._rows import Rows, as_ids, checked_vectors, tagged
 
 # The known items are embedded again whenever so many times as many others have been.
 _ROWS_FOR_A_KNOWN_ONE = 32
+
+_LEFT_TO_CHANCE = (
+    "so load leaves weights random that the trainer had, such as buckets for unknown ids: save them all, "
+    "and load them strictly"
+)
 
 
 def embed_batch(
@@ -68,6 +75,8 @@ class Loaded:
         self._code = _import_code(directory, manifest.module)
         self._known = {kind: Known(directory, kind) for kind in kinds}
         self._model = self._load(directory)
+        self._has_random_weights = LOADS_DIFFER.as_posix() in manifest.files
+        self._twin = self._load(directory) if self._has_random_weights and "item" in kinds else None
         self._watch.check_all()
         self.check()
         self._rows_until_check = 0  # The first check may itself have changed the model.
@@ -85,7 +94,12 @@ class Loaded:
         if len(ids := as_ids(batch[self._column] if self._column else batch)) == 0:
             return tagged(self._id, (), ids, due[:0])
         with no_gradients():
+            copy = None if self._twin is None else deepcopy(batch)
             ids, vectors = embed_batch(self._code, self._model, batch, self._column)
+            if self._twin is not None:
+                again = embed_batch(self._code, self._twin, copy, self._column)[1]
+                if len(wrong := ids[differences(again, vectors) > TOLERANCE]):
+                    raise ValueError(f"two loads give item {wrong[0]} different vectors, {_LEFT_TO_CHANCE}")
         if vectors.shape[1] != due.shape[1]:
             raise ValueError(
                 f"embed_items gave {vectors.shape[1]} dimensions, and the trainer {due.shape[1]}"
@@ -105,7 +119,7 @@ class Loaded:
 
     def export_tower(self, path: Path) -> None:
         """Must be the last call."""
-        from genpin._stale_graphs import export_checked  # The item job does without ONNX.
+        from genpin._stale_graphs import export_checked, have_same_weights  # The item job does without ONNX.
 
         def next_model() -> Any:
             model, self._model = self._model, None
@@ -114,6 +128,11 @@ class Loaded:
         self.check()
         with no_gradients():
             export_checked(next_model, self._code.export_tower, path)
+            if self._has_random_weights:
+                with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
+                    self._code.export_tower(next_model(), other := Path(scratch) / path.name)
+                    if not have_same_weights(path, other):
+                        raise ValueError(f"two loads give different towers, {_LEFT_TO_CHANCE}")
         self._watch.check()
 
     def _load(self, directory: Path) -> Any:

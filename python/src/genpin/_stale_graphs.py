@@ -58,6 +58,21 @@ def _change_weights(value: Any, change: Callable[[Any], Any], seen: dict[int, tu
     return changed
 
 
+def digest_of_weights(model: Any) -> bytes:
+    digest = sha256()
+
+    def add(own: Any) -> Any:
+        digest.update(np.ascontiguousarray(as_array(own)).reshape(-1).view(np.uint8).data)
+        return own
+
+    _change_weights(model, add, {})
+    return digest.digest()
+
+
+def have_same_weights(graph: Path, other: Path) -> bool:
+    return {it[0] for it in _tensors(graph)} == {it[0] for it in _tensors(other)}
+
+
 def _tensors(path: Path) -> Iterator[tuple[bytes, str, np.ndarray]]:
     """The digest, name and values of each of the graph's constants."""
     for tensor in constants(onnx.load(path).graph):

@@ -13,6 +13,7 @@ from genpin._checkpoint_files import Manifest
 from genpin._eval_mode import modules_in, no_gradients
 from genpin._labels import has_default_index
 from genpin._loaded import Loaded, embed_batch
+from genpin._stale_graphs import digest_of_weights
 
 _SMALL_BATCH = 8
 
@@ -43,7 +44,13 @@ class Trial(Loaded):
         super().__init__(directory, manifest, ["item", "user"])
         self._refuse_a_pickled_model(unpickled)
         self._embed_in_other_batches()
+        self._model = None
+        self._loads_differ = len({digest_of_weights(self._load(directory)) for _ in range(2)}) > 1
         self._refuse_a_fixed_path()
+
+    def loads_differ(self) -> bool:
+        """That is no fault yet, since the weights that differ may serve only for training."""
+        return self._loads_differ
 
     def _refuse_a_pickled_model(self, unpickled: set[str]) -> None:
         for kind in map(type, [self._model, *modules_in(self._model)]):
