@@ -73,13 +73,16 @@ It judges each deletion by the true time, and at the end the store must hold exa
 
 ## What it costs the simulation
 
-Every call is a chance for a fault there, and a rollback now makes about eleven more, an acknowledgement nine and a publish one. `KeepsEveryPromiseAndHeals` passes with 24,168 commits, where it needs over 24,000.
-`KeepsEveryPromiseWithoutRetries` finds no violation, but **misses its floor of 28,500 commits**. Other changes of 0.8.0 are in these runs too, so how much is the inventory's is not established.
+Every call is a chance for a fault there, and a rollback now makes about eleven more, an acknowledgement nine and a publish one. `KeepsEveryPromiseAndHeals` passed with 24,168 commits, where it needs over 24,000.
+`KeepsEveryPromiseWithoutRetries` found no violation, but missed its floor of 28,500 commits. Other changes of 0.8.0 are in these runs too, so how much is the inventory's is not established.
 
 | | Commits in 15,000 runs |
 |---|---|
 | As designed | 28,343 |
 | The past is read without listing the claims (kept) | 28,349 |
 | Also three attempts at each change of the inventory (taken out) | 28,352 |
+| Or `publish` looks for a precedent only when it must supersede (taken out) | 28,318 |
+| Staging is tried once more after `UNAVAILABLE` (kept) | 29,306 |
 
-So lost replies are not the cause. Crashes and slow calls between the marker and the acknowledgement are the next guess.
+Sparing a few calls was lost in the noise of runs that are drawn anew. The traces of 400 runs then showed 445 publishes that ended at one lost reply, against 306 that served.
+Real ones did the same on an overloaded machine, after their whole upload. So staging now outlasts one lost reply, and the floor is as it was. Which change cost the first 1% is still not known.

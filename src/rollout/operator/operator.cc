@@ -220,48 +220,53 @@ absl::Status Operator::CheckServing(const StageOptions& options) {
 }
 
 absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, const StageOptions& options) {
-  ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
-  ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(manifest_digest));
-  // Before the files are counted, since a sweep that leaves no notice has ended by then.
-  RETURN_IF_ERROR(StoreSpares(catalog(), manifest, manifest_digest, *environment_));
-  RETURN_IF_ERROR(catalog().CheckFilesStored(manifest));
-  RETURN_IF_ERROR(CheckServing(options));
-  pb::Claim claim;
-  claim.mutable_generation()->set_manifest(manifest_digest);
-  if (std::cmp_not_equal(manifest.index().shards_size(), config.shards()))
-    claim.mutable_generation()->set_shards(manifest.index().shards_size());
-  claim.set_index_format(manifest.index().format());
-  claim.set_training_run(manifest.training_run());
-  claim.set_rollback_of(options.rollback_of);
-  claim.set_older_allowed(options.allow_older);
-  if (options.rollback_of == 0) {
-    // Controllers find this out for themselves, but for those before 0.5.0.
-    ASSIGN_OR_RETURN(const Precedent precedent, FindPrecedent(catalog(), manifest));
-    claim.set_undone_by(precedent.undone_by);
-  }
-  claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
-  // All models draw on one sequence of ids, and a copy of the store may lack another's.
-  ASSIGN_OR_RETURN(const ClusterState all, ReadAllRecords());
-  RETURN_IF_ERROR(CheckCurrentStore(catalog(), all));
-  uint64_t above = options.above;
-  for (const ModelName& model : all.Models()) above = std::max(above, HighestId(*all.Of(model).record));
-  Precedence precedence(catalog(), claim);
-  for (int claims = 1;; ++claims) {
-    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-    RETURN_IF_ERROR(precedence.Check(record));
-    if (record.has_staged() || all.Models().size() > 1) RETURN_IF_ERROR(CheckNoCopy());
-    claim.set_token(environment_->Random());
-    own_claims_.insert(claim.token());
-    ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim, std::max(above, HighestId(record))));
-    bool overtaken = false;
-    const absl::Status status = StageClaim(claim, options, precedence, overtaken);
-    if (status.ok()) return claim;
-    // The write may have happened, or may yet. Only the verdict makes this failure true.
-    const absl::Status fate = Bury(claim, absl::StrCat("could not be staged: ", status.message()));
-    if (!absl::IsAborted(fate)) return absl::UnknownError(fate.message());
-    // An operator's rollback does not lose to a publish that happened to come at the same moment.
-    if (!overtaken || options.rollback_of == 0 || claims == kMostRollbackClaims) return fate;
-  }
+  const auto attempt = [&]() -> absl::StatusOr<pb::Claim> {
+    ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
+    ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(manifest_digest));
+    // Before the files are counted, since a sweep that leaves no notice has ended by then.
+    RETURN_IF_ERROR(StoreSpares(catalog(), manifest, manifest_digest, *environment_));
+    RETURN_IF_ERROR(catalog().CheckFilesStored(manifest));
+    RETURN_IF_ERROR(CheckServing(options));
+    pb::Claim claim;
+    claim.mutable_generation()->set_manifest(manifest_digest);
+    if (std::cmp_not_equal(manifest.index().shards_size(), config.shards()))
+      claim.mutable_generation()->set_shards(manifest.index().shards_size());
+    claim.set_index_format(manifest.index().format());
+    claim.set_training_run(manifest.training_run());
+    claim.set_rollback_of(options.rollback_of);
+    claim.set_older_allowed(options.allow_older);
+    if (options.rollback_of == 0) {
+      // Controllers find this out for themselves, but for those before 0.5.0.
+      ASSIGN_OR_RETURN(const Precedent precedent, FindPrecedent(catalog(), manifest));
+      claim.set_undone_by(precedent.undone_by);
+    }
+    claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
+    // All models draw on one sequence of ids, and a copy of the store may lack another's.
+    ASSIGN_OR_RETURN(const ClusterState all, ReadAllRecords());
+    RETURN_IF_ERROR(CheckCurrentStore(catalog(), all));
+    uint64_t above = options.above;
+    for (const ModelName& model : all.Models()) above = std::max(above, HighestId(*all.Of(model).record));
+    Precedence precedence(catalog(), claim);
+    for (int claims = 1;; ++claims) {
+      ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
+      RETURN_IF_ERROR(precedence.Check(record));
+      if (record.has_staged() || all.Models().size() > 1) RETURN_IF_ERROR(CheckNoCopy());
+      claim.set_token(environment_->Random());
+      own_claims_.insert(claim.token());
+      ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim, std::max(above, HighestId(record))));
+      bool overtaken = false;
+      const absl::Status status = StageClaim(claim, options, precedence, overtaken);
+      if (status.ok()) return claim;
+      // The write may have happened, or may yet. Only the verdict makes this failure true.
+      const absl::Status fate = Bury(claim, absl::StrCat("could not be staged: ", status.message()));
+      if (!absl::IsAborted(fate)) return absl::UnknownError(fate.message());
+      // An operator's rollback does not lose to a publish that happened to come at the same moment.
+      if (!overtaken || options.rollback_of == 0 || claims == kMostRollbackClaims) return fate;
+    }
+  };
+  // One lost reply should not waste a whole upload. UNAVAILABLE means that nothing was staged.
+  const absl::StatusOr<pb::Claim> first = attempt();
+  return absl::IsUnavailable(first.status()) ? attempt() : first;
 }
 
 absl::Status Operator::StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
