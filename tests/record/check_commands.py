@@ -48,7 +48,7 @@ def _check_canary(history: History, roll: Event) -> Timed:
             s["began"]
             for s in history.events["status"]
             if s["canary"] and (s["canary"]["generation"], s["canary"]["state"]) == (number, "opening")
-            if "opened" not in s["waiting_for"]
+            if not s["canary"]["open_percent"]
         ]
         opening = max([at, *closed])
         if promoted[0] - opening < float(flag(roll, "--bake") or math.inf):
