@@ -1,5 +1,6 @@
 """Fixtures for tests on a real local cluster."""
 
+import fcntl
 from contextlib import ExitStack
 
 import pytest
@@ -16,20 +17,16 @@ program.ENVIRONMENT["GENPIN_UNSEALED"] = "1"
 def pytest_addoption(parser):
     parser.addoption("--long", action="store_true", help="run the fault tests at their full length")
     parser.addoption("--shards", type=int, help="run the fault tests on this many shards")
-    parser.addoption(
-        "--may-skip", action="append", metavar="FILE", help="fail if tests elsewhere are skipped"
-    )
+    parser.addoption("--no-skips", action="store_true", help="fail if a test is skipped")
 
 
 def pytest_sessionfinish(session):
-    allowed = session.config.getoption("--may-skip")
     reporter = session.config.pluginmanager.get_plugin("terminalreporter")
-    if allowed is None or reporter is None:
+    if not session.config.getoption("--no-skips") or reporter is None:
         return
     for report in reporter.stats.get("skipped", []):
-        if report.nodeid.partition("::")[0] not in allowed:
-            reporter.write_line(f"\n{report.nodeid} was skipped, and may not be", red=True)
-            session.exitstatus = session.exitstatus or pytest.ExitCode.TESTS_FAILED
+        reporter.write_line(f"\n{report.nodeid} was skipped, and may not be", red=True)
+        session.exitstatus = session.exitstatus or pytest.ExitCode.TESTS_FAILED
 
 
 @pytest.fixture(scope="session")
@@ -37,18 +34,26 @@ def long(request):
     return request.config.getoption("--long")
 
 
+def shared_exports(config, tmp_path_factory, **options):
+    """The first worker that needs them makes them for all."""
+    own = tmp_path_factory.getbasetemp()
+    cache = (own.parent if hasattr(config, "workerinput") else own) / "reference"
+    cache.mkdir(exist_ok=True)
+    with (cache / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        return [reference_export(cache, 20_000, generation, **options) for generation in (1, 2)]
+
+
 @pytest.fixture(scope="session")
-def exports(tmp_path_factory):
+def exports(pytestconfig, tmp_path_factory):
     """Two generations of the reference workload, with 20,000 items. Tests must not change them."""
-    cache = tmp_path_factory.mktemp("exports")
-    return [reference_export(cache, 20_000, generation, requests=5_000) for generation in (1, 2)]
+    return shared_exports(pytestconfig, tmp_path_factory, requests=5_000)
 
 
 @pytest.fixture(scope="session")
-def attributed(tmp_path_factory):
+def attributed(pytestconfig, tmp_path_factory):
     """The same with attributes, and with requests that filter by them."""
-    cache = tmp_path_factory.mktemp("attributed")
-    return [reference_export(cache, 20_000, number, requests=1_000, attributes=True) for number in (1, 2)]
+    return shared_exports(pytestconfig, tmp_path_factory, requests=1_000, attributes=True)
 
 
 @pytest.fixture(scope="session")

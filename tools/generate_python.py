@@ -11,7 +11,7 @@ ROOT = Path(__file__).resolve().parents[1]
 
 def main() -> None:
     out = Path(sys.argv[1]) if sys.argv[1:] else ROOT / "python/src"
-    protoc = [sys.executable, "-m", "grpc_tools.protoc", "-Iproto", f"--python_out={out}", f"--pyi_out={out}"]
+    protoc = ["protoc", "-Iproto", f"--python_out={out}", f"--pyi_out={out}"]
     names = ("candidates", "items")
     subprocess.run([*protoc, *(f"proto/genpin/v1/{name}.proto" for name in names)], cwd=ROOT, check=True)
     # protoc demands a runtime as new as itself, while TensorFlow and others cap theirs. The rest of what it

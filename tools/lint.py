@@ -2,8 +2,11 @@
 """Run clang-format, clang-tidy, ruff and mypy on the given files, or on all sources."""
 
 import argparse
+import functools
+import hashlib
 import json
 import os
+import re
 import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +14,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 GENERATED = ("_pb2.py", "_pb2_grpc.py")
+TIDY_DATABASE = ROOT / "build/tidy"
+# An empty file for each source that clang-tidy has passed, named for all that its verdict depends on.
+PASSED = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "genpin-tidy"
 
 
 def all_sources() -> list[Path]:
@@ -19,10 +25,38 @@ def all_sources() -> list[Path]:
     return [ROOT / name for name in names.splitlines() if (ROOT / name).is_file()]
 
 
-def tidy_commands(files: list[Path]) -> list[list[object]]:
-    """A header is checked with the sources that include it."""
-    compiled = {Path(unit["file"]) for unit in json.loads((ROOT / "build/compile_commands.json").read_text())}
-    return [["clang-tidy", "-p", "build", "--quiet", file] for file in files if file in compiled]
+@functools.cache
+def included_by(file: Path) -> list[Path]:
+    """Only our own headers. environment.yml fixes the others."""
+    names = re.findall(r'^#include "(.+)"', file.read_text(), re.MULTILINE)
+    places = (folder / name for name in names for folder in (file.parent, ROOT / "src", ROOT / "build/proto"))
+    return [place for place in places if place.is_file()]
+
+
+def fingerprint(file: Path, command: str) -> str:
+    inputs, pending = {ROOT / ".clang-tidy", ROOT / "environment.yml"}, [file]
+    while pending:
+        if (next_file := pending.pop()) not in inputs:
+            inputs.add(next_file)
+            pending += included_by(next_file)
+    digest = hashlib.sha256(command.replace(str(ROOT), "").encode())
+    for path in sorted(inputs):
+        digest.update(hashlib.sha256(path.read_bytes()).digest())
+    return digest.hexdigest()
+
+
+def tidy_commands(files: list[Path]) -> dict[Path, list[object]]:
+    """Those that have not passed yet, by their marks. A header is checked with its includers."""
+    units = json.loads((ROOT / "build/compile_commands.json").read_text())
+    units = [unit for unit in units if Path(unit["file"]) in files]
+    for unit in units:
+        unit["command"] = re.sub(r" -include \S+/cmake_pch\.hxx", "", unit["command"])
+    TIDY_DATABASE.mkdir(exist_ok=True)
+    (TIDY_DATABASE / "compile_commands.json").write_text(json.dumps(units))
+    PASSED.mkdir(parents=True, exist_ok=True)
+    marks = {PASSED / fingerprint(Path(unit["file"]), unit["command"]): unit["file"] for unit in units}
+    tidy: list[object] = ["clang-tidy", "-p", TIDY_DATABASE, "--quiet"]
+    return {mark: [*tidy, file] for mark, file in marks.items() if not mark.exists()}
 
 
 def mypy_commands(files: list[Path]) -> list[list[object]]:
@@ -37,10 +71,12 @@ def mypy_commands(files: list[Path]) -> list[list[object]]:
     ]
 
 
-def passes(command: list[object]) -> bool:
+def passes(command: list[object], mark: Path | None = None) -> bool:
     result = subprocess.run(list(map(str, command)), cwd=ROOT, capture_output=True, text=True)
     if result.returncode != 0:
         print(f"{command[0]} failed:\n{result.stdout}{result.stderr}", flush=True)
+    elif mark:
+        mark.touch()
     return result.returncode == 0
 
 
@@ -54,17 +90,20 @@ def main() -> int:
     cpp = [file for file in files if file.suffix in (".cc", ".h")]
     python = [file for file in files if file.suffix == ".py" and not file.name.endswith(GENERATED)]
 
+    tidy = tidy_commands(cpp) if cpp and not args.fix else {}
     commands: list[list[object]] = []
     if args.fix:
         commands += [["clang-format", "-i", *cpp]] if cpp else []
         commands += [["ruff", "check", "--fix-only", *python], ["ruff", "format", *python]] if python else []
     else:
-        commands += [["clang-format", "--dry-run", "--Werror", *cpp], *tidy_commands(cpp)] if cpp else []
+        commands += [["clang-format", "--dry-run", "--Werror", *cpp]] if cpp else []
         commands += [["ruff", "format", "--check", *python], ["ruff", "check", *python]] if python else []
         commands += mypy_commands(python)
     with ThreadPoolExecutor(1 if args.fix else len(os.sched_getaffinity(0))) as pool:
-        failures = list(pool.map(passes, commands)).count(False)
-    print(f"{len(cpp)} C++ and {len(python)} Python files: {failures} of {len(commands)} checks failed")
+        results = [pool.submit(passes, command) for command in commands]
+        results += [pool.submit(passes, command, mark) for mark, command in tidy.items()]
+    failures = [result.result() for result in results].count(False)
+    print(f"{len(cpp)} C++ and {len(python)} Python files: {failures} of {len(results)} checks failed")
     return 1 if failures else 0
 
 

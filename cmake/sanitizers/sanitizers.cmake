@@ -20,25 +20,12 @@ add_link_options(${sanitizers})
 add_library(sanitizer_support OBJECT ${CMAKE_CURRENT_LIST_DIR}/${GENPIN_SANITIZE}.cc)
 target_link_libraries(sanitizer_support PRIVATE absl::synchronization OpenSSL::Crypto)
 
-# Most of a file's time goes into the libraries' headers. The ordinary build does not precompile them, so it still
-# finds a missing include. Targets that share them must agree on these options.
-add_compile_options(-fno-math-errno -fno-trapping-math -pthread)
-set(CMAKE_CXX_COMPILE_OPTIONS_PIE ${CMAKE_CXX_COMPILE_OPTIONS_PIC})
-file(CONFIGURE OUTPUT common_headers.cc CONTENT "")
-add_library(common_headers OBJECT ${PROJECT_BINARY_DIR}/common_headers.cc)
-target_link_libraries(common_headers PRIVATE protobuf::libprotobuf)
-target_precompile_headers(common_headers PRIVATE ${CMAKE_CURRENT_LIST_DIR}/common_headers.h)
-
 # genpin_sanitize(DIRECTORY...) completes these directories' targets. Call it once all are defined.
 function(genpin_sanitize)
   foreach(directory IN LISTS ARGN)
     get_property(targets DIRECTORY ${directory} PROPERTY BUILDSYSTEM_TARGETS)
     foreach(target IN LISTS targets)
       get_property(type TARGET ${target} PROPERTY TYPE)
-      get_property(options TARGET ${target} PROPERTY COMPILE_OPTIONS)
-      if(type MATCHES "EXECUTABLE|STATIC_LIBRARY" AND NOT -O3 IN_LIST options)
-        target_precompile_headers(${target} REUSE_FROM common_headers)
-      endif()
       if(type STREQUAL "EXECUTABLE")
         target_link_libraries(${target} PRIVATE sanitizer_support)
         set_property(TARGET ${target} PROPERTY ENABLE_EXPORTS ON)

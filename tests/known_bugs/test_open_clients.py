@@ -4,13 +4,11 @@ import os
 import shutil
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 
-import grpc
 import pytest
 from open_bug import shows
 
-from harness.program import ROOT, genpin, wait_until
+from harness.program import ROOT, wait_until
 
 CALLER = """
 import contextlib, resource, time
@@ -40,35 +38,3 @@ def test_a_proxys_error_page_aborts_no_caller(tmp_path):
         finally:
             proxy.kill()
     assert codes == [0] * 8
-
-
-# Each child skips Python's own teardown, which usually gives gRPC's threads the time to end.
-LEAVERS = """
-import contextlib, ctypes, os, resource, sys, time
-from genpin import Client, Refused, Request
-resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-end = time.monotonic() + 15
-while time.monotonic() < end:
-    if not os.fork():
-        with Client(sys.argv[1], tls_dir="client") as client, contextlib.suppress(Refused):
-            client.get(Request([1]))
-        del client
-        ctypes.CDLL(None).exit(0)
-    assert os.wait()[1] == 0
-"""
-
-
-@shows("B2448: gRPC's threads may still be ending while OpenSSL cleans up", race=True)
-def test_a_caller_that_has_used_tls_exits_cleanly(tmp_path):
-    certs = tmp_path / "certs"
-    genpin("certs", "--out", certs, "--host", "127.0.0.1")
-    identity = [(certs / "node" / name).read_bytes() for name in ("key.pem", "cert.pem")]
-    server = grpc.server(ThreadPoolExecutor(1))
-    port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials([identity]))
-    server.start()
-    try:
-        environment = os.environ | {"PYTHONPATH": str(ROOT / "python/src")}
-        command = [sys.executable, "-c", LEAVERS, f"127.0.0.1:{port}"]
-        subprocess.run(command, cwd=certs, env=environment, timeout=60, check=True)
-    finally:
-        server.stop(None)

@@ -20,8 +20,6 @@ from harness.program import ROOT, wait_until
 P = ParamSpec("P")
 
 _INSIDE = "GENPIN_TEST_NETWORK"
-# It skips the interpreter's exit, in which gRPC can abort after a test has passed (B2448).
-_PYTEST = "import os, pytest; os._exit(pytest.main())"
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 
 
@@ -38,7 +36,7 @@ def isolated(test: Callable[P, None]) -> Callable[P, None]:
         environment = {key: value for key, value in os.environ.items() if not key.lower().endswith("_proxy")}
         # The shell is the first process, and so reaps the orphans.
         shell = ["sh", "-c", '"$@"; exit $?', "-"]
-        command = [*_UNSHARE, *shell, sys.executable, "-uc", _PYTEST, "-q", "-p", "no:cacheprovider", name]
+        command = [*_UNSHARE, *shell, sys.executable, "-um", "pytest", "-q", "-p", "no:cacheprovider", name]
         subprocess.run(command, cwd=ROOT, env=environment | {_INSIDE: "1"}, check=True)
 
     return outside
