@@ -1,6 +1,7 @@
 """Fixtures for tests on a real local cluster."""
 
 import fcntl
+import os
 from contextlib import ExitStack
 
 import pytest
@@ -12,6 +13,8 @@ from harness.export import reference_export
 pytest_plugins = ["scheduling"]
 # Many tests craft their exports from arrays.
 program.ENVIRONMENT["GENPIN_UNSEALED"] = "1"
+# Workers inherit this. Otherwise NumPy's and PyTorch's threads spin on every core, in each of them.
+os.environ["OMP_NUM_THREADS"] = "1"
 
 
 def pytest_addoption(parser):

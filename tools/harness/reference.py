@@ -177,7 +177,11 @@ class Reference:
         vectors = sum(len(query.vectors) for query in queries)
         size = max(1, int(np.clip(vectors / cores, 64, _MOST_VECTORS)) * len(queries) // max(1, vectors))
         blocks = [queries[first : first + size] for first in range(0, len(queries), size)]
-        with threadpool_limits(1), ThreadPoolExecutor(cores) as pool:
+        # OpenMP keeps a limit for each thread.
+        with (
+            threadpool_limits(1),
+            ThreadPoolExecutor(cores, initializer=threadpool_limits, initargs=(1,)) as pool,
+        ):
             return [
                 best for found in pool.map(lambda block: _Scan(self, block).run(), blocks) for best in found
             ]
