@@ -2,8 +2,8 @@
 """Build, lint and test everything, with the stages overlapped and each one's time printed.
 
 Cluster tests mostly wait for leases and fences. The linters and the sanitizers' builds get the cores
-meanwhile, at idle priority, so that they delay no test. Unit tests would, so they come afterwards,
-side by side. journal/ci-time.md has the measurements.
+meanwhile, at idle priority, so that they delay no test. Unit tests would, so they come afterwards.
+journal/ci-time.md has the measurements.
 """
 
 import argparse
@@ -65,14 +65,8 @@ def quick_stages() -> list[Stage]:
 
 
 def all_stages() -> list[Stage]:
-    # The last stages share the machine. On a small one they take turns.
-    share = f"CTEST_PARALLEL_LEVEL={max(2, CORES // 3)}"
-    earlier = ("cluster-tests", "quiet-tests", "oldest-libraries")
-
-    def in_turn(after: str) -> tuple[str, ...]:
-        return earlier if QUIET else (after,)
-
-    usual = f"{COMMON_CORES} pytest -m 'not quiet' --numprocesses {CORES * 3 // 4 + 1} --durations 10"
+    alone = f"CTEST_PARALLEL_LEVEL={max(2, CORES // 2)}"
+    usual = f"{COMMON_CORES} pytest -m 'not quiet' --numprocesses {CORES // 2 + 1} --durations 10"
     quiet = f"{QUIET_CORES} pytest -m quiet --numprocesses {CORES // 10}"
     return [
         Stage("program", "./dev build genpin straggler genpin_grpc_stubs"),
@@ -85,28 +79,28 @@ def all_stages() -> list[Stage]:
         Stage("oldest-libraries", oldest_libraries(), ("program",), after=() if QUIET else ("quiet-tests",)),
         Stage(
             "unit-tests",
-            f"{share} {COMMON_CORES} {UNIT_TESTS}",
+            f"{alone} {UNIT_TESTS}",
             ("test-programs",),
-            after=earlier,
+            after=("cluster-tests", "oldest-libraries"),
         ),
         Stage(
             "address-tests",
-            f"{share} {COMMON_CORES} cmake/sanitizers/run address",
+            f"{alone} cmake/sanitizers/run address",
             ("address-build",),
-            after=in_turn("unit-tests"),
+            after=("unit-tests",),
         ),
         Stage(
             "thread-tests",
-            f"{share} {COMMON_CORES} cmake/sanitizers/run thread",
+            f"{alone} cmake/sanitizers/run thread",
             ("thread-build",),
-            after=in_turn("address-tests"),
+            after=("address-tests", "lint"),
         ),
-        Stage("fuzzing", f"{COMMON_CORES} fuzz/run 5", ("address-build",), after=in_turn("thread-tests")),
+        Stage("fuzzing", f"{COMMON_CORES} fuzz/run 5", ("address-build",), after=("thread-tests",)),
     ]
 
 
 def record_stage() -> Stage:
-    others = ("quiet-tests",) if QUIET else ("lint", "fuzzing")
+    others = ("quiet-tests",) if QUIET else ("thread-tests", "fuzzing")
     return Stage("record", f"{QUIET_CORES} {RECORD}", ("program",), after=others)
 
 
