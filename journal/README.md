@@ -70,6 +70,15 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 
 | Rollouts | The question |
 |---|---|
+| [seals-from-files](seals-from-files.md) | Why is no live model inspected, and how does its code reach a new process? |
+| [inventory](inventory.md) | What may the clean-up delete, and how is a whole state copied? |
+| [store-identity](store-identity.md) | How is a store told from its copies? |
+| [conversion](conversion.md) | How are old stores converted once, and earlier releases locked out? |
+| [one-schema](one-schema.md) | When is an attribute declared, and what becomes of an old store's spellings and types? |
+| [declared-inputs](declared-inputs.md) | Why do a header's words never decide what its cells mean? |
+| [lagging-exports](lagging-exports.md) | How does a confirmed write outlast an export that never saw it? |
+| [rollback-marks](rollback-marks.md) | Which exports does a rollback hold, and until when? |
+| [route-versions](route-versions.md) | How do two regions deal users alike when a route's changes are delivered again? |
 | [cutover-fence](cutover-fence.md) | How is a gateway that cannot be reached kept from answering from an old generation? |
 | [safe-cutover](safe-cutover.md) | When is a cutover safe, and what keeps a hold in place? |
 | [cutover-under-churn](cutover-under-churn.md) | How does a cutover commit in a fleet that never stands still? |
@@ -109,6 +118,8 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 
 | Running and checking | The question |
 |---|---|
+| [feed-workload](feed-workload.md) | What does a feed send, and what does 0.7.0 make of it? |
+| [limits-without-a-fix](limits-without-a-fix.md) | Which bugs can no change to genpin fix? |
 | [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |
 | [security](security.md) | Who counts as a member of the cluster, and what does TLS cost? |
 | [request-data](request-data.md) | Where did users' requests leak, and what keeps them out? |

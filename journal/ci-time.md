@@ -35,3 +35,29 @@ The first form of this fix made signals do nothing to gateways that a test had s
 
 Ports come round too. A cluster gives up its block of ports once none of its processes runs, and in one run another took it before the restart.
 The harness now holds the block for as long as the test has the cluster.
+
+## Compiling less
+
+At 481b4d8b `.ci/run` took 37 minutes. A review guessed that headers were 63% of GCC's time, and that precompiling them would save most of that.
+These are user seconds for one file, once each, on a machine from which the host stole over half of the time.
+
+| | `sweep.cc` | `item_gap.cc` | `sweep_test.cc` |
+|---|---|---|---|
+| GCC, `-O2` | 19.0 | 16.1 | 31.2 |
+| With the libraries' headers precompiled | 14.5 | 11.9 | 28.5 |
+| Also `-O1` | 11.4 | 9.6 | 20.7 |
+| Also `-Og` | 7.7 | 7.8 | 16.2 |
+| Clang, `-O1`, precompiled | 9.6 | 9.2 | 20.8 |
+| Clang, `-O0`, precompiled | 7.0 | 6.8 | 11.0 |
+
+So precompiling saves only a quarter. Clang's trace puts most of the rest in each file's own templates, such as ranges and their constraints.
+The ordinary build now precompiles too, and clang-tidy, which runs without that, finds missing includes. Tests outside the search are built with `-Og`.
+Workers share their exports, and clang-tidy keeps its verdicts by content, which helps only a second run.
+
+| What failed | Why |
+|---|---|
+| Sharing ccache between checkouts | The precompiled header missed in a second checkout, even with no path in it, and so did all that use it. Only the search's libraries are shared. |
+| PyTorch as it comes | It brings a BLAS that uses OpenMP. `threadpool_limits` then holds only for the thread that calls it, and pytest's workers each had up to 52 threads spinning. Tests now set `OMP_NUM_THREADS=1`. |
+| 26 workers on that machine | The load passed 500, and etcd timed out in a sixth of the first tests. That says nothing of a quiet machine. |
+
+Not tried for want of a quiet machine: 25 workers again, and the four last stages side by side. The schedule is as it was. Unity builds would share the templates, but names in unnamed namespaces would have to differ within a module.

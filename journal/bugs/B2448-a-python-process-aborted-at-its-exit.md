@@ -13,7 +13,7 @@ That is how [gRPC's issue 38539](https://github.com/grpc/grpc/issues/38539) look
 | Our client, with C's `exit` right after its close | 3 of 592 |
 | The same with a bare grpcio channel | 2 of 554 |
 
-**Fix.** None in the clients. It has been [proposed to gRPC](https://github.com/grpc/grpc/pull/42608). Tests in namespaces of their own still skip the interpreter's exit, so that it cannot fail them. We weighed these:
+**Fix.** None in the clients. It has been [proposed to gRPC](https://github.com/grpc/grpc/pull/42608). The wheel on PyPI brings its own BoringSSL, so the toolchain now takes that one, and no test skips the interpreter's exit. The fault remains with conda-forge's build. We weighed these:
 
 | Option | Why it lost |
 |---|---|
@@ -22,6 +22,6 @@ That is how [gRPC's issue 38539](https://github.com/grpc/grpc/issues/38539) look
 | `_Exit`, as our program does | A library would skip its host's exit handlers. |
 | Keep gRPC alive, or pause in an exit handler | gRPC then delays each exit by 2 s, and a pause only narrows the race. |
 
-**Test.** `test_a_caller_that_has_used_tls_exits_cleanly` is expected to fail now and then.
+**Test.** `test_a_caller_that_has_used_tls_exits_cleanly` passes with the wheel.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 One file for each: who found it, how it showed, its cause, the fix, its test and its cost. Numbers up to 139 were known at
 0.4.0 (0a48b83). Those from 201 were found while these were being fixed, and many from 290 on were caused by a fix.
-Those from 801 were known at 0.5.0 (769a8c3), and those from 851 were found after it. Those from 2001 were known at 0.6.0 (490e264), and those from 2201 were found after it.
+Those from 801 were known at 0.5.0 (769a8c3), and those from 851 were found after it. Those from 2001 were known at 0.6.0 (490e264), and those from 2201 were found after it. Those from 2701 were known at 0.7.0 (481b4d8b), and those from 2801 were found after it.
 
 ## The count at 0.7.0
 
@@ -84,8 +84,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 |---|---|
 | [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs (open) |
 | [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros (open) |
-| [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features, fixed in part (open) |
-| [B215](B215-copy-uses-the-originals-replicas.md) | A cluster started from a copy of a store used the original's replicas, fixed in part (open) |
 | [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival, fixed in part (open) |
 | [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly (open) |
 | [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open without a canary) |
@@ -97,56 +95,19 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B741](B741-restarts-elsewhere-spend-a-spare.md) | One replica's restarts let a commit spend another shard's last spare copy, fixed in part (open) |
 | [B801](B801-items-of-an-unpublished-checkpoint.md) | A tower passed with the items of a checkpoint that was never published (open) |
 | [B815](B815-stampede-without-a-controller.md) | Without a controller, every node reads the store, fixed in part (open) |
-| [B933](B933-stale-graph-sealed.md) | `write_tower` sealed the graph of an earlier checkpoint (open) |
 | [B934](B934-tiny-sample-weakens-the-checks.md) | A tiny `--histories` turned the quality checks off (open) |
-| [B1601](B1601-attributes-in-folders-and-capitals.md) | Attributes in partition folders, or under names in capitals, were misread (open) |
 | [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller (open) |
-| [B2015](B2015-restored-log-ignored-changes.md) | A restored cluster confirmed additions and changes, and ignored them, fixed but for some stores of 0.6.0 (open) |
-| [B2025](B2025-rows-tagged-before-the-check.md) | `embed_rows` handed out rows before it checked the weights, fixed in part (open) |
-| [B2030](B2030-region-from-backup-has-the-same-id.md) | A region that was started from the other's backup had its `cluster_id`, fixed in part (open) |
-| [B2040](B2040-empty-any-of-passed-everything.md) | An empty `any_of` beside another test passed everything, fixed in part (open) |
 | [B2051](B2051-damaged-attribute-files.md) | Damaged or cut attribute files pass (open) |
 | [B2061](B2061-changes-of-departed-items-pile-up.md) | Changes of attributes were never trimmed, and those of departed items stayed in memory (open) |
 | [B2078](B2078-a-bake-ignored-a-gateway-without-etcd.md) | A bake took the silence of a gateway without etcd for health, fixed in part (open) |
 | [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller, fixed in part (open) |
-| [B2233](B2233-lost-manifest-holds-its-replacement.md) | With the serving manifest lost, another model's additions hold its replacement (open) |
-| [B2274](B2274-clean-up-spoils-a-backup.md) | The clean-up deleted what a backup under way still needed, fixed for the manual's steps (open) |
 | [B2340](B2340-stand-ins-block-a-rollout.md) | Stand-ins for a dead replica took the memory that a rollout needed, fixed in part (open) |
 | [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout, fixed in part (open) |
-| [B2422](B2422-a-forgotten-run-served-without-additions.md) | An old index of a forgotten run went live without its additions, fixed in part (open) |
-| [B2427](B2427-a-seal-ignored-common-vocabularies.md) | A seal ignored vocabularies that a module keeps in other forms, fixed in part (open) |
-| [B2433](B2433-serial-dates-pass-an-embargo.md) | A spreadsheet's serial dates passed an embargo, fixed in part (open) |
-| [B2441](B2441-seals-misread-containers-and-odd-values.md) | Seals missed encoders in containers, and failed on odd values, fixed in part (open) |
 | [B2448](B2448-a-python-process-aborted-at-its-exit.md) | A Python process that had used the clients aborted at its exit (open) |
-| [B2454](B2454-an-upload-let-a-rolled-back-refresh-return.md) | After one upload, a job brought back what was rolled back, fixed in part (open) |
-| [B2460](B2460-pending-takedowns-were-dropped.md) | A takedown that was called pending could be dropped, fixed in part (open) |
-| [B2462](B2462-backup-held-in-a-copy.md) | `backup begin` and `items repair` took a copy for the store, fixed in part (open) |
-| [B2465](B2465-a-lost-record-cost-a-generations-files.md) | After the loss of one claim or marker, the clean-up deleted a generation's files, fixed in part (open) |
-| [B2466](B2466-a-wrong-digit-reached-the-spare.md) | A wrong digit in a live store's `cluster.json` was copied over its spare, fixed in part (open) |
 | [B2481](B2481-replicas-kept-the-additions-of-shards-that-had-left.md) | Replicas went on taking the additions of shards that had left, fixed in part (open) |
 | [B2483](B2483-a-tight-fleet-leaves-a-canary-short-of-copies.md) | A tight fleet that loses half of its replicas leaves a canary short of copies (open) |
 | [B2486](B2486-changes-are-kept-once-for-each-arrival.md) | A replica keeps all changed attributes once for each arrival of shards, fixed in part (open) |
-| [B2500](B2500-others-ids-taken-down.md) | A takedown list headed `sound_id` or `uid` was taken for videos, fixed in part (open) |
-| [B2501](B2501-json-decimal-bound-and-null-list.md) | JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null, fixed in part (open) |
-| [B2511](B2511-a-look-up-that-counts-changed-the-id.md) | A module's mapper that counts or remembers changed the checkpoint id, fixed in part (open) |
-| [B2512](B2512-a-stale-cache-in-both-halves.md) | A stale cached item table was sealed if one process exported both halves (open) |
-| [B2514](B2514-empty-lists-as-text.md) | `index build` took sets, and lists of at most one member, as text for strings, fixed in part (open) |
-| [B2515](B2515-sound-text-in-brackets-was-refused.md) | Sound tags, titles and versions were refused (open) |
 | [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch (open) |
-| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name (open) |
-| [B2554](B2554-rollback-without-its-additions.md) | `keep` and `rollback` took a generation whose additions had been trimmed (open) |
-| [B2591](B2591-undoing-route-changes-of-0.6.0.md) | Undoing two changes of a route that 0.6.0 made can give an arm other users (open) |
-| [B2592](B2592-chown-between-two-releases-controllers.md) | After a `chown` between the controllers of two releases, the store passes for a copy (open) |
-| [B2593](B2593-a-mended-bucket-is-called-a-copy.md) | After `recover` has mended a bucket's settings, `status` calls the store a copy (open) |
-| [B2594](B2594-a-mended-new-attribute-is-held.md) | An attribute that came with a rolled-back refresh is held even with other values (open) |
-| [B2613](B2613-a-false-copy-stops-rollouts.md) | Where the real store is taken for a copy, no rollout or takedown is confirmed (open) |
-| [B2631](B2631-embed-was-called-twice.md) | `embed_rows` sealed the vectors of a second call of `embed`, fixed in part (open) |
-| [B2632](B2632-stale-vectors-in-lists.md) | Stale vectors were sealed if a module remembered them as lists, fixed in part (open) |
-| [B2650](B2650-a-reader-overtaken-by-packs-starts-over.md) | A replica that is six hours behind drops its additions while it catches up (open) |
-| [B2652](B2652-a-stale-cache-that-grew-was-not-checked.md) | One new video turned the check for stale caches off, fixed in part (open) |
-| [B2653](B2653-remembered-features-go-stale.md) | Features that a module remembers as lists of floats go stale with its weights (open) |
-| [B2656](B2656-harmless-caches-that-cannot-be-checked.md) | A harmless cache is refused if the model's copy cannot run without it (open) |
-| [B2659](B2659-tensors-with-a-history-are-in-no-seal.md) | A stale tensor that was computed from the weights is in no seal (open) |
 
 ## Fixed
 
@@ -235,8 +196,9 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B83](B083-small-gateway-ends-stream.md) | A gateway with 512 MiB ended a sound stream under overload |
 | [B84](B084-large-count-starves.md) | Requests with a large `count` starved at half load |
 | [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster |
-| [B86](B086-malformed-date.md) | A certificate with a malformed date counted as valid |
+| [B86](B086-malformed-date.md) | A tower's process inherited the S3 keys |
 | [B86](B086-tower-environment.md) | A tower's process inherited the S3 keys |
+| [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features |
 | [B88](B088-package-reads-build-paths.md) | The package read files under the paths of the machine that built it |
 | [B89](B089-etcd-peer-port.md) | A node's certificate opened etcd's peer port in a local cluster |
 | [B90](B090-half-written-authorities.md) | A half-written file of authorities was taken into use |
@@ -303,6 +265,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B212](B212-get-many-raises.md) | `get_many` raised for one request that could not be encoded |
 | [B213](B213-index-on-mount-point.md) | `index build --out` on a mount point failed after all the work |
 | [B214](B214-query-misreads-flags.md) | `query` read a null feature as 0, and `--count 010` as 8 |
+| [B215](B215-copy-uses-the-originals-replicas.md) | A cluster started from a copy of a store used the original's replicas |
 | [B216](B216-copy-that-is-ahead.md) | `recover`, or one gateway, with a copy of the store that was ahead stopped the cluster |
 | [B217](B217-hold-credits-wrong-model.md) | A long hold credited the wrong model as proven |
 | [B218](B218-total-outage-pages-nobody.md) | A total outage paged nobody |
@@ -545,6 +508,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B930](B930-rolled-back-vectors-return.md) | Rolled-back item vectors went live again with the next catalog refresh |
 | [B931](B931-holdout-weakens-the-checks.md) | `--holdout` could turn the quality checks off |
 | [B932](B932-dry-run-misses-a-staged-run.md) | A dry run passed an export that `publish` then refused |
+| [B933](B933-stale-graph-sealed.md) | `write_tower` sealed the graph of an earlier checkpoint |
 | [B935](B935-new-cluster-reports-an-empty-store.md) | A first `publish` said that the store holds no cluster |
 | [B950](B950-a-full-etcd-lingers-in-status.md) | A full etcd lingered in `status` as a fault of the store's clean-up |
 | [B1020](B1020-no-tally-passes-over-128-dimensions.md) | Over 128 dimensions, nearly every loose round was doubted |
@@ -568,6 +532,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B1580](B1580-an-arm-lost-its-first-keys.md) | An arm that was ramped up and back lost its first keys |
 | [B1581](B1581-holds-did-not-add-up-the-models.md) | The holds for cost, and the room for added items, did not add up the models |
 | [B1600](B1600-another-clusters-position.md) | A cluster took another's position for its own |
+| [B1601](B1601-attributes-in-folders-and-capitals.md) | Attributes in partition folders, or under names in capitals, were misread |
 | [B1602](B1602-cronjob-dropped-attributes.md) | The Kubernetes job published without attributes or a position |
 | [B1620](B1620-a-starting-gateway-denied-models.md) | A gateway that had just started said that models and routes did not exist |
 | [B1621](B1621-route-set-returned-early.md) | `route set` returned while a gateway still went by the old shares |
@@ -602,6 +567,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2012](B2012-repair-followed-uncommitted-segments.md) | After a repair, readers followed segments that were never committed |
 | [B2013](B2013-second-loss-skipped-in-silence.md) | After a repair, a later loss beside the first was skipped in silence |
 | [B2014](B2014-damaged-entry-hid-the-log.md) | With an empty etcd, one damaged entry hid the whole item log |
+| [B2015](B2015-restored-log-ignored-changes.md) | A restored cluster confirmed additions and changes, and ignored them |
 | [B2016](B2016-controller-on-a-copy-confirmed-additions.md) | A controller on an outdated copy of the store confirmed additions into the copy |
 | [B2017](B2017-clean-up-deletes-restored-model.md) | The clean-up deleted a restored model's serving generation |
 | [B2018](B2018-confirmed-in-mid-upgrade.md) | `items add` and `keep` were confirmed in the midst of an upgrade, and did not hold |
@@ -611,10 +577,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2022](B2022-currency-lacks-routes-and-lease.md) | `get_many` went by a route's old shares, and past a region's lease |
 | [B2023](B2023-second-model-loses-its-marker.md) | A second model went back to an older generation |
 | [B2024](B2024-seal-ignores-parts-of-the-model.md) | A wrong pair went live as sealed, since a seal ignored parts of its model |
+| [B2025](B2025-rows-tagged-before-the-check.md) | `embed_rows` handed out rows before it checked the weights |
 | [B2026](B2026-rollback-of-canary-drops-flags.md) | A `rollback` that ended a canary ignored its flags |
 | [B2027](B2027-replace-drops-lease-and-fence.md) | `takedown replace` of a lost list removed the lease and the fence of `items set` |
 | [B2028](B2028-refused-change-takes-effect.md) | A `remove` that said "nothing was changed" took effect |
 | [B2029](B2029-old-gateway-ignores-the-lease.md) | A gateway of 0.5.0 was not locked out, and served past the lease |
+| [B2030](B2030-region-from-backup-has-the-same-id.md) | A region that was started from the other's backup had its `cluster_id` |
 | [B2031](B2031-replica-on-copy-hides-videos.md) | A replica on a copy of the store hid allowed videos |
 | [B2032](B2032-region-without-a-lease.md) | Without a lease, a region that returned served what was taken down meanwhile |
 | [B2033](B2033-worse-model-after-an-overlapping-cutover.md) | A much worse model went live if a cutover happened during its publish |
@@ -624,6 +592,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2037](B2037-mean-recall-missed-added-items.md) | Under `--mean-recall`, most added videos were never found |
 | [B2038](B2038-mean-recall-with-seen-lists.md) | `--mean-recall` was missed when the best items were excluded or taken down |
 | [B2039](B2039-mean-recall-with-unused-interests.md) | `--mean-recall` was missed if the tower left interests unused |
+| [B2040](B2040-empty-any-of-passed-everything.md) | An empty `any_of` beside another test passed everything, fixed for JSON (a limit of gRPC) |
 | [B2041](B2041-json-rounded-a-bound.md) | JSON rounded a whole bound above 2^53 |
 | [B2042](B2042-numpy-time-sent-as-ticks.md) | Python sent a NumPy time as nanoseconds |
 | [B2043](B2043-repeated-request-lost-exclusions.md) | A repeated `Request` lost exclusions that were an iterator |
@@ -706,6 +675,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2230](B2230-lost-lineup-trims-serving-additions.md) | With a lineup lost, the trimmer deleted a serving model's additions |
 | [B2231](B2231-late-trim-deletes-serving-additions.md) | A trim that was held up deleted the additions of a run that served again |
 | [B2232](B2232-catalogs-cannot-stand-in-for-the-trimmed-log.md) | After a trim, a slow export still dropped additions, and a sound one was held |
+| [B2233](B2233-lost-manifest-holds-its-replacement.md) | With the serving manifest lost, another model's additions hold its replacement |
 | [B2250](B2250-fill-gaps-failed-on-an-aborted-run.md) | `fill_gaps` raised if a run was aborted while it worked |
 | [B2251](B2251-one-run-stopped-fill-gaps-for-all.md) | One run that refused items stopped `upload` and `fill_gaps` for all |
 | [B2252](B2252-a-large-call-failed-its-neighbours.md) | One large call of `Items` had its neighbours refused |
@@ -718,6 +688,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2271](B2271-lost-manifest-costs-kept-files.md) | One lost manifest made the clean-up delete a kept generation's intact files |
 | [B2272](B2272-hours-beside-a-canary.md) | The hours that a generation served beside a canary did not count |
 | [B2273](B2273-rollback-takes-a-place.md) | A rollback to an older generation deleted one of the last four |
+| [B2274](B2274-clean-up-spoils-a-backup.md) | The clean-up deleted what a backup under way still needed |
 | [B2275](B2275-snapshot-brings-back-a-drain.md) | A restored etcd snapshot brought back a drain that was undone |
 | [B2276](B2276-damaged-lineup-has-no-remedy.md) | No command mended a backup's damaged lineup |
 | [B2290](B2290-client-returned-to-a-gateway-that-left.md) | The C++ client went back to a gateway that had left the name |
@@ -770,15 +741,18 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2405](B2405-few-item-vectors-were-underpriced.md) | `return_item_vectors` with a small `count` was priced far too low |
 | [B2420](B2420-a-second-upload-was-taken-for-a-copy.md) | A publish dropped a video that had been added twice |
 | [B2421](B2421-a-trim-hid-the-gap-of-a-deep-rollback.md) | After a rollback past a retired run, `items missing` listed none of its videos |
+| [B2422](B2422-a-forgotten-run-served-without-additions.md) | An old index of a forgotten run went live without its additions |
 | [B2423](B2423-a-bare-position-undid-a-respelt-change.md) | A bare `--position` undid a change of an attribute that the export spells another way |
 | [B2424](B2424-a-repeated-publish-ignored-above.md) | `publish --above N --if-serving M` exited 0 with an id below N |
 | [B2425](B2425-a-lost-segment-turned-the-size-hold-off.md) | One lost segment made `publish` ignore all added videos |
 | [B2426](B2426-a-writer-with-one-name-never-wrote.md) | A writer with one name for two controllers wrote nothing while one lacked etcd |
+| [B2427](B2427-a-seal-ignored-common-vocabularies.md) | A seal ignored vocabularies that a module keeps in other forms |
 | [B2428](B2428-a-seal-made-a-sparse-graph-dense.md) | A seal made a module's sparse graph dense |
 | [B2429](B2429-an-unsaved-buffer-changed-during-a-job.md) | Rows were sealed though an unsaved buffer had changed during the job |
 | [B2430](B2430-seals-refused-models-that-change-in-place.md) | Seals refused a `defaultdict`, and layers that count or keep scratch in place |
 | [B2431](B2431-the-text-of-a-list-was-one-member.md) | A JSON list that came as plain text was stored as one member of a list |
 | [B2432](B2432-the-writer-misjudged-a-frames-index.md) | The writer missed ids as text in a frame's index, and refused a sorted frame |
+| [B2433](B2433-serial-dates-pass-an-embargo.md) | A spreadsheet's serial dates passed an embargo |
 | [B2434](B2434-sound-files-were-refused.md) | A handle like `may.99`, or one logged filter, stopped a pipeline |
 | [B2435](B2435-get-many-raised-index-error.md) | `get_many` raised `IndexError` |
 | [B2436](B2436-get-many-dropped-timely-answers.md) | The blocking `get_many` dropped the timely answers of a late group |
@@ -786,6 +760,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2438](B2438-a-takedown-hid-a-small-export.md) | After a large takedown, a small export went live unheld |
 | [B2439](B2439-a-second-gateways-overload-ended-the-first-attempt.md) | A second gateway's overload threw away the first one's answer |
 | [B2440](B2440-a-seal-kept-a-caches-first-value.md) | A seal kept the first value of an attribute that a layer had once touched |
+| [B2441](B2441-seals-misread-containers-and-odd-values.md) | Seals missed encoders in containers, and failed on odd values |
 | [B2442](B2442-rolled-back-variants-still-returned.md) | Rolled-back attributes and flags still returned in three ways |
 | [B2443](B2443-sizes-were-compared-unevenly-without-files.md) | With the serving files damaged, the hold for `small` miscounted |
 | [B2444](B2444-copies-and-uploads-were-still-confused.md) | Copies and second uploads were still taken for each other |
@@ -797,16 +772,23 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2451](B2451-tests-shared-the-index-of-another-export.md) | Tests got the index of another test's export |
 | [B2452](B2452-a-repeat-of-a-served-addition-was-dropped.md) | A publish dropped a video that served by an addition, and was added again elsewhere |
 | [B2453](B2453-a-lost-lineups-number-was-used-again.md) | Running gateways ignored a `route set` after etcd and the newest lineup were lost |
+| [B2454](B2454-an-upload-let-a-rolled-back-refresh-return.md) | After one upload, a job brought back what was rolled back, fixed in part |
 | [B2455](B2455-lost-additions-counted-as-none.md) | Additions that the store had lost counted as none |
 | [B2456](B2456-a-paused-command-blamed-etcd.md) | A command that had stood still failed with "etcd is away" |
 | [B2457](B2457-keyless-requests-moved-past-a-filter.md) | `route set` moved the requests without a key to an arm that lacked their filter |
+| [B2460](B2460-pending-takedowns-were-dropped.md) | A takedown that was called pending could be dropped |
 | [B2461](B2461-import-moved-keys-past-filters.md) | `route import` moved keys to an arm without their filters |
+| [B2462](B2462-backup-held-in-a-copy.md) | `backup begin` and `items repair` took a copy for the store |
 | [B2463](B2463-a-dead-backups-hold-never-ended.md) | A dead backup's hold never ended if no leader lasted a day |
 | [B2464](B2464-refreshes-reset-a-runs-service.md) | Refreshes of its catalog reset a good model's time of service |
+| [B2465](B2465-a-lost-record-cost-a-generations-files.md) | After the loss of one claim or marker, the clean-up deleted a generation's files |
+| [B2466](B2466-a-wrong-digit-reached-the-spare.md) | A wrong digit in a live store's `cluster.json` was copied over its spare |
 | [B2480](B2480-a-rollout-waited-for-an-accept-that-nothing-asked-for.md) | A rollout waited for an `accept` that nothing asked for |
 | [B2482](B2482-a-gateway-hung-in-a-named-models-retreat.md) | A gateway that started in a named model's retreat never became ready |
 | [B2484](B2484-a-drain-waited-for-a-first-generation.md) | A drain waited for another model's first generation that nobody could load |
 | [B2485](B2485-a-filled-gap-did-not-end-an-unloaded-hold.md) | Filling a gap did not end the hold of a generation that had lost its memory |
+| [B2500](B2500-others-ids-taken-down.md) | A takedown list headed `sound_id` or `uid` was taken for videos |
+| [B2501](B2501-json-decimal-bound-and-null-list.md) | JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null |
 | [B2502](B2502-choices-ignored-attribute-types.md) | An index with other types of attributes passed for a retry |
 | [B2503](B2503-lists-as-text-still-passed.md) | The text of a list still passed for one string |
 | [B2504](B2504-rows-of-one-frame-in-two-orders.md) | The rows of one frame were paired by place, though their labels had another order |
@@ -815,13 +797,19 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2507](B2507-a-new-id-was-a-former-one.md) | Two different checkpoints of 0.7.0 passed as a sealed pair |
 | [B2508](B2508-a-float-for-a-string-of-digits.md) | A CSV's `4.81516E+11` was taken for a string of digits |
 | [B2510](B2510-an-empty-any-of-beside-null-lists.md) | An empty `any_of` passed everything if the unused lists were null |
+| [B2511](B2511-a-look-up-that-counts-changed-the-id.md) | A module's mapper that counts or remembers changed the checkpoint id |
+| [B2512](B2512-a-stale-cache-in-both-halves.md) | A stale cached item table was sealed if one process exported both halves |
 | [B2513](B2513-words-after-the-ids-of-others.md) | A takedown list headed `creator_id_x` or `creatorIdsToBan` was taken for videos |
+| [B2514](B2514-empty-lists-as-text.md) | `index build` took sets, and lists of at most one member, as text for strings |
+| [B2515](B2515-sound-text-in-brackets-was-refused.md) | Sound tags, titles and versions were refused |
 | [B2530](B2530-record-excused-missed-plants.md) | CI's record excused every planted error that its checker missed |
 | [B2531](B2531-record-ignored-about-ranks.md) | The record did not check ranks that were `ABOUT` |
 | [B2532](B2532-four-releases-had-no-stored-fixture.md) | CI did not open a whole store of every release |
 | [B2550](B2550-pack-mixed-alike-attributes.md) | Packing gave an attribute the value of another with an alike name |
 | [B2551](B2551-gap-check-exhausted-controllers.md) | The check for `fresh-gap` took one controller after another past its memory limit |
+| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name |
 | [B2553](B2553-staged-refresh-hid-a-gap.md) | A staged refresh hid the serving generation's gap from `items missing` |
+| [B2554](B2554-rollback-without-its-additions.md) | `keep` and `rollback` took a generation whose additions had been trimmed |
 | [B2555](B2555-pack-dropped-a-value-that-was-not-replaced.md) | A pack dropped a value that a later write had not replaced |
 | [B2556](B2556-a-files-column-took-another-models-spelling.md) | A file's column took another model's spelling, and changed the wrong attribute |
 | [B2570](B2570-lost-manifest-let-an-export-drop-an-addition.md) | With the serving manifest lost, a slow export dropped another model's addition unheld |
@@ -829,15 +817,43 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2572](B2572-listing-a-gap-passed-the-leaders-memory-limit.md) | Listing a large gap took one leader after another past its memory limit |
 | [B2573](B2573-a-gap-brought-back-a-dropped-video.md) | With one run staged in two models, `items missing` brought back a dropped video |
 | [B2590](B2590-an-empty-mount-point-kept-a-canary-open.md) | While the store was not mounted, `rollback` could not end a canary |
+| [B2591](B2591-undoing-route-changes-of-0.6.0.md) | Undoing two changes of a route that 0.6.0 made can give an arm other users |
+| [B2592](B2592-chown-between-two-releases-controllers.md) | After a `chown` between the controllers of two releases, the store passed for a copy |
+| [B2593](B2593-a-mended-bucket-is-called-a-copy.md) | After `recover` had mended a bucket's settings, `status` called the store a copy |
+| [B2594](B2594-a-mended-new-attribute-is-held.md) | An attribute that came with a rolled-back refresh is held even with other values |
 | [B2595](B2595-times-of-service-are-cut-to-minutes.md) | A run's time of service lost up to a minute with each refresh |
 | [B2610](B2610-two-tests-raced-a-stand-in.md) | Two tests failed on a crowded machine, as a stand-in ended the wait that they relied on |
 | [B2611](B2611-controller-on-a-copy-acknowledged-a-cutover.md) | A controller on a level copy of the store acknowledged a cutover |
 | [B2612](B2612-advice-without-its-model.md) | The advice for a hold without memory did not name its model |
+| [B2613](B2613-a-false-copy-stops-rollouts.md) | Where the real store was taken for a copy, no rollout or takedown was confirmed |
 | [B2630](B2630-an-unknown-word-in-a-large-defaultdict.md) | An unknown word in a module's large `defaultdict` changed the checkpoint id |
+| [B2631](B2631-embed-was-called-twice.md) | `embed_rows` sealed the vectors of a second call of `embed` |
+| [B2632](B2632-stale-vectors-in-lists.md) | Stale vectors were sealed if a module remembered them as lists |
 | [B2633](B2633-threads-changed-a-table-that-was-being-hashed.md) | Threads that shared a module changed a table while another hashed it |
 | [B2634](B2634-ids-joined-to-other-words.md) | A takedown list headed `userid_str` or `CreatorIDList` was taken for videos |
+| [B2650](B2650-a-reader-overtaken-by-packs-starts-over.md) | A replica that was six hours behind dropped its additions while it caught up |
 | [B2651](B2651-a-failed-check-passed-a-stale-cache.md) | A stale cache was sealed if the check for it failed |
+| [B2652](B2652-a-stale-cache-that-grew-was-not-checked.md) | One new video turned the check for stale caches off |
+| [B2653](B2653-remembered-features-go-stale.md) | Features that a module remembers as lists of floats go stale with its weights |
 | [B2654](B2654-a-frozen-table-raised.md) | The helpers raised on a module that keeps a frozen dictionary |
 | [B2655](B2655-no-copy-no-check.md) | A stale cache was sealed if its module allowed no copy |
+| [B2656](B2656-harmless-caches-that-cannot-be-checked.md) | A harmless cache is refused if the model's copy cannot run without it |
 | [B2657](B2657-the-check-for-stale-caches-was-quadratic.md) | Each upload took seconds beside a growing cache of tensors |
 | [B2658](B2658-weight-norm-allowed-no-copy.md) | A module with `weight_norm`, pruning or kept attention weights was refused at its second checkpoint |
+| [B2659](B2659-tensors-with-a-history-are-in-no-seal.md) | A stale tensor that was computed from the weights is in no seal |
+| [B2701](B2701-a-replica-claimed-a-position-without-its-writes.md) | A replica turned ready without any addition or change, and claimed their position |
+| [B2702](B2702-a-lagging-export-undid-confirmed-writes.md) | The documented pipeline undid confirmed changes and dropped uploads |
+| [B2703](B2703-a-replicated-bucket-passed-for-the-store.md) | A replicated bucket passed for the store |
+| [B2704](B2704-seals-skipped-a-modules-own-eval.md) | A seal skipped a module's own `train(False)` |
+| [B2705](B2705-slow-clock-drops-the-proven-model.md) | A publisher whose clock was hours behind got the proven model deleted |
+| [B2706](B2706-iceberg-rows-returned.md) | An Iceberg table's deleted rows returned |
+| [B2707](B2707-period-read-as-days.md) | A pandas `Period` was read as a count of days |
+| [B2708](B2708-json-routing-key-changed-arms.md) | JSON read a routing key that was text as base64 |
+| [B2709](B2709-repeated-route-changes-parted-the-regions.md) | Changes of a route that were delivered again gave users other arms |
+| [B2710](B2710-the-local-s3-store-lost-writes-in-a-power-cut.md) | The local S3 store lost confirmed changes in a power cut |
+| [B2711](B2711-bound-at-end-of-int64.md) | A `min` of 2^63 - 1 missed that value |
+| [B2715](B2715-later-additions-held-beside-another-model.md) | Once another model had staged a generation, every upload held a rollout |
+| [B2716](B2716-minio-refused-partitions.md) | On MinIO, no input could be a partition |
+| [B2717](B2717-folder-marker-stopped-build.md) | A folder's marker without a slash stopped a build from S3 |
+| [B2718](B2718-max-norm-could-not-be-sealed.md) | `nn.Embedding(max_norm=1)` could not be sealed |
+| [B2719](B2719-an-overlay-made-the-store-a-copy.md) | An overlay's copy-up, or a rewritten `cluster.json`, made the store a copy |
