@@ -1,11 +1,11 @@
 """What an operator does to a running cluster: abort, roll back, take down, recover, add spares."""
 
-import hashlib
 import json
 import shutil
 
 import numpy as np
 from outcomes import assert_all_complete, replicas_of, window
+from tampering import change_manifest
 
 from harness import faults, program
 from harness.checker import checked_load
@@ -78,15 +78,8 @@ def test_a_generation_that_was_cleared_but_never_committed_is_no_rollback_target
 
 
 def make_costly(cluster):
-    """Gives the marker of generation 1 a manifest whose tower is said to take 10 s."""
-    store = cluster.directory / "store/default"
-    (marker,) = store.glob("floors/0000000001-*")
-    prefix, _, digest = marker.name.rpartition("-")
-    text = json.dumps(json.loads((store / "manifests" / digest).read_text()) | {"tower_cpu_us": 1e7})
-    digest = hashlib.sha256(text.encode()).hexdigest()
-    (store / "reservations/costly").write_text(text)  # or else a clean-up may drop it
-    (store / "manifests" / digest).write_text(text)
-    marker.rename(marker.with_name(f"{prefix}-{digest}"))
+    """Generation 1's tower is then said to take 10 s."""
+    change_manifest(cluster, 1, lambda manifest: manifest | {"tower_cpu_us": 1e7})
 
 
 def test_a_generation_that_costs_too_much_is_held_until_it_is_accepted(serving, exports):

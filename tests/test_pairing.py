@@ -9,6 +9,7 @@ import numpy as np
 import onnx
 import pytest
 import towers
+from tampering import change_manifest
 from test_towers import transformer
 from towers import DIM, history_inputs, tower, write_export
 
@@ -306,16 +307,12 @@ def test_a_gateway_that_does_not_reproduce_the_known_answers_is_not_ready(start_
     serving = cluster.rollback(first)  # so that the first one's marker is no longer the floor's
 
     # Other recorded answers stand for a machine that computes otherwise. A rollback stages them.
-    cluster.pause(*cluster.nodes("controller"))  # whose clean-up would drop a manifest that nobody reserved
-    (path,) = (cluster.directory / "store").glob("*/manifests/*")
-    manifest = json.loads(path.read_text())
-    manifest["tower_answers"][-1]["user_vector"][0] += 1
-    digest = hashlib.sha256(json.dumps(manifest).encode()).hexdigest()
-    path.with_name(digest).write_text(json.dumps(manifest))
-    (marker,) = (cluster.directory / "store").glob(f"*/floors/{first:010}-*")
-    marker.rename(marker.with_name(marker.name.replace(path.name, digest)))
+    def shifted(manifest):
+        manifest["tower_answers"][-1]["user_vector"][0] += 1
+        return manifest
+
+    change_manifest(cluster, first, shifted)
     second = int(cluster.run("rollback", "--to", first, "--no-wait").stdout)
-    cluster.resume(*cluster.nodes("controller"))
 
     def problems():
         nodes = cluster.status()["nodes"]
