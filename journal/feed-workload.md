@@ -61,7 +61,7 @@ The requests' part grows with the catalog, and is spread over all cores. Each ex
 
 ## 0.7.0
 
-Commit 4afddd10 (branch `feed-figures`) is 481b4d8b with this benchmark added. Its scripts drove that release's servers with `bench/run --feed --seed 730511`: 2M items in 64 shards, three copies in four processes, one gateway, streams, on 32 quiet Zen 3 cores.
+This benchmark was added to a checkout of 481b4d8b, and drove that release's servers with `bench/run --feed --seed 730511`: 2M items in 64 shards, three copies in four processes, one gateway, streams, on 32 quiet Zen 3 cores.
 Two builds of those servers took turns, three times each. The full runs' rates were set to 1/1.4, 1/3 and 1/8 of each turn's highest rate in time, so this is no search.
 
 Without writes or faults:
