@@ -206,7 +206,7 @@ def test_a_bare_position_is_believed_only_where_it_loses_nothing(jobs):
         assert "undo the change of item 5's age" in error(VIDEOS, bare, AGES)
     assert not error(VIDEOS[2:], jobs.position(), AGES)
     jobs.attribute = "Age"
-    assert "undo the change of item 5's Age" in error(VIDEOS, bare, AGES)
+    assert "an attribute keeps its name and type" in error(VIDEOS, bare, AGES)
 
 
 def test_a_publish_that_is_repeated_with_above_is_no_retry(jobs):

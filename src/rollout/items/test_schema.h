@@ -36,6 +36,7 @@ inline Attributes OneValue(const std::string& text, Value value) {
 // What a generation gets of that, by attribute.
 inline std::vector<std::vector<Value>> ValuesUnder(const Schema& schema, const Attributes& logged) {
   std::vector<std::vector<Value>> values;
+  values.reserve(schema.size());
   for (const Attributes served = logged.Under(schema, 1); const Column& column : served.columns)
     values.emplace_back(column[0].begin(), column[0].end());
   return values;

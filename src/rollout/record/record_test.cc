@@ -56,8 +56,8 @@ TEST(Record, Format1StaysReadableAndOthersAreRefused) {
   EXPECT_EQ(record.staged().id(), 8);
   EXPECT_EQ(record.acknowledged(), 6);
   EXPECT_EQ(PermitLife(record.config()), std::chrono::seconds(5));
-  record.set_format(4);
-  EXPECT_THAT(ParseRecord(record.SerializeAsString()).status().message(), HasSubstr("format version 4"));
+  record.set_format(5);
+  EXPECT_THAT(ParseRecord(record.SerializeAsString()).status().message(), HasSubstr("format version 5"));
 }
 
 // Written by format 1, with every field set. etcd keeps it across upgrades.

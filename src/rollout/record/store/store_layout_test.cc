@@ -83,9 +83,9 @@ TEST_F(CatalogTest, PublishingAgainRepairsADamagedManifest) {
 
 TEST_F(CatalogTest, AnUnknownFormatIsRefused) {
   pb::ClusterConfig config;
-  config.set_format(kControlFormat + 1);
+  config.set_format(3);
   EXPECT_THAT(catalog.CreateConfig(config).status().message(),
-              HasSubstr("cluster.json has format version 2"));
+              HasSubstr("cluster.json has format version 3"));
 }
 
 }  // namespace
