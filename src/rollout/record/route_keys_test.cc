@@ -238,6 +238,7 @@ TEST(RouteKeys, ARevertGivesEveryKeyItsArmOfThen) {
   std::vector<Percents> changes = AllShares(20);
   std::ranges::shuffle(changes, std::mt19937(1));
   std::vector<std::string> keys;
+  keys.reserve(changes.size());
   for (const Percents& shares : changes) keys.push_back(region.Set(shares));
   for (uint32_t step = 0; step < keys.size(); ++step) {
     const uint32_t index = step * 5 % keys.size();

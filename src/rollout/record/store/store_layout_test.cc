@@ -82,10 +82,8 @@ TEST_F(CatalogTest, PublishingAgainRepairsADamagedManifest) {
 }
 
 TEST_F(CatalogTest, AnUnknownFormatIsRefused) {
-  pb::ClusterConfig config;
-  config.set_format(3);
-  EXPECT_THAT(catalog.CreateConfig(config).status().message(),
-              HasSubstr("cluster.json has format version 3"));
+  ASSERT_TRUE(store.Create(StoreLayout::kConfig, R"({"format": 3})").ok());
+  EXPECT_THAT(catalog.ReadConfig().status().message(), HasSubstr("cluster.json has format version 3"));
 }
 
 }  // namespace
