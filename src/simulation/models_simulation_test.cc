@@ -101,9 +101,10 @@ class ModelRun {
     RunUntil(calm + kLongestFault, [] { return false; });
     Await(&ModelRun::Recover);
     RunUntil(scheduler_.now() + kLongestFault, [] { return false; });
-    const std::string stored = StoreLayout(services_.store).ReadLineup()->SerializeAsString();
+    // Only the store keeps a route's earlier versions.
+    const std::string stored = ForRecord(*StoreLayout(services_.store).ReadLineup()).SerializeAsString();
     for (const ModelNode* node : nodes_)
-      Require(node->serving().Get(&Serving::Terms::lineup)->SerializeAsString() == stored,
+      Require(ForRecord(*node->serving().Get(&Serving::Terms::lineup)).SerializeAsString() == stored,
               "a node went by an old route for good");
     for (const ModelName& model : models_)
       Await(with_canaries_ ? &ModelRun::RetreatAndPublish : &ModelRun::Publish, model);
