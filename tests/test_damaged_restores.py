@@ -18,7 +18,11 @@ def test_mending_the_logs_end_appends_nothing_again(start_cluster, tmp_path):
         add(cluster, 0, item, tmp_path)
     position = cluster.run("items position").stdout.strip()
     index = export.build_index(1, tmp_path / "index", "--position", position)
-    cluster.run("publish", "--tower", export.tower, "--index", index, "--histories", export.histories)
+    files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+    cluster.run("publish", *files, "--no-wait")
+    cluster.wait_for_status("the hold", lambda status: status["held_for"] == ["lost-writes"])
+    cluster.run("accept", 2, "--for", "lost-writes")
+    cluster.wait_for_status("the cutover", lambda status: status["acknowledged"] == 2)
     log = cluster.directory / "store/default/items"
     (log / "entries/0000000003").unlink()
     cluster.run("recover", "--adopt-store")

@@ -13,7 +13,11 @@ def test_a_replica_fetches_no_change_that_its_export_reflects(start_cluster, att
         writer.set_attributes(np.load(export.ids)[:10], {"creator": [7] * 10})
     position = cluster.run("items position").stdout.split()[-1]
     index = export.build_index(1, tmp_path / "index", "--position", position)
-    cluster.run("publish", "--tower", export.tower, "--index", index, "--histories", export.histories)
+    files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+    cluster.run("publish", *files, "--no-wait")
+    cluster.wait_for_status("the hold", lambda status: status["held_for"] == ["lost-writes"])
+    cluster.run("accept", 2, "--for", "lost-writes")
+    cluster.wait_for_status("the cutover", lambda status: status["acknowledged"] == 2)
     (replica,) = cluster.nodes("replica")
     cluster.kill(replica)
     faults.wipe_disk(replica)
