@@ -23,7 +23,7 @@ The vectors alone would pass a cache that is 1% stale, or stale for items outsid
 
 The price is that a repair of `export_tower` makes another checkpoint. `same_items_as` covers that, and runs that earlier releases sealed too:
 a checkpoint whose sampled vectors are an export's to 0.1% takes that export's id. We first meant to leave those runs to the old package, but one `Writer.upload` must embed for the old run and the new one, and a process has one package.
-The 0.1% allows for float16, and is no proof: a model that differs only in items outside the sample passed. Now [every row is compared](bugs/B2802-same-items-as-compared-a-sample.md), unless [items have features](bugs/B2804-same-items-as-with-features.md).
+The 0.1% allows for float16, and is no proof: a model that differs only in items outside the sample passed. Now [every row is compared](bugs/B2802-same-items-as-compared-a-sample.md), also where [items have features](bugs/B2804-same-items-as-with-features.md).
 
 ## Smaller decisions
 

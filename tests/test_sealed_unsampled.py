@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from trainer import HISTORIES, IDS, trainer_with, write_tower
 
+from genpin import seal
+
 __all__ = ["trainer_with"]
 
 UNSAVED_BUCKETS = """
@@ -41,6 +43,21 @@ def test_same_items_as_compares_every_row(trainer_with, tmp_path):  # B2802
     trainer.model["items"][0] *= -1
     with pytest.raises(ValueError, match="differ from those in"):
         trainer.finish(items=IDS[1:], same_items_as=tmp_path / "out")
+
+
+def test_same_items_as_compares_every_row_of_items_with_features(trainer_with, tmp_path):  # B2804
+    trainer = trainer_with('def embed_items(model, batch): return model["items"][batch["id"]]')
+    options = {"items": {"id": IDS[1:]}, "id_column": "id"}
+    first = trainer.finish(**options)
+    seal.write_rows(tmp_path / "out", first.embed({"id": IDS[:-1]}), item_ids=IDS[:-1])
+    options["same_items_as"] = tmp_path / "out"
+    batches = [{"id": IDS[100:]}, {"id": IDS[-1:]}, {"id": IDS[:100][::-1]}]
+    trainer.model["views"] += 1
+    assert trainer.finish(all_items=iter(batches), **options).id == first.id
+    trainer.model["items"][0] *= -1
+    for all_items, cause in (None, "as all_items"), (batches[:1], "lacks 100 of"), (batches, "differ from"):
+        with pytest.raises(ValueError, match=cause):
+            trainer.finish(all_items=all_items, **options)
 
 
 def test_finishing_again_with_another_sample_keeps_the_id(trainer_with):  # B2803

@@ -6,7 +6,7 @@
 
 **Cause.** Only the 256 sampled items were compared.
 
-**Fix.** A fresh load embeds every id of the export, and must give its row. [B2804](B2804-same-items-as-with-features.md) remains for items with features.
+**Fix.** A fresh load embeds every id of the export, and must give its row. [B2804](B2804-same-items-as-with-features.md) did the same for items with features.
 
 **Test.** `test_same_items_as_compares_every_row`.
 

@@ -108,7 +108,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2483](B2483-a-tight-fleet-leaves-a-canary-short-of-copies.md) | A tight fleet that loses half of its replicas leaves a canary short of copies (open) |
 | [B2486](B2486-changes-are-kept-once-for-each-arrival.md) | A replica keeps all changed attributes once for each arrival of shards, fixed in part (open) |
 | [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch (open) |
-| [B2804](B2804-same-items-as-with-features.md) | `same_items_as` compares only a sample of items that have features (open) |
 
 ## Fixed
 
@@ -861,4 +860,5 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2801](B2801-weights-left-random-were-sealed.md) | Weights that `load` left random were sealed |
 | [B2802](B2802-same-items-as-compared-a-sample.md) | `same_items_as` compared only a sample |
 | [B2803](B2803-finishing-again-changed-the-id.md) | Finishing a checkpoint again changed its id |
+| [B2804](B2804-same-items-as-with-features.md) | `same_items_as` compared only a sample of items that have features |
 | [B2840](B2840-old-time-took-serial-dates.md) | After the upgrade, an old store's time took a spreadsheet's dates as seconds |

@@ -102,11 +102,24 @@ def _check_same(export: str | PathLike[str], found: np.ndarray, due: np.ndarray)
         )
 
 
-def _check_every_row(export: str | PathLike[str], directory: Path, manifest: Manifest) -> None:
+def _check_every_row(
+    export: str | PathLike[str], batches: Iterable[Any] | None, directory: Path, manifest: Manifest
+) -> None:
+    rows = read_rows(export)
+    order, compared = np.argsort(rows.ids), np.zeros(len(rows.ids), bool)
+    sorted_ids = rows.ids[order]
+    if batches is None:
+        batches = (np.array(batch.ids) for batch in rows.batches(_LARGEST_BATCH))
     with closing(Child(Loaded, directory, manifest, ["item"])) as child:
-        for rows in read_rows(export).batches(_LARGEST_BATCH):
-            rows.check()
-            _check_same(export, child.call("embed_items", np.array(rows.ids)).vectors, rows.vectors)
+        for batch in batches:
+            found = child.call("embed_items", batch)
+            places = order[np.searchsorted(sorted_ids, found.ids).clip(max=len(order) - 1)]
+            if (in_export := rows.ids[places] == found.ids).any():
+                (due := rows[places[in_export]]).check()
+                _check_same(export, found.vectors[in_export], due.vectors)
+                compared[places[in_export]] = True
+    if len(left := rows.ids[~compared]):
+        raise ValueError(f"all_items lacks {len(left)} of the items in {export}, such as {left[0]}")
 
 
 def _is_finished(
@@ -153,6 +166,7 @@ def finish_checkpoint(
     histories: Iterable[Request],
     id_column: str | None = None,
     same_items_as: str | PathLike[str] | None = None,
+    all_items: Iterable[Any] | None = None,
 ) -> Checkpoint:
     """Makes a checkpoint of the files in `directory`, where the trainer has just saved `model`.
 
@@ -170,10 +184,16 @@ def finish_checkpoint(
     all over the catalog, with the ids in `items[id_column]`.
 
     `same_items_as` is an earlier export whose item vectors this model gives too. The checkpoint then takes
-    that export's id, so that its rows and towers fit that run.
+    that export's id, so that its rows and towers fit that run. Every row is compared. An export has no
+    features, so with an `id_column`, `all_items` must give the batches from which it was made.
 
     A checkpoint that is already finished with these files, this code and this model stays as it is.
     """
+    if same_items_as is not None and id_column is not None and all_items is None:
+        raise ValueError(
+            "same_items_as compares every row, and an export has no features: pass the batches from which it "
+            "was made as all_items"
+        )
     path = Path(directory).resolve()
     code = importlib.import_module(code) if isinstance(code, str) else code
     source = _source_of(code)
@@ -200,8 +220,8 @@ def finish_checkpoint(
         manifest = Manifest(name, id_column, earlier_id, digests_of(path, file_names(path)))
         with closing(Child(Trial, path, manifest)) as trial:
             loads_differ = trial.call("loads_differ")
-        if same_items_as is not None and id_column is None:  # An export has no features: see B2804.
-            _check_every_row(same_items_as, path, manifest)
+        if same_items_as is not None:
+            _check_every_row(same_items_as, all_items, path, manifest)
         if loads_differ:
             (path / LOADS_DIFFER).write_text("load leaves some weights random, so each job loads twice.\n")
             manifest = replace(manifest, files=manifest.files | digests_of(path, [LOADS_DIFFER.as_posix()]))
