@@ -21,6 +21,11 @@ def test_random_faults_cause_no_wrong_answer_and_the_cluster_heals(tmp_path, lon
     assert "PASS" in output_of("tools/chaos.py", f"--seconds={900 if long else 45}", f"--out={tmp_path}")
 
 
+def test_requests_with_all_fields_get_right_answers_through_writes_rollouts_and_a_lost_shard(tmp_path, long):
+    more = ["--requests=100000", "--rate=300"] if long else []
+    assert "answers in all" in output_of("tools/all_fields.py", *more, f"--out={tmp_path}")
+
+
 def test_the_feed_benchmark_checks_answers_beside_its_writes(tmp_path):
     small = "--items=50000", "--lines=300", "--shards=4", "--seconds=20", "--rate=50", "--sample=400"
     output = output_of("bench/rate.py", "--feed", *small, f"--out={tmp_path}")

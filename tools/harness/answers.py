@@ -206,4 +206,8 @@ def _check_length(
         more[rows] = False
         if cap:
             more = cap.keeps(np.concatenate([rows, np.flatnonzero(more)]))[len(rows) :]
-        _require(not more.any(), "length", f"{len(rows)} items of {count}, with {more.sum()} more eligible")
+        # An item whose value is being changed may have taken the place of one that is owed.
+        taken = cap.unsettled(rows) if cap else 0
+        _require(
+            more.sum() <= taken, "length", f"{len(rows)} items of {count}, with {more.sum()} more eligible"
+        )

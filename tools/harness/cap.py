@@ -11,12 +11,16 @@ NO_GROUP = -1
 @dataclass
 class RowCap:
     groups: Callable[[np.ndarray], np.ndarray]  # Numbers the values of these rows, from 0 or as NO_GROUP.
+    changing: Callable[[np.ndarray], np.ndarray]  # Which rows are in no group since their value is changing.
     most: int
 
     def keeps(self, rows: np.ndarray) -> np.ndarray:
         """Which of these rows, best first, are in the capped list."""
         groups = self.groups(rows)
         return np.asarray((groups == NO_GROUP) | (_places(groups) < self.most))
+
+    def unsettled(self, rows: np.ndarray) -> int:
+        return int(self.changing(rows).sum())
 
     def bars(self, rows: np.ndarray, best_rows: np.ndarray, best_scores: np.ndarray) -> np.ndarray:
         """For each row, the last score of its value in a capped list, if that value is full there."""

@@ -74,8 +74,9 @@ def cap_of(reference: Reference, exchange: Exchange) -> RowCap | None:
     """An item whose value is being changed counts for no value, and is not owed."""
     if (cap := exchange.request.cap) is None:
         return None
-    history = reference.attributes[cap.attribute]
-    return RowCap(partial(history.groups, in_force=_in_force(reference, exchange)), cap.most)
+    history, in_force = reference.attributes[cap.attribute], _in_force(reference, exchange)
+    groups, changing = (partial(test, in_force=in_force) for test in (history.groups, history.changing))
+    return RowCap(groups, changing, cap.most)
 
 
 def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:

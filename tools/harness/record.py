@@ -14,7 +14,8 @@ import numpy as np
 DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
     return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position
-    query_vectors min_per_vector routing_key routing_id like_item_ids return_item_vectors explain_item_id"""
+    query_vectors min_per_vector routing_key routing_id like_item_ids return_item_vectors explain_item_id
+    cluster_id"""
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing min_int max_int"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
     model applied_fields position vector_index item_vectors explanation cluster_id"""
