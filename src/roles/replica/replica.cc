@@ -98,7 +98,7 @@ class RunningReplica final : public Replica {
   absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files) {
     ASSIGN_OR_RETURN(std::shared_ptr<AddedShards> added, follower_->Join(files));
     ASSIGN_OR_RETURN(std::unique_ptr<ServedShard> shard, ServedShard::Load(back_end_, files, takedowns()));
-    if (!added->Attach(shard->shared_data(), shard->shared_places()))
+    if (!added->Attach(*shard))
       return absl::AbortedError("the shard left this replica and came back while it was loaded");
     shard->added = std::move(added);
     return shard;

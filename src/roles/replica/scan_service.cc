@@ -129,7 +129,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     reply.header.name = {cluster_id_, shard->key};
     reply.shards.push_back(shard->data().number());
     // By the list of that moment, so that every shard has its turn however fast the list changes.
-    if (shard->ClaimHiding(takedowns, now)) hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
+    if (shard->ClaimHiding(takedowns)) hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
     scan.targets.push_back({shard, MaskFor(*shard, request.terms)});
   }
   if (is_scan && reply.shards == request.shards) {
@@ -173,8 +173,7 @@ uint64_t ScanService::AddAddedItems(const Frame& request, const Takedowns& taked
     position = std::min(position, view->position);
     for (const std::shared_ptr<const AddedPart>& part : view->parts) {
       const std::shared_ptr<const ServedShard>& shard = part->served();
-      if (shard->ClaimHiding(takedowns, scan.arrived))
-        hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
+      if (shard->ClaimHiding(takedowns)) hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
       // The gateway drops what is taken down, if the mask does not.
       scan.targets.push_back(
           {shard, shards == part->shards() ? MaskFor(*shard, request.terms) : part->Only(shards)});

@@ -198,7 +198,7 @@ TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownIfTheFramesListHoldsAllOfI
   for (const size_t version : {10, 20, 30, 40}) {
     takedowns_ = {version, std::make_shared<IdSet>(std::span(ids).first(version))};
     for (const auto& shard : held_) {
-      ASSERT_TRUE(shard->ClaimHiding(takedowns_, BootClock::now()));
+      ASSERT_TRUE(shard->ClaimHiding(takedowns_));
       shard->Hide(takedowns_);
     }
   }
@@ -252,7 +252,7 @@ TEST_F(ScanServiceTest, HidesAnewWhenAVersionTurnsOutToBeAnotherList) {
   for (const int taken : {20, 10}) {
     takedowns_ = {5, std::make_shared<IdSet>(std::span(ids).first(taken)), 0, absl::StrCat("digest ", taken)};
     for (const auto& shard : held_) {
-      ASSERT_TRUE(shard->ClaimHiding(takedowns_, BootClock::now()));
+      ASSERT_TRUE(shard->ClaimHiding(takedowns_));
       shard->Hide(takedowns_);
     }
     EXPECT_EQ(IdsIn(Await(Scan(RequestFor(0), {.terms = {.takedown_version = 5}})).payload),
@@ -287,26 +287,6 @@ TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownButForWhatTheGatewayHasRes
   EXPECT_EQ(found(9), all) << "version 6 may have restored anything";
   EXPECT_EQ(found(4), all) << "version 5 may have added anything";
   EXPECT_EQ(found(10, 77, 3), all) << "a gateway's word holds only for its own list";
-}
-
-TEST_F(ScanServiceTest, AStreamOfSmallChangesIsNotWalkedOneByOne) {
-  const ServedShard& shard = *held_[0];
-  const auto after = [](const Takedowns& list, IdChanges changes) {
-    return list.After({{{.key = {list.version + 1}, .changes = std::move(changes)}}});
-  };
-  const std::vector<int64_t> many(items_.ids().begin() + 100, items_.ids().end());
-  const Takedowns first = after({}, {.added = {1, 2}});
-  const Instant now = BootClock::now();
-  shard.Hide(first);
-  const Takedowns small = after(first, {.added = {3}, .removed = {1}});
-  EXPECT_FALSE(shard.ClaimHiding(small, now));
-  for (const auto& [list, when] :
-       {std::pair(small, now + std::chrono::hours(1)), std::pair(after(small, {.added = many}), now),
-        std::pair(after(small, {.removed = many}), now)}) {
-    EXPECT_TRUE(shard.ClaimHiding(list, when));
-    EXPECT_FALSE(shard.ClaimHiding(list, when));
-    shard.Hide(first);
-  }
 }
 
 TEST_F(ScanServiceTest, SaysThatItDrainsAndStillAnswers) {

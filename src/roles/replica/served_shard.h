@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "absl/hash/hash.h"
@@ -33,7 +34,7 @@ class ServedShard : public Resident {
   explicit ServedShard(std::shared_ptr<const LoadedShard> data,
                        std::shared_ptr<const IdPlaces> places = nullptr)
       : data_(std::move(data)),
-        places_(places ? std::move(places) : std::make_shared<IdPlaces>(data_->ids())) {}
+        places_(places ? std::move(places) : std::make_shared<IdPlaces>(data_->ids(), data_->places())) {}
 
   // A Loader, but for the back end and the takedowns.
   static absl::StatusOr<std::unique_ptr<ServedShard>> Load(const ScanBackEnd& back_end,
@@ -53,9 +54,10 @@ class ServedShard : public Resident {
   Mask MaskFor(uint64_t takedown_version, uint32_t subsets = 0, uint32_t check = 0) const;
   // The same, less the restored ids. The first call for a list walks the hidden items.
   Mask MaskFor(const Restoration& list) const;
-  // Whether the caller is to call Hide. Not while another is, nor if a recent mask lacks little of the list.
-  bool ClaimHiding(const Takedowns& takedowns, Instant now) const;
-  // Walks all items.
+  // Whether the caller is to call Hide. Not while another is, nor if that was the last list.
+  bool ClaimHiding(const Takedowns& takedowns) const;
+  // Makes the list's mask. That takes a look-up for each id that has changed since the last one, if the list
+  // knows those. Else it takes one for each of its ids, or for each item if those are fewer.
   void Hide(const Takedowns& takedowns) const;
 
   // The items that have been added to it, among others. Set before it is shared; may be null.
@@ -63,7 +65,7 @@ class ServedShard : public Resident {
 
  private:
   struct Kept {
-    uint64_t version = 0;
+    TakedownKey key;
     uint32_t check = 0;
     Mask mask;
     bool vouched = false;  // as in Takedowns
@@ -72,17 +74,19 @@ class ServedShard : public Resident {
   // A number may come to stand for another list, if this node's store was a copy.
   static size_t Claim(uint64_t version, std::string_view digest) { return absl::HashOf(version, digest); }
 
+  // `earlier`, but that it goes by `list` for these ids. That is `earlier` itself if they change nothing.
+  Mask Amend(const Mask& earlier, std::span<const int64_t> ids, const IdSet& list) const;
+  Mask MakeMask(const Takedowns& takedowns) const;
+
   const std::shared_ptr<const LoadedShard> data_;
   const std::shared_ptr<const IdPlaces> places_;
-  mutable std::atomic<size_t> hidden_ = Claim(0, "");  // by the last walk
+  mutable std::atomic<size_t> hidden_ = Claim(0, "");  // the last list
   mutable std::atomic<bool> claimed_ = false;
   mutable absl::Mutex mutex_;
   // The newest first. Gateways learn of a version at different moments, so a few earlier ones are kept too.
   mutable std::deque<Kept> masks_ ABSL_GUARDED_BY(mutex_);
   // Those made by a Restoration. Each serves only its own list.
   mutable std::deque<Kept> derived_ ABSL_GUARDED_BY(mutex_);
-  mutable Instant walked_ ABSL_GUARDED_BY(mutex_);
-  mutable size_t walked_ids_ ABSL_GUARDED_BY(mutex_) = 0;  // in the list
 };
 
 }  // namespace genpin

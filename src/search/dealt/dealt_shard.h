@@ -38,6 +38,7 @@ class DealtShard final : public LoadedShard {
   size_t size() const override { return items_.size(); }
   size_t runs() const override { return runs_.size(); }
   std::span<const int64_t> ids() const override { return items_.ids; }
+  const Places& places() const override { return tiles_.places(); }
   void CopyVector(size_t item, std::span<float> vector) const override {
     std::ranges::copy(items_.Row(item), vector.begin());
   }

@@ -274,7 +274,13 @@ TEST_P(Selecting, ACapIsRightWhenTheSampleIsWrongAboutWhatFillsIt) {
   }
   Attributes changes;
   AddColumn(changes, "language", pb::Attribute::STRING, std::vector(ids.size(), std::vector<Value>{77}));
-  for (const auto& shard : index().search.shards) shard->attributes().Change(ids, changes);
+  for (const auto& shard : index().search.shards) {
+    std::vector<uint32_t> items;
+    for (uint32_t item = 0; item < shard->size(); ++item) {
+      if (std::ranges::count(ids, shard->ids()[item]) > 0) items.push_back(item);
+    }
+    shard->attributes().Change({{{items, changes.Select(std::vector<uint32_t>(items.size(), 0))}}});
+  }
   changed.attributes = Changed(changed.attributes, rows, changes);
   Ask(0, {.cap = Cap{kLanguage, 2}});
   Ask(0, {{{.attribute = kLanguage, .any_of = {77}}}});

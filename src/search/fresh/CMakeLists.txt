@@ -1,1 +1,1 @@
-genpin_library(fresh genpin_scan)
+genpin_library(fresh genpin_lookup genpin_scan)

@@ -1,7 +1,5 @@
 #include "search/fresh/attribute_changes.h"
 
-#include <ranges>
-
 #include "search/filter/spelling.h"
 #include "search/fresh/prices.h"
 
@@ -38,31 +36,33 @@ std::span<const Value> AttributeChanges::ValuesOf(size_t attribute, int64_t id,
   return found == changed_[attribute].end() ? own : std::span<const Value>(found->second.values);
 }
 
-void AttributeChanges::ApplyTo(std::span<ShardAttributes* const> shards, uint64_t after) const {
+void AttributeChanges::ApplyTo(ShardAttributes& shard, const IdPlaces& places, uint64_t after) const {
   std::vector<ShardAttributes::Changes> all;
   for (size_t attribute = 0; attribute < changed_.size(); ++attribute) {
-    std::vector<int64_t> ids;
+    const absl::flat_hash_map<int64_t, Change>& changed = changed_[attribute];
+    std::vector<uint32_t> items;
     ColumnBuilder column;
-    size_t items = 0;
-    size_t values = 0;
-    for (const Change& change : std::views::values(changed_[attribute])) {
-      if (change.position <= after) continue;
-      ++items;
-      values += change.values.size();
-    }
-    ids.reserve(items);
-    column.Reserve(items, values);
-    for (const auto& [id, change] : changed_[attribute]) {
-      if (change.position <= after) continue;
-      ids.push_back(id);
+    const auto take = [&](uint32_t item, const Change& change) {
+      items.push_back(item);
       column.Add(change.values);
+    };
+    if (changed.size() <= places.ids().size()) {
+      for (const auto& [id, change] : changed) {
+        if (change.position <= after) continue;
+        if (const std::optional<uint32_t> item = places.Find(id)) take(*item, change);
+      }
+    } else {
+      for (uint32_t item = 0; item < places.ids().size(); ++item) {
+        const auto found = changed.find(places.ids()[item]);
+        if (found != changed.end() && found->second.position > after) take(item, found->second);
+      }
     }
-    if (ids.empty()) continue;
+    if (items.empty()) continue;
     Attributes changes{.columns = {std::move(column).Build()}};
     *changes.schema.Add() = schema_[static_cast<int>(attribute)];
-    all.push_back({std::move(ids), std::move(changes)});
+    all.push_back({std::move(items), std::move(changes)});
   }
-  for (ShardAttributes* const shard : shards) shard->Change(all);
+  if (!all.empty()) shard.Change(all);
 }
 
 }  // namespace genpin

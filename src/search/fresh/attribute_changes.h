@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "search/filter/tiled/attribute_index.h"
+#include "search/lookup/id_places.h"
 
 namespace genpin {
 
@@ -27,9 +28,10 @@ class AttributeChanges {
   // `own`, unless it has been changed.
   std::span<const Value> ValuesOf(size_t attribute, int64_t id, std::span<const Value> own) const;
 
-  // Applies those with positions above `after`, to each shard in one step. Column by column, an item
-  // could pass a filter that neither its old values pass nor its new.
-  void ApplyTo(std::span<ShardAttributes* const> shards, uint64_t after) const;
+  // Applies those with positions above `after` to a shard, in one step. Column by column, an item could pass
+  // a filter that neither its old values pass nor its new. It looks up the changes or the items, whichever
+  // are fewer.
+  void ApplyTo(ShardAttributes& shard, const IdPlaces& places, uint64_t after) const;
 
  private:
   struct Change {

@@ -1,1 +1,1 @@
-genpin_library(lookup genpin_format)
+genpin_library(lookup genpin_codes genpin_format)

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "search/filter/test_attributes.h"
 #include "search/format/homes.h"
 #include "search/lookup/found_item.h"
@@ -12,10 +14,14 @@ TEST(IdPlaces, FindsEveryIdAndNoOther) {
   for (const int64_t size : {0, 1, 2, 255, 256, 10'000}) {
     std::vector<int64_t> ids(size);
     for (int64_t i = 0; i < size; ++i) ids[i] = (i - 1) << 40;
-    const IdPlaces places(ids);
+    // Backwards, after some padding.
+    std::vector<uint32_t> items(((size / kTileItems) + 1) * kTileItems, Places::kPadded);
+    std::iota(items.rbegin(), items.rbegin() + size, 0);
+    const IdPlaces places(ids, Places(items));
     EXPECT_EQ(places.Find(INT64_MIN), std::nullopt);
     for (uint32_t i = 0; i < ids.size(); ++i) {
       ASSERT_EQ(places.Find(ids[i]), i);
+      ASSERT_EQ(places.FindPlace(ids[i]), items.size() - 1 - i);
       ASSERT_EQ(places.Find(ids[i] + 1), std::nullopt);
     }
   }

@@ -28,6 +28,7 @@
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "search/codes/eligibility.h"
+#include "search/codes/places.h"
 #include "search/filter/tiled/attribute_index.h"
 #include "search/format/description.h"
 #include "search/scan/scan_job.h"
@@ -50,6 +51,8 @@ class LoadedShard {
   virtual size_t runs() const = 0;
 
   virtual std::span<const int64_t> ids() const = 0;
+  // Where the items lie, which is what an Eligibility goes by.
+  virtual const Places& places() const = 0;
   // Writes the `dim` coordinates of the item with that place in `ids`. How rows are kept is its own affair.
   virtual void CopyVector(size_t item, std::span<float> vector) const = 0;
   // They change under `items set`, and nothing else of the shard does.

@@ -28,13 +28,14 @@ class Shard final : public LoadedShard {
       : items_(std::move(items)),
         tiles_(std::move(tiles)),
         codebook_(std::move(codebook)),
-        attributes_({items_.attributes, tiles_.items(), tiles_.every_item()}, items_.ids) {}
+        attributes_(AttributeIndex{items_.attributes, tiles_.items(), tiles_.every_item()}) {}
 
   uint32_t number() const override { return items_.shard; }
   size_t dim() const override { return items_.dim; }
   size_t size() const override { return items_.size(); }
   size_t runs() const override { return tiles_.runs().size(); }
   std::span<const int64_t> ids() const override { return items_.ids; }
+  const Places& places() const override { return tiles_.places(); }
   void CopyVector(size_t item, std::span<float> vector) const override {
     std::ranges::copy(items_.Row(item), vector.begin());
   }

@@ -63,15 +63,13 @@ Growth AddedShards::GrowthOfOneShard() const {
   return growth;
 }
 
-bool AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard,
-                         const std::shared_ptr<const IdPlaces>& places) {
+bool AddedShards::Attach(const ServedShard& shard) {
   const absl::MutexLock lock(advancing_);
-  if (!index().attributes().empty())
-    versions_.changes().ApplyTo({{&shard->attributes()}}, index().position());
+  versions_.changes().ApplyTo(shard.data().attributes(), shard.places(), index().position());
   std::erase_if(attached_, [](const Attached& one) { return one.shard.expired(); });
-  attached_.push_back({shard, places});
-  ever_attached_.insert(shard->number());
-  return versions_.HoldsShard(shard->number());
+  attached_.push_back({shard.shared_data(), shard.shared_places()});
+  ever_attached_.insert(shard.data().number());
+  return versions_.HoldsShard(shard.data().number());
 }
 
 void AddedShards::LetGo(absl::FunctionRef<bool(uint32_t, uint32_t)> assigned) {
@@ -250,16 +248,13 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
   if (!status.ok() && (!absl::IsUnavailable(status) || whole < changes_read_ ||
                        whole + 1 < RecentSegmentsOf(stream).front().position))
     return status;
-  std::vector<std::shared_ptr<const LoadedShard>> held;
-  std::vector<ShardAttributes*> shards;
-  for (const auto& one : attached_) {
-    if (held.emplace_back(one.shard.lock()) != nullptr) shards.push_back(&held.back()->attributes());
+  for (const Attached& one : attached_) {
+    const std::shared_ptr<const LoadedShard> shard = one.shard.lock();
+    const std::shared_ptr<const IdPlaces> places = one.places.lock();
+    if (shard && places) later.ApplyTo(shard->attributes(), *places, index().position());
   }
-  later.ApplyTo(shards, index().position());
-  shards.clear();
-  const std::shared_ptr<const View> now = view();
-  for (const auto& part : now->parts) shards.push_back(&part->data().attributes());
-  later.ApplyTo(shards, 0);
+  for (const std::shared_ptr<const View> now = view(); const auto& part : now->parts)
+    later.ApplyTo(part->data().attributes(), part->served()->places(), 0);
   versions_.changes().Absorb(std::move(later));
   changed_bytes_ = versions_.changed_bytes();
   changes_cursor_ = reached;
@@ -314,7 +309,7 @@ absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns, uint64_t mos
 
   const absl::MutexLock no_changes(advancing_);
   if (whole && changes_cursor_.last().position > before->position)
-    versions_.changes().ApplyTo({{&whole->data().attributes()}}, before->position);
+    versions_.changes().ApplyTo(whole->data().attributes(), whole->served()->places(), before->position);
   const absl::MutexLock lock(mutex_);
   View next = *view_;
   const auto found = std::ranges::search(next.parts, merged);

@@ -63,10 +63,9 @@ class AddedShards {
   // Without the items of shards that it has let go.
   Growth GrowthOfOneShard() const;
 
-  // Keeps the attributes of one of its shards level with the log, from now on. Returns false if it has
-  // let that shard go, which must then not serve with it.
-  bool Attach(const std::shared_ptr<const LoadedShard>& shard,
-              const std::shared_ptr<const IdPlaces>& places = nullptr);
+  // Keeps the attributes of one of its shards level with the log, for as long as it or a twin lives. Returns
+  // false if it has let that shard go, which must then not serve with it.
+  bool Attach(const ServedShard& shard);
   // Takes no more items for the shards that were attached and are gone, nor for those that never were and are
   // no longer `assigned`. Merge frees their items. The last shards go only with the object.
   void LetGo(absl::FunctionRef<bool(uint32_t shard_count, uint32_t shard)> assigned);

@@ -204,13 +204,13 @@ TEST_F(AddedShardsTest, HoldsEachNewIdOfItsRunAndItsShardsOnceInFewParts) {
 }
 
 TEST_F(AddedShardsTest, AShardThatLeavesTakesItsItemsAlong) {
-  const auto open = [&](int number) -> std::shared_ptr<const Shard> {
+  const auto open = [&](int number) {
     const pb::IndexDescription& index = manifest->index();
-    return Shard::Open(index, {}, number, directory / index.shards(number).name()).value();
+    return ServedShard(Shard::Open(index, {}, number, directory / index.shards(number).name()).value());
   };
   AddedShards added(reader, manifest, {0, 1, 2, 3});
   // Shard 0 was unloaded, 1 still answers, 2 was never loaded, and 3 is yet to be.
-  const std::shared_ptr<const Shard> loaded = open(1);
+  const ServedShard loaded = open(1);
   ASSERT_TRUE(added.Attach(open(0)) && added.Attach(loaded));
   Write("run", Ids(200, 3000), 1);
   CHECK_OK(Advance(added));
@@ -303,9 +303,11 @@ TEST_F(AddedShardsTest, AnExportsPositionHidesWhatCameBeforeButNoAdditionUndoesA
   EXPECT_EQ(Held(added), Due(Ids(300, 50), 5, own));
 
   std::vector<std::shared_ptr<const Shard>> shards;
-  for (int number = 0; const pb::FileRef& file : manifest->index().shards())
-    added.Attach(
-        shards.emplace_back(Shard::Open(manifest->index(), {}, number++, directory / file.name()).value()));
+  std::deque<ServedShard> served;
+  for (int number = 0; const pb::FileRef& file : manifest->index().shards()) {
+    shards.emplace_back(Shard::Open(manifest->index(), {}, number++, directory / file.name()).value());
+    added.Attach(served.emplace_back(shards.back()));
+  }
   Write("", Ids(20, 330), 7);
   Write("", Ids(30, 70), 8);
   CHECK_OK(Advance(added));
@@ -640,6 +642,7 @@ TEST(AttributeChangesTest, NoReaderSeesOneColumnChangedWithoutTheOther) {
   }
   const auto part =
       BuildPart(rows, schema, Codebook::For(kDim, 1, {}, kGuaranteedMissChance).value()).value();
+  const IdPlaces places(part->ids(), part->places());
   const std::jthread reader([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       const auto index = part->attributes().Current();
@@ -649,7 +652,7 @@ TEST(AttributeChangesTest, NoReaderSeesOneColumnChangedWithoutTheOther) {
   for (Value value = 1; value <= 300; ++value) {
     AttributeChanges changes(schema);
     changes.Note(value, rows.ids, both(rows.size(), value));
-    changes.ApplyTo({{&part->attributes()}}, 0);
+    changes.ApplyTo(part->attributes(), places, 0);
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_map.h"
 #include "search/filter/tiled/column_index.h"
 
 namespace genpin {
@@ -60,20 +59,8 @@ std::shared_ptr<const AttributeIndex> ShardAttributes::Current() const {
 void ShardAttributes::Change(std::span<const Changes> all) {
   const absl::MutexLock one_at_a_time(changing_);
   std::shared_ptr<const AttributeIndex> other = Current();
-  for (const auto& [ids, changes] : all) {
-    absl::flat_hash_map<int64_t, uint32_t> row_of;
-    for (uint32_t row = 0; row < ids.size(); ++row) row_of[ids[row]] = row;
-    std::vector<uint32_t> items;
-    std::vector<uint32_t> rows;
-    for (uint32_t item = 0; item < ids_.size(); ++item) {
-      const auto row = row_of.find(ids_[item]);
-      if (row == row_of.end()) continue;
-      items.push_back(item);
-      rows.push_back(row->second);
-    }
-    if (!items.empty())
-      other = std::make_shared<const AttributeIndex>(other->With(items, changes.Select(rows)));
-  }
+  for (const auto& [items, changes] : all)
+    other = std::make_shared<const AttributeIndex>(other->With(items, changes));
   const absl::MutexLock lock(mutex_);
   current_.swap(other);
 }

@@ -45,28 +45,21 @@ class AttributeIndex {
 // A shard's attributes, which may change while it is scanned. Thread-safe.
 class ShardAttributes {
  public:
-  // `ids` is by item, and must outlive this.
-  ShardAttributes(AttributeIndex index, std::span<const int64_t> ids)
-      : ids_(ids),
-        schema_(index.attributes().schema),
+  explicit ShardAttributes(AttributeIndex index)
+      : schema_(index.attributes().schema),
         current_(std::make_shared<const AttributeIndex>(std::move(index))) {}
 
   const Schema& schema() const { return schema_; }
   std::shared_ptr<const AttributeIndex> Current() const;
-  // As AttributeIndex::With, but by id. It passes over ids that the shard lacks. Every later Current() shows
-  // it.
-  void Change(std::span<const int64_t> ids, const Attributes& changes) {
-    Change({{Changes{{ids.begin(), ids.end()}, changes}}});
-  }
-  // The same for several, of which any Current() shows all or none.
+  // As AttributeIndex::With takes them.
   struct Changes {
-    std::vector<int64_t> ids;
+    std::vector<uint32_t> items;
     Attributes attributes;
   };
+  // Any Current() shows all of them or none, and every later one all.
   void Change(std::span<const Changes> all);
 
  private:
-  const std::span<const int64_t> ids_;
   const Schema schema_;
   absl::Mutex changing_ ABSL_ACQUIRED_BEFORE(mutex_);
   mutable absl::Mutex mutex_;

@@ -20,8 +20,7 @@ constexpr size_t kItems = 9000;
 // Items at random places, with common values and rare ones, lists, gaps, and a column without any value.
 class Masks : public testing::Test {
  protected:
-  Masks() : items_(kTiles * kTileItems), ids_(kItems) {
-    std::iota(ids_.begin(), ids_.end(), 100);
+  Masks() : items_(kTiles * kTileItems) {
     std::iota(items_.begin(), items_.end(), 0);
     std::ranges::shuffle(items_, random_);
     std::vector<Bits> padding(kTiles);
@@ -96,7 +95,6 @@ class Masks : public testing::Test {
 
   std::mt19937_64 random_{1};
   std::vector<uint32_t> items_;
-  std::vector<int64_t> ids_;
   Eligibility every_item_;
   Attributes attributes_;
 };
@@ -107,16 +105,14 @@ TEST_F(Masks, AgreeWithTheDefinitionOfAFilter) {
 }
 
 TEST_F(Masks, FollowAChangeWhileEarlierScansKeepTheirs) {
-  ShardAttributes shard({attributes_, items_, every_item_}, ids_);
+  ShardAttributes shard(AttributeIndex{attributes_, items_, every_item_});
   const std::shared_ptr<const AttributeIndex> before = shard.Current();
   std::vector<uint32_t> changed(kItems / 2);
   for (uint32_t& item : changed) item = Below(kItems);
-  std::vector<int64_t> ids(changed.size() + 1, -7);  // The last is of another shard.
-  std::ranges::transform(changed, ids.begin(), [&](uint32_t item) { return ids_[item]; });
   Attributes changes;
-  AddColumn(changes, "few", pb::Attribute::INT64, Draw(0, 1, 50, ids.size()));
-  AddColumn(changes, "list", pb::Attribute::STRING, Draw(0, 9, 3000, ids.size()), /*list=*/true);
-  shard.Change(ids, changes);
+  AddColumn(changes, "few", pb::Attribute::INT64, Draw(0, 1, 50, changed.size()));
+  AddColumn(changes, "list", pb::Attribute::STRING, Draw(0, 9, 3000, changed.size()), /*list=*/true);
+  shard.Change({{{changed, changes}}});
   ExpectTheDefinition(*shard.Current(), Changed(attributes_, changed, changes));
   ExpectTheDefinition(*before, attributes_);
 }
@@ -145,14 +141,16 @@ TEST_F(Masks, FollowChangeAfterChangeAndCopyNoColumn) {
 }
 
 TEST_F(Masks, HideAnItemWhoseValueTheTypeCannotHold) {
-  ShardAttributes shard({attributes_, items_, every_item_}, ids_);
+  ShardAttributes shard(AttributeIndex{attributes_, items_, every_item_});
   constexpr size_t kChanged = kItems / 3;
   Attributes changes;
   for (const pb::Attribute& own : attributes_.schema) {
     const auto other = own.type() == pb::Attribute::STRING ? pb::Attribute::INT64 : pb::Attribute::STRING;
     AddColumn(changes, own.name(), other, Draw(0, 1, 50, kChanged));
   }
-  shard.Change(std::span(ids_).first(kChanged), changes.Under(attributes_.schema, kChanged));
+  std::vector<uint32_t> first(kChanged);
+  std::iota(first.begin(), first.end(), 0);
+  shard.Change({{{first, changes.Under(attributes_.schema, kChanged)}}});
   const Attributes& now = shard.Current()->attributes();
   for (size_t number = 0; number < now.columns.size(); ++number) {
     for (size_t item = 0; item < kChanged; ++item) {
