@@ -260,13 +260,23 @@ TEST_F(ScatterTest, ACopyThatLagsInTheItemLogRestsUntilItHasCaughtUp) {
   const FakeReplica lagging(FollowLog(reached));
   Start({&level, &lagging});
   AskUntilTried(lagging);
-  const Instant limit = BootClock::now() + seconds(30);
+  // It still stands in while the level copy is late: for a hedge, and until that has answered again.
+  const Instant limit = BootClock::now() + seconds(120);
+  bool level_owes = true;
   for (int in_a_row = 0; in_a_row < 2000;) {
     ASSERT_LT(BootClock::now(), limit);
-    in_a_row = PositionIn(Ask().answers.at(0).sections, SectionId::kPosition) == head ? in_a_row + 1 : 0;
+    const double hedges = metrics_.hedge_frames.Value();
+    const bool from_level = PositionIn(Ask().answers.at(0).sections, SectionId::kPosition) == head;
+    if (from_level) {
+      ++in_a_row;
+    } else if (!level_owes && metrics_.hedge_frames.Value() == hedges) {
+      in_a_row = 0;
+    }
+    level_owes = !from_level;
   }
   reached = 9;
-  for (const int before = lagging.scans(); lagging.scans() < before + 1000; Ask())
+  const auto first_scans = [&] { return lagging.scans() - metrics_.hedge_frames.Value(); };
+  for (const double before = first_scans(); first_scans() < before + 1000; Ask())
     ASSERT_LT(BootClock::now(), limit);
 }
 
