@@ -44,10 +44,11 @@ def content(directory):
         for path in sorted(directory.glob("index/shard-*")):
             data = path.read_bytes()
             table = np.frombuffer(data, entry, int.from_bytes(data[16:24], "little"), offset=24)
-            _, _, offset, size = table[table["name"] == name].item()
-            yield np.frombuffer(data[offset : offset + size], dtype)
+            for _, _, offset, size in table[table["name"] == name]:
+                yield np.frombuffer(data[offset : offset + size], dtype)
 
-    return digest(np.concatenate([*section(b"ids", "<i8")]), np.concatenate([*section(b"rows", "<f4")]))
+    rows = np.concatenate([*section(b"rows", "<f4"), *section(b"rows.float16", "<f2")], dtype="<f4")
+    return digest(np.concatenate([*section(b"ids", "<i8")]), rows)
 
 
 def build(directory, *inputs):

@@ -90,8 +90,11 @@ def _shard_vectors(files: list[Path], dim: int) -> Floats:
     def rows(file: Path) -> Floats:
         count = np.fromfile(file, "<u8", 1, offset=SECTIONS_FROM - 8).item()
         table = np.fromfile(file, SECTION, count, offset=SECTIONS_FROM)
-        _, _, offset, size = table[table["name"] == b"rows"].item()
-        return np.memmap(file, "<f4", "r", offset, (size // 4 // dim, dim))
+        name, _, offset, size = table[np.isin(table["name"], [b"rows", b"rows.float16"])].item()
+        dtype = np.dtype("<f4" if name == b"rows" else "<f2")
+        return np.asarray(
+            np.memmap(file, dtype, "r", offset, (size // dtype.itemsize // dim, dim)), np.float32
+        )
 
     return np.concatenate([rows(file) for file in files])
 

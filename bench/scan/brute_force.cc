@@ -56,9 +56,11 @@ void Improve(const Items& items, std::span<const Query> queries, std::span<std::
   }
   const PackedMatrix<float> packed(vectors.transpose());
   RowMajor<float> scores(kRowsAtOnce, kQueriesAtOnce);
+  std::vector<float> room;
   for (size_t first = 0; first < items.size(); first += kRowsAtOnce) {
     const size_t rows = std::min(kRowsAtOnce, items.size() - first);
-    packed.Multiply(items.Row(first).data(), rows, scores.data());
+    packed.Multiply(items.rows.subspan(first * items.dim, rows * items.dim).In(room).data(), rows,
+                    scores.data());
     for (size_t row = 0; row < rows; ++row) {
       const std::span own = RowOf(scores, row);
       if (!((Eigen::Map<const decltype(least)>(own.data()) - least).maxCoeff() > 0)) continue;

@@ -8,6 +8,7 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "commands/publish/scratch_directory.h"
+#include "search/format/stored_rows.h"
 #include "tower/ports.h"
 #include "tower/process/session.h"
 
@@ -60,19 +61,18 @@ absl::Status VisitSomeRows(ReadRange read, size_t dim, absl::FunctionRef<bool(in
   if (absl::IsFailedPrecondition(table.status())) return DamagedIndexFile(kWhat);
   RETURN_IF_ERROR(table.status());
   const SectionTable::Entry* const of_ids = table->Find(index_section::kIds);
-  const SectionTable::Entry* const of_rows = table->Find(index_section::kRows);
-  if (of_ids == nullptr || of_rows == nullptr || table->dim != dim) return DamagedIndexFile(kWhat);
+  const std::optional<StoredRows> stored = StoredRows::Of(*table);
+  if (of_ids == nullptr || !stored || table->dim != dim) return DamagedIndexFile(kWhat);
   std::vector<int64_t> all_ids;
   ASSIGN_OR_RETURN(const std::string id_bytes, read(of_ids->offset, of_ids->bytes));
   Append(id_bytes, all_ids);
 
-  const size_t row_bytes = dim * sizeof(float);
   std::vector<int64_t> ids;
   std::vector<float> rows;
   for (size_t item = 0; item < all_ids.size(); ++item) {
     if (!wanted(all_ids[item])) continue;
-    ASSIGN_OR_RETURN(const std::string row, read(of_rows->offset + (item * row_bytes), row_bytes));
-    Append(row, rows);
+    ASSIGN_OR_RETURN(const std::vector<float> row, stored->Read(read, item, 1));
+    rows.insert(rows.end(), row.begin(), row.end());
     ids.push_back(all_ids[item]);
   }
   visit(all_ids, {.dim = dim, .rows = rows, .ids = ids});

@@ -27,8 +27,9 @@ class StoredIndexTest : public testing::Test {
     for (float& value : rows) value = std::normal_distribution<float>()(random);
     rows[777 * kDim] = -50;  // the longest, and the last that the user would get
     const Path path = Path(testing::TempDir()) / absl::StrCat("stored-", getpid());
-    CHECK_OK(ItemsWriter::Create(path, 0, kItems, ViewOf(std::span(rows).first(kDim), kDim))
-                 ->Write(0, rows, ids, std::vector<uint32_t>(kItems)));
+    CHECK_OK(
+        ItemsWriter::Create(path, 0, kItems, PrecisionOf(rows), ViewOf(std::span(rows).first(kDim), kDim))
+            ->Write(0, rows, ids, std::vector<uint32_t>(kItems)));
     file_ = ReadFile(path).value();
     std::filesystem::remove(path);
     index_.set_dim(kDim);

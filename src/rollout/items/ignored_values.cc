@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bitset>
-#include <cstring>
 #include <optional>
 
 #include "absl/container/flat_hash_map.h"
@@ -12,6 +11,7 @@
 #include "rollout/items/catalog_ids.h"
 #include "search/filter/spelling.h"
 #include "search/format/attribute_sections.h"
+#include "search/format/stored_rows.h"
 
 namespace genpin {
 namespace {
@@ -80,17 +80,13 @@ absl::Status VisitVectors(std::span<const int64_t> ids, ReadRange read,
                           absl::FunctionRef<void(int64_t, std::span<const float>)> visit) {
   constexpr size_t kRowsAtOnce = 256;
   ASSIGN_OR_RETURN(const SectionTable table, SectionTable::Read("a shard", read));
-  const SectionTable::Entry* const rows = table.Find(index_section::kRows);
-  const size_t row_bytes = table.dim * sizeof(float);
-  std::vector<float> vector(table.dim);
-  for (size_t first = 0; rows != nullptr && first < ids.size(); first += kRowsAtOnce) {
+  const std::optional<StoredRows> rows = StoredRows::Of(table);
+  for (size_t first = 0; rows && first < ids.size(); first += kRowsAtOnce) {
     const std::span some = ids.subspan(first, std::min(kRowsAtOnce, ids.size() - first));
     if (std::ranges::none_of(some, wanted)) continue;
-    ASSIGN_OR_RETURN(const std::string bytes,
-                     read(rows->offset + (first * row_bytes), some.size() * row_bytes));
+    ASSIGN_OR_RETURN(const std::vector<float> vectors, rows->Read(read, first, some.size()));
     for (size_t row = 0; row < some.size(); ++row) {
-      std::memcpy(vector.data(), &bytes[row * row_bytes], row_bytes);
-      if (wanted(some[row])) visit(some[row], vector);
+      if (wanted(some[row])) visit(some[row], std::span(vectors).subspan(row * table.dim, table.dim));
     }
   }
   return absl::OkStatus();

@@ -158,8 +158,8 @@ Items WeightedSample::Finish(const Centroids& lists, std::span<const int64_t> id
   sample.rows = sample.Keep(std::move(rows_));
   sample.ids = sample.Keep(std::move(own));
   std::vector<uint32_t> own_lists;
-  std::ranges::transform(lists.AssignAll(ViewOf(sample.rows, sample.dim)), std::back_inserter(own_lists),
-                         &Nearest::centroid);
+  std::ranges::transform(lists.AssignAll(ViewOf(sample.rows.float32(), sample.dim)),
+                         std::back_inserter(own_lists), &Nearest::centroid);
   const std::span centroids = Flat(lists.rows());
   sample.sampling = {sample.Keep(std::move(weights_)), sample.Keep(std::move(own_lists)),
                      sample.Keep(std::vector(centroids.begin(), centroids.end()))};

@@ -32,7 +32,7 @@ TEST(WeightedSample, FavoursLongItemsAndItsWeightsStillAddUp) {
   std::array<double, 2> drawn{};
   std::array<double, 2> weights{};
   for (size_t i = 0; i < sample.size(); ++i) {
-    EXPECT_TRUE(std::ranges::equal(sample.Row(i), RowOf(catalog, sample.ids[i])));
+    EXPECT_TRUE(std::ranges::equal(sample.Row(i).float32(), RowOf(catalog, sample.ids[i])));
     EXPECT_GE(sample.sampling.weights[i], 1);
     EXPECT_LT(sample.sampling.weights[i], 5 * 16);
     const size_t is_long = sample.ids[i] % 20 == 0 ? 1 : 0;

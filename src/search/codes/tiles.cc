@@ -47,8 +47,9 @@ void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Ite
                  const Rotation& rotation) {
   Run& run = runs_[run_number];
   const Eigen::RowVectorXd centroid = centroids_.row(static_cast<Eigen::Index>(run_number)).cast<double>();
-  const RowMajor<double> residuals =
-      ViewOf(items.rows, items.dim)(members, Eigen::placeholders::all).cast<double>().rowwise() - centroid;
+  Matrix vectors(members.size(), dim());
+  for (Eigen::Index i = 0; const uint32_t item : members) items.Row(item).CopyTo(vectors.row(i++).data());
+  const RowMajor<double> residuals = vectors.cast<double>().rowwise() - centroid;
   const RowMajor<double> mapped = rotation.Map(residuals);
   // A length that is not a number counts as the least, which keeps the order strict.
   const Eigen::VectorXd radii =

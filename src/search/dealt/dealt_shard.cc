@@ -41,7 +41,7 @@ LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t 
   const uint64_t file = index.shards(static_cast<int>(number)).bytes();
   const uint64_t groups = index.groups() / index.shards_size();
   const uint64_t lists = std::clamp<uint64_t>(index.items() / kListItems, 1, kMostLists);
-  const uint64_t items = file / ((dim * sizeof(float)) + sizeof(int64_t));
+  const uint64_t items = file / (RowBytes(index) + sizeof(int64_t));
   // Each group loses a part of a lane to each list, and a tile may end early with its window.
   const uint64_t places =
       items + (groups * ((lists * kLaneItems) + (((lists / (kWindow / 2)) + 4) * kTileItems)));

@@ -1,7 +1,6 @@
 // The replica's half of an index that was dealt at random.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -40,7 +39,7 @@ class DealtShard final : public LoadedShard {
   std::span<const int64_t> ids() const override { return items_.ids; }
   const Places& places() const override { return tiles_.places(); }
   void CopyVector(size_t item, std::span<float> vector) const override {
-    std::ranges::copy(items_.Row(item), vector.begin());
+    items_.Row(item).CopyTo(vector.data());
   }
   ShardAttributes& attributes() const override { return attributes_; }
   void Prepare(ScanJob& job) const override { QueriesOf(job); }

@@ -19,10 +19,11 @@ constexpr double kMargin = 0.01;
 // Zero for padding.
 RowMajor<double> ResidualsOf(const Items& items, std::span<const uint32_t> some, auto list_of) {
   RowMajor<double> residuals = RowMajor<double>::Zero(std::ssize(some), static_cast<Eigen::Index>(items.dim));
+  std::vector<float> room;
   for (Eigen::Index i = 0; i < residuals.rows(); ++i) {
     if (some[i] == Places::kPadded) continue;
     // Eigen's cast goes through the stack, which takes longer than the rotation.
-    const float* const row = &items.rows[size_t{some[i]} * items.dim];
+    const float* const row = items.Row(some[i]).In(room).data();
     std::transform(row, row + items.dim, &items.centroids[size_t{list_of(some[i])} * items.dim],
                    residuals.row(i).data(), std::minus<double>());
   }

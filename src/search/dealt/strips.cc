@@ -49,12 +49,12 @@ absl::Status Strips::Fill(const LaneTiles& tiles, const Items& items, size_t num
                           std::span<const uint32_t> places, std::span<const float> direction) {
   List& list = lists_[number];
   list.middle_size = tiles.ResidualAt(places[places.size() / 2]).size;
-  const MatrixView rows = ViewOf(items.rows, items.dim);
   Eigen::RowVectorXf unit(items.dim);
   std::vector<std::pair<float, uint32_t>> ranked;  // worths and places
   for (const uint32_t place : places) {
     const Residual& residual = tiles.ResidualAt(place);
-    unit = rows.row(residual.item) - ViewOf(items.centroids, items.dim).row(residual.list);
+    items.Row(residual.item).CopyTo(unit.data());
+    unit -= ViewOf(items.centroids, items.dim).row(residual.list);
     Normalise(Flat(unit), unit.data());
     ranked.emplace_back(
         static_cast<float>(residual.size) + (kWorthOfLeaning * Dot(unit.data(), direction.data(), items.dim)),

@@ -16,11 +16,14 @@ absl::Status NotAsDescribed(const Path& path) {
   return absl::DataLossError(path.string() + " is not the file that its index names; build the index again");
 }
 
-bool Fits(const Items& items, const pb::IndexDescription& index) {
-  return items.dim == index.dim() && std::ranges::equal(items.attributes.schema, index.attributes(), Alike);
+Precision PrecisionOf(const pb::IndexDescription& index) {
+  return index.float16_rows() ? Precision::kFloat16 : Precision::kFloat32;
 }
 
-uint64_t RowBytes(const pb::IndexDescription& index) { return std::max(1U, index.dim()) * sizeof(float); }
+bool Fits(const Items& items, const pb::IndexDescription& index) {
+  return items.dim == index.dim() && items.rows.precision() == PrecisionOf(index) &&
+         std::ranges::equal(items.attributes.schema, index.attributes(), Alike);
+}
 
 // Codes, a row of bytes and a few numbers for each item, and a part of a tile lost to each list.
 uint64_t TileBytes(const pb::IndexDescription& index, uint64_t items, uint64_t list_items) {
@@ -37,6 +40,10 @@ absl::StatusOr<pb::IndexDescription> ReadIndexDescription(const Path& directory)
   RETURN_IF_ERROR(Annotate(FromJson(json, description), path.string()));
   RETURN_IF_ERROR(CheckIndexFormat(path.string(), description.format()));
   return description;
+}
+
+uint64_t RowBytes(const pb::IndexDescription& index) {
+  return std::max(1U, index.dim()) * BytesOf(PrecisionOf(index));
 }
 
 // Format 2 has none. Its digest is as good, as nobody chose a catalog or a query with that in mind.
@@ -69,7 +76,7 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
                                           ? ImitateVersion2Sample(file, SampleSize(index.items()))
                                           : Items::Read(std::move(file)));
   if (items.shard != Items::kNoShard || !Fits(items, index)) return NotAsDescribed(path);
-  return items.runs.empty() ? items.Regrouped(kSampleListItems) : items;
+  return items.runs.empty() ? items.Regrouped(kSampleListItems) : items.Widened();
 }
 
 uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
@@ -100,7 +107,8 @@ uint64_t SampleLoadBytes(const pb::IndexDescription& index) {
   constexpr uint64_t kPlaceBytes = 32;  // for weights and lists
   const uint64_t items = SampleSize(index.items());
   const uint64_t imitation = index.format() == 2 ? 3 * items * RowBytes(index) : 0;
-  return index.routing().bytes() + imitation + (items * kPlaceBytes) +
+  const uint64_t widened = index.float16_rows() ? 2 * items * RowBytes(index) : 0;
+  return index.routing().bytes() + imitation + widened + (items * kPlaceBytes) +
          TileBytes(index, items, kSampleListItems) + AttributeBytes(index, items);
 }
 

@@ -15,10 +15,14 @@ struct Items;
 // Reads `directory`/index.json.
 absl::StatusOr<pb::IndexDescription> ReadIndexDescription(const Path& directory);
 
+// Of an item's vector, in a file and in a replica.
+uint64_t RowBytes(const pb::IndexDescription& index);
+
 // What the rotation is drawn from.
 uint64_t SeedOf(const pb::IndexDescription& index);
 
 // Verified copies in memory, grouped into runs. DATA_LOSS if the file is not the one described.
+// A sample's rows are float32.
 absl::StatusOr<Items> LoadShardItems(const pb::IndexDescription& index, uint32_t shard, const Path& path);
 absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const Path& path);
 

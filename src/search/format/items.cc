@@ -8,6 +8,7 @@
 #include "search/format/attribute_sections.h"
 #include "search/format/limits.h"
 #include "search/format/runs.h"
+#include "search/format/stored_rows.h"
 #include "search/format/version2.h"
 
 namespace genpin {
@@ -15,9 +16,9 @@ namespace {
 
 constexpr std::array<char, 8> kMagic{'g', 'p', 'i', 't', 'e', 'm', 's', '_'};
 constexpr std::array kKnownSections{
-    index_section::kShard,   index_section::kCentroids, index_section::kIds,
-    index_section::kRuns,    index_section::kRows,      index_section::kGroups,
-    index_section::kWeights, index_section::kLists,     index_section::kListCentroids};
+    index_section::kShard,         index_section::kCentroids, index_section::kIds,     index_section::kRuns,
+    index_section::kRows,          index_section::kGroups,    index_section::kWeights, index_section::kLists,
+    index_section::kListCentroids, index_section::kHalfRows};
 
 bool Fits(const Sampling& sampling, const Items& items) {
   const size_t lists = sampling.centroids.size() / items.dim;
@@ -35,8 +36,10 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
   if (file.table().format == 2) return ReadVersion2Shard(std::move(file));
   RETURN_IF_ERROR(file.table().CheckKnown(file.path().string(), kKnownSections));
   const auto shard = file.Section<uint32_t>(index_section::kShard);
+  const std::optional<StoredRows> rows = StoredRows::Of(file.table());
+  if (!rows) return file.Damaged();
   Items items{.dim = file.table().dim,
-              .rows = file.Section<float>(index_section::kRows),
+              .rows = {file.Section<std::byte>(RowsSection(rows->precision())), rows->precision()},
               .ids = file.Section<int64_t>(index_section::kIds),
               .runs = file.Section<uint32_t>(index_section::kRuns),
               .centroids = file.Section<float>(index_section::kCentroids),
@@ -57,11 +60,19 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
   return items;
 }
 
+Items Items::Widened() const {
+  Items wide = *this;
+  if (rows.precision() != Precision::kFloat32) wide.rows = wide.Keep(rows.Copy());
+  return wide;
+}
+
 Items Items::Regrouped(size_t list_items) const {
   Items grouped = *this;
   if (size() == 0) return grouped;
-  const Centroids lists = Centroids::Train(ViewOf(rows, dim), size() / list_items);
-  Runs cut(lists.AssignAll(ViewOf(rows, dim)), kRunItems);
+  std::vector<float> room;
+  const MatrixView all = ViewOf(rows.In(room), dim);
+  const Centroids lists = Centroids::Train(all, size() / list_items);
+  Runs cut(lists.AssignAll(all), kRunItems);
   std::vector<float> of_runs;
   for (const Runs::Run& run : cut.all)
     std::ranges::copy(RowOf(lists.rows(), run.centroid), std::back_inserter(of_runs));
@@ -71,7 +82,7 @@ Items Items::Regrouped(size_t list_items) const {
 }
 
 absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard, size_t items,
-                                                MatrixView centroids, bool in_groups,
+                                                Precision precision, MatrixView centroids, bool in_groups,
                                                 const Attributes& attributes, const Sampling& sampling,
                                                 std::string_view homes) {
   ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
@@ -82,7 +93,7 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
                   {std::string(index_section::kCentroids), Flat(centroids).size_bytes()},
                   {std::string(index_section::kIds), items * sizeof(int64_t)},
                   {std::string(index_section::kRuns), items * sizeof(uint32_t)},
-                  {std::string(index_section::kRows), items * centroids.cols() * sizeof(float)}}};
+                  {std::string(RowsSection(precision)), items * centroids.cols() * BytesOf(precision)}}};
   if (in_groups) table.entries.push_back({std::string(index_section::kGroups), items});
   std::vector<std::pair<std::string_view, std::span<const std::byte>>> sampled{
       {index_section::kWeights, std::as_bytes(sampling.weights)},
@@ -97,7 +108,7 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
   const std::string start = table.LayOut();
   RETURN_IF_ERROR(file.Write(0, start.data(), start.size()));
   RETURN_IF_ERROR(attribute_sections.Write(table, file));
-  ItemsWriter writer(path, std::move(table));
+  ItemsWriter writer(path, std::move(table), precision);
   RETURN_IF_ERROR(writer.Put<uint32_t>(file, index_section::kShard, 0, {&shard, 1}));
   RETURN_IF_ERROR(writer.Put<float>(file, index_section::kCentroids, 0, Flat(centroids)));
   for (const auto& [name, bytes] : sampled) RETURN_IF_ERROR(writer.Put(file, name, 0, bytes));
@@ -111,7 +122,10 @@ absl::Status ItemsWriter::Write(size_t first, std::span<const float> rows, std::
   RETURN_IF_ERROR(Put(file, index_section::kIds, first, ids));
   RETURN_IF_ERROR(Put(file, index_section::kRuns, first, runs));
   if (!groups.empty()) RETURN_IF_ERROR(Put(file, index_section::kGroups, first, groups));
-  return Put(file, index_section::kRows, first * table_.dim, rows);
+  if (precision_ == Precision::kFloat32) return Put(file, RowsSection(precision_), first * table_.dim, rows);
+  std::vector<std::byte> narrow(rows.size() * BytesOf(precision_));
+  Narrow(rows, precision_, narrow.data());
+  return Put<std::byte>(file, RowsSection(precision_), first * table_.dim * BytesOf(precision_), narrow);
 }
 
 }  // namespace genpin

@@ -33,12 +33,15 @@ struct Items {
   // These items, in runs of new lists of about `list_items`. Uses all cores.
   Items Regrouped(size_t list_items) const;
 
+  // These items, with rows of float32.
+  Items Widened() const;
+
   size_t size() const { return ids.size(); }
-  std::span<const float> Row(size_t item) const { return rows.subspan(item * dim, dim); }
+  Floats Row(size_t item) const { return rows.subspan(item * dim, dim); }
 
   size_t dim = 0;
   uint32_t shard = kNoShard;
-  std::span<const float> rows;  // [items, dim]
+  Floats rows;  // [items, dim]
   std::span<const int64_t> ids;
   // Both are empty if the items have not been grouped.
   std::span<const uint32_t> runs;    // each item's
@@ -62,8 +65,9 @@ struct Items {
 // It keeps no file open, since an index may have more shards than a process has descriptors.
 class ItemsWriter {
  public:
+  // `precision` holds all of the rows exactly.
   static absl::StatusOr<ItemsWriter> Create(const Path& path, uint32_t shard, size_t items,
-                                            MatrixView centroids, bool in_groups = false,
+                                            Precision precision, MatrixView centroids, bool in_groups = false,
                                             const Attributes& attributes = {}, const Sampling& sampling = {},
                                             std::string_view homes = "");
 
@@ -72,7 +76,8 @@ class ItemsWriter {
                      std::span<const uint32_t> runs, std::span<const uint8_t> groups = {}) const;
 
  private:
-  ItemsWriter(Path path, SectionTable table) : path_(std::move(path)), table_(std::move(table)) {}
+  ItemsWriter(Path path, SectionTable table, Precision precision)
+      : path_(std::move(path)), table_(std::move(table)), precision_(precision) {}
 
   template <class T>
   absl::Status Put(const File& file, std::string_view section, size_t first,
@@ -82,6 +87,7 @@ class ItemsWriter {
 
   Path path_;
   SectionTable table_;
+  Precision precision_;
 };
 
 }  // namespace genpin

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "search/filter/test_attributes.h"
 #include "search/format/shard_ids.h"
+#include "search/format/stored_rows.h"
 
 namespace genpin {
 namespace {
@@ -22,7 +23,8 @@ constexpr std::array<float, 4> kRows{1, 2, 3, 4};
 class ItemsFileTest : public testing::Test {
  protected:
   ItemsFileTest() {
-    const ItemsWriter writer = ItemsWriter::Create(path_, 5, 2, ViewOf(kRows, 2)).value();
+    const ItemsWriter writer =
+        ItemsWriter::Create(path_, 5, 2, Precision::kFloat32, ViewOf(kRows, 2)).value();
     CHECK_OK(writer.Write(0, kRows, kIds, std::array<uint32_t, 2>{0, 1}));
     bytes_ = ReadFile(path_).value();
     table_ = SectionFile::Map(path_)->table();
@@ -57,7 +59,7 @@ TEST_F(ItemsFileTest, AnUnknownOptionalSectionIsSkipped) {
   const Items items = Read(bytes).value();
   EXPECT_EQ(items.shard, 5);
   EXPECT_THAT(items.ids, ElementsAreArray(kIds));
-  EXPECT_THAT(items.rows, ElementsAreArray(kRows));
+  EXPECT_THAT(items.rows.float32(), ElementsAreArray(kRows));
   EXPECT_THAT(ReadShardIds([&](uint64_t at, uint64_t size) { return bytes.substr(at, size); }).value(),
               ElementsAreArray(kIds));
 }
@@ -74,7 +76,8 @@ TEST_F(ItemsFileTest, AttributesAreStoredAsValuesAndStarts) {
   Attributes attributes;
   AddColumn(attributes, "score", pb::Attribute::FLOAT, {{FloatValue(1)}, {FloatValue(-2)}});
   AddColumn(attributes, "tags", pb::Attribute::INT64, {{}, {8, 3}}, /*list=*/true);
-  const ItemsWriter writer = ItemsWriter::Create(path_, 5, 2, ViewOf(kRows, 2), false, attributes).value();
+  const ItemsWriter writer =
+      ItemsWriter::Create(path_, 5, 2, Precision::kFloat32, ViewOf(kRows, 2), false, attributes).value();
   CHECK_OK(writer.Write(0, kRows, kIds, std::array<uint32_t, 2>{0, 1}));
   const SectionFile file = SectionFile::Map(path_).value();
   EXPECT_THAT(file.Section<int64_t>("values.0"), ElementsAre(0x3ff0'0000'0000'0000, -0x4000'0000'0000'0000));
@@ -85,6 +88,18 @@ TEST_F(ItemsFileTest, AttributesAreStoredAsValuesAndStarts) {
   std::string bytes = ReadFile(path_).value();
   bytes[file.table().Find("starts.1")->offset + sizeof(uint32_t)] = 3;
   EXPECT_TRUE(absl::IsDataLoss(Read(bytes).status()));
+}
+
+TEST_F(ItemsFileTest, RowsOfFloat16AreStoredAsSuch) {
+  const ItemsWriter writer = ItemsWriter::Create(path_, 5, 2, Precision::kFloat16, ViewOf(kRows, 2)).value();
+  for (const uint32_t item : {1, 0})
+    CHECK_OK(writer.Write(item, std::span(kRows).subspan(2 * size_t{item}, 2), {&kIds[item], 1}, {&item, 1}));
+  const SectionFile file = SectionFile::Map(path_).value();
+  EXPECT_THAT(file.Section<uint16_t>("rows.float16"), ElementsAre(0x3c00, 0x4000, 0x4200, 0x4400));
+  EXPECT_THAT(Items::Read(file).value().rows.Copy(), ElementsAreArray(kRows));
+  const std::string bytes = ReadFile(path_).value();
+  const auto read = [&](uint64_t at, uint64_t size) { return bytes.substr(at, size); };
+  EXPECT_THAT(StoredRows::Of(file.table()).value().Read(read, 1, 1).value(), ElementsAre(3, 4));
 }
 
 TEST_F(ItemsFileTest, ARepeatedNameIsDamage) {

@@ -36,7 +36,7 @@ absl::flat_hash_map<int64_t, std::vector<float>> LocalIndex::VectorsOf(std::span
     const Items& items = shards_[shard];
     for (size_t item = 0; item < items.size(); ++item) {
       if (!wanted.contains(items.ids[item])) continue;
-      std::vector<float> row(items.Row(item).begin(), items.Row(item).end());
+      std::vector<float> row = items.Row(item).Copy();
       const absl::MutexLock lock(mutex);
       vectors[items.ids[item]] = std::move(row);
     }
@@ -51,7 +51,7 @@ std::vector<float> LocalIndex::SampleVectors(size_t count, uint64_t seed) const 
     size_t item = random() % description_.items();
     size_t shard = 0;
     for (; item >= shards_[shard].size(); ++shard) item -= shards_[shard].size();
-    std::ranges::copy(shards_[shard].Row(item), std::back_inserter(vectors));
+    std::ranges::copy(shards_[shard].Row(item).Copy(), std::back_inserter(vectors));
   }
   return vectors;
 }

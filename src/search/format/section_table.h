@@ -1,15 +1,16 @@
 // The start of every index file, which says where the file's sections lie.
 //
-// A section is an array with a name. A feature adds sections, and needs no new format number. It marks a
-// section as required if a reader that ignored it could give a wrong answer. A reader skips the optional
-// sections that it does not know, and refuses a file with a required one that it does not know. A released
-// name never changes its meaning.
+// A section is an array with a name. A feature adds sections, and needs no new format number, unless nodes of
+// the last release cannot do without them: a cluster waits by that number for its nodes to be upgraded. It
+// marks a section as required if a reader that ignored it could give a wrong answer. A reader skips the
+// optional sections that it does not know, and refuses a file with a required one that it does not know. A
+// released name never changes its meaning.
 //
 // All numbers are little-endian. A file of any format begins with eight bytes of magic, and then its format
-// and its dimension in 32 bits each. Format 4 goes on with the number of sections in 64 bits, and an entry
-// for each: a name of 40 bytes that is padded with zeros, and then flags, offset and size in 64 bits each.
-// Bit 0 of the flags means required. Formats 2 and 3 go on with 15 pairs of offset and size, and have no
-// names. Sections lie in the table's order, each aligned to 64 bytes.
+// and its dimension in 32 bits each. Formats 4 and 5 go on with the number of sections in 64 bits, and an
+// entry for each: a name of 40 bytes that is padded with zeros, and then flags, offset and size in 64 bits
+// each. Bit 0 of the flags means required. Formats 2 and 3 go on with 15 pairs of offset and size, and have
+// no names. Sections lie in the table's order, each aligned to 64 bytes.
 #pragma once
 
 #include <array>
@@ -24,7 +25,7 @@
 
 namespace genpin {
 
-inline constexpr uint32_t kIndexFormat = 4;
+inline constexpr uint32_t kIndexFormat = 5;
 inline constexpr uint32_t kOldestIndexFormat = 2;
 
 // FAILED_PRECONDITION unless this release reads it.
@@ -40,6 +41,8 @@ inline constexpr std::string_view kCentroids = "centroids";  // float32 [runs, d
 inline constexpr std::string_view kIds = "ids";              // int64 [items]
 inline constexpr std::string_view kRuns = "runs";            // uint32 [items]
 inline constexpr std::string_view kRows = "rows";            // float32 [items, dim]
+// In place of that, if it holds every value of the catalog exactly. Since format 5.
+inline constexpr std::string_view kHalfRows = "rows.float16";  // float16 [items, dim]
 // A shard that was dealt at random has this too.
 inline constexpr std::string_view kGroups = "groups";  // uint8 [items]
 // A sample's, as in Sampling.

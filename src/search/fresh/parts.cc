@@ -33,7 +33,7 @@ void AddedRows::Append(std::span<const Shard* const> parts, absl::FunctionRef<bo
   vectors.reserve(total * dim);
   for_each_row([&](size_t part, size_t item) {
     const Items& items = parts[part]->items();
-    const auto row = items.rows.subspan(item * dim, dim);
+    const auto row = items.Row(item).float32();
     ids.push_back(items.ids[item]);
     vectors.insert(vectors.end(), row.begin(), row.end());
   });

@@ -34,7 +34,7 @@ TEST(FoundItem, IsReadBackWholeOrNotAtAll) {
   AddColumn(items.attributes, "creator", pb::Attribute::INT64, {{1}, {}});
   AddColumn(items.attributes, "tags", pb::Attribute::INT64, {{}, {5, 6}}, /*list=*/true);
   std::string bytes;
-  AppendFoundItem(items.ids[1], items.shard, items.Row(1), items.attributes, 1, bytes);
+  AppendFoundItem(items.ids[1], items.shard, items.Row(1).float32(), items.attributes, 1, bytes);
 
   const CatalogShape shape{.dim = 2, .attributes = 2, .shards = 64};
   std::vector<FoundItem> found;

@@ -76,26 +76,6 @@ float Dot(const float* a, const float* b, size_t size) {
   return hn::ReduceSum(kFloats, sum);
 }
 
-float Score(const float* a, const float* b, size_t size) {
-  constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
-  constexpr hn::Half<decltype(kFloats)> kHalf;
-  constexpr size_t kStep = kLanes / 2;
-  hn::Vec<decltype(kDoubles)> sums[4]{hn::Zero(kDoubles), hn::Zero(kDoubles), hn::Zero(kDoubles),
-                                      hn::Zero(kDoubles)};
-  const auto add = [&](auto& sum, auto x, auto y) HWY_ATTR {
-    sum = hn::MulAdd(hn::PromoteTo(kDoubles, x), hn::PromoteTo(kDoubles, y), sum);
-  };
-  size_t i = 0;
-  while (i + (4 * kStep) <= size) {
-#pragma GCC unroll 4
-    for (size_t k = 0; k < 4; ++k, i += kStep) add(sums[k], hn::LoadU(kHalf, a + i), hn::LoadU(kHalf, b + i));
-  }
-  for (; i < size; i += kStep)
-    add(sums[0], hn::LoadN(kHalf, a + i, size - i), hn::LoadN(kHalf, b + i, size - i));
-  return static_cast<float>(
-      hn::ReduceSum(kDoubles, hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3]))));
-}
-
 // The products of kCount vectors, each spread over as many neighbouring lanes as that leaves it.
 template <size_t kCount>
 HWY_INLINE hn::Vec<decltype(kFloats)> SomeDots(const float* const* vectors, const float* other, size_t size) {
@@ -185,7 +165,6 @@ HWY_AFTER_NAMESPACE();
 namespace genpin {
 
 HWY_EXPORT(Dot);
-HWY_EXPORT(Score);
 HWY_EXPORT(Dots);
 HWY_EXPORT(Normalise);
 HWY_EXPORT(BestWithBias);
@@ -200,8 +179,6 @@ template class PackedMatrix<float>;
 template class PackedMatrix<double>;
 
 float Dot(const float* a, const float* b, size_t size) { return HWY_DYNAMIC_DISPATCH(Dot)(a, b, size); }
-
-float Score(const float* a, const float* b, size_t size) { return HWY_DYNAMIC_DISPATCH(Score)(a, b, size); }
 
 void Dots(std::span<const float* const> vectors, const float* other, size_t size, float* out) {
   HWY_DYNAMIC_DISPATCH(Dots)(vectors.data(), vectors.size(), other, size, out);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "hwy/aligned_allocator.h"
+#include "search/math/floats.h"
 
 namespace genpin {
 
@@ -48,8 +49,6 @@ class PackedMatrix {
 };
 
 float Dot(const float* a, const float* b, size_t size);
-// The same, summed in float64. So it errs by a rounding of the result, where Dot errs by one of |a| |b|.
-float Score(const float* a, const float* b, size_t size);
 
 // Sets out[i] to Dot(vectors[i], other, size), up to the order of the sum, which is the same for each.
 void Dots(std::span<const float* const> vectors, const float* other, size_t size, float* out);

@@ -103,7 +103,7 @@ void ScanJob::Prepare(const Codebook& codebook) {
   });
 }
 
-void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, std::span<const float> rows) {
+void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Floats rows) {
   constexpr size_t kUsualHits = 32;
   for (int step = 0; judges_ && step < kFetchSteps; ++step) {
     for (const auto& [query, hit, item] : found) {
@@ -139,7 +139,7 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, st
     if (all.size() == all.capacity())
       all.reserve(std::min(std::max(kUsualHits, 4 * all.size()), MostHits(headers_[query].limit) + 1));
     all.push_back(hit);
-    if (rows_.any()) rows_.Note(query, hit.id, &rows[item * dim_]);
+    if (rows_.any()) rows_.Note(query, hit.id, rows.subspan(item * dim_, dim_));
     if (all.size() > MostHits(headers_[query].limit)) {
       Trim(query);
       rows_.Trim(query, all);
@@ -183,7 +183,7 @@ Sections ScanJob::WithReplySections(Sections sections) {
   if (!rows_.any() && !counters_.any()) return sections;
   SectionsBuilder more;
   more.Join(sections, 0);
-  if (rows_.any()) rows_.Reply(hits_, dim_, more);
+  if (rows_.any()) rows_.Reply(hits_, more);
   counters_.Reply(more);
   return std::move(more).Build();
 }

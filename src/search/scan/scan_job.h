@@ -76,7 +76,7 @@ class ScanJob {
     Hit hit;
     uint32_t item = 0;  // its number in `attributes` and `rows`
   };
-  void Add(std::span<const Found> found, const Attributes& attributes, std::span<const float> rows);
+  void Add(std::span<const Found> found, const Attributes& attributes, Floats rows);
   // Adds to Extent::passed_over.
   void PassOver(size_t query, uint64_t items) {
     passed_over_[WholeOf(query)].fetch_add(items, std::memory_order_relaxed);

@@ -1,4 +1,4 @@
-// The last test of either scan: the scores of some pairs, from their float32 vectors.
+// The last test of either scan: the scores of some pairs, from their vectors as exported.
 #pragma once
 
 #include <array>

@@ -1,7 +1,6 @@
 // The replica's half of one generation's index.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -37,7 +36,7 @@ class Shard final : public LoadedShard {
   std::span<const int64_t> ids() const override { return items_.ids; }
   const Places& places() const override { return tiles_.places(); }
   void CopyVector(size_t item, std::span<float> vector) const override {
-    std::ranges::copy(items_.Row(item), vector.begin());
+    items_.Row(item).CopyTo(vector.data());
   }
   const Items& items() const { return items_; }
   const Tiles& tiles() const { return tiles_; }

@@ -10,6 +10,7 @@
 #include "io/sections/sections.h"
 #include "search/codes/siblings.h"
 #include "search/filter/scan_selection.h"
+#include "search/math/floats.h"
 
 namespace genpin {
 
@@ -28,7 +29,7 @@ class SiblingQueries {
   void Spread(std::span<std::unique_ptr<ScanSelection>> selections) const;
 
   // Whether a sibling is to keep a hit, which it may mark as Outscored. `vectors` are those of all queries.
-  bool Keeps(size_t query, const float* vectors, std::span<const float> row, Hit& hit) const;
+  bool Keeps(size_t query, const float* vectors, Floats row, Hit& hit) const;
 
  private:
   struct Member {

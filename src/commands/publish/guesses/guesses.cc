@@ -43,9 +43,10 @@ absl::Status CheckBelongTogether(const Evidence& evidence, const CheckedPair& pa
 // For an index from before 0.4.0, whose build did not count them.
 pb::ZeroRows ZeroRowsOf(const LocalIndex& index, std::span<const int64_t> order) {
   absl::flat_hash_set<int64_t> zeros;
+  std::vector<float> room;
   for (const Items& shard : index.shards()) {
     for (size_t item = 0; item < shard.size(); ++item) {
-      if (Length(shard.Row(item)) == 0) zeros.insert(shard.ids[item]);
+      if (Length(shard.Row(item).In(room)) == 0) zeros.insert(shard.ids[item]);
     }
   }
   std::vector<uint8_t> is_zero(order.size());

@@ -47,8 +47,9 @@ bool OthersHaveThem(const Evidence& evidence, const Turned& turned, double bar) 
   std::vector<std::atomic<bool>> found(probes.size());
   ParallelFor(evidence.index.shards().size(), [&](size_t number) {
     const Items& shard = evidence.index.shards()[number];
+    std::vector<float> room;
     for (size_t item = 0; item < shard.size(); ++item) {
-      const float* row = shard.Row(item).data();
+      const float* row = shard.Row(item).In(room).data();
       const float length = std::sqrt(Dot(row, row, dim));
       for (size_t i = 0; i < probes.size(); ++i) {
         if (Dot(row, probes[i].data(), dim) > bars[i] * length) found[i] = true;

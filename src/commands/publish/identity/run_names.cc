@@ -67,7 +67,8 @@ pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index)
   ParallelFor(index.shards().size(), [&](size_t number) {
     const Items& shard = index.shards()[index.shards().size() - 1 - number];
     VectorSketcher own;
-    for (size_t item = 0; item < shard.size(); ++item) own.Add(shard.ids[item], shard.Row(item));
+    std::vector<float> room;
+    for (size_t item = 0; item < shard.size(); ++item) own.Add(shard.ids[item], shard.Row(item).In(room));
     const absl::MutexLock lock(mutex);
     all.Add(own);
   });

@@ -68,7 +68,7 @@ absl::StatusOr<std::vector<int64_t>> VisitAddedRows(const StoreLayout& catalog, 
                     for (size_t item = 0; item < all.size(); ++item) {
                       if (due.erase(all.ids[item]) == 0) continue;
                       ids.push_back(all.ids[item]);
-                      std::ranges::copy(all.Row(item), std::back_inserter(rows));
+                      std::ranges::copy(all.Row(item).float32(), std::back_inserter(rows));
                     }
                     visit(ids, {.dim = all.dim, .rows = rows, .ids = ids});
                   }).status());

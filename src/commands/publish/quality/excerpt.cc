@@ -55,8 +55,9 @@ void Excerpter::Add(const Items& shard) {
   std::vector<std::pair<float, size_t>> best;
   std::vector<size_t> planned;
   std::pair<double, int64_t> longest;
+  std::vector<float> room;
   for (size_t item = 0; item < shard.size(); ++item) {
-    const float* row = shard.Row(item).data();
+    const float* row = shard.Row(item).In(room).data();
     const float length = std::sqrt(Dot(row, row, shard.dim));
     const int64_t id = shard.ids[item];
     longest = std::max(longest, {length, id});
@@ -70,7 +71,7 @@ void Excerpter::Add(const Items& shard) {
   }
   KeepMostProminent(best, std::identity());
 
-  const auto copy = [&](size_t item) { return std::vector(shard.Row(item).begin(), shard.Row(item).end()); };
+  const auto copy = [&](size_t item) { return shard.Row(item).Copy(); };
   const absl::MutexLock lock(mutex_);
   excerpt_.items += shard.size();
   std::tie(excerpt_.longest, excerpt_.longest_id) =

@@ -1,0 +1,111 @@
+#include "search/math/floats.h"
+
+#include <algorithm>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/math/floats.cc"
+#include "hwy/foreach_target.h"
+// After foreach_target.h:
+#include "hwy/highway.h"
+#include "search/math/floats-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace genpin::HWY_NAMESPACE {
+namespace {
+
+constexpr hn::ScalableTag<float> kFloats;
+constexpr hn::Rebind<hwy::float16_t, decltype(kFloats)> kHalves;
+constexpr size_t kLanes = hn::MaxLanes(kFloats);
+
+void CopyFloats(const Floats& floats, float* out) {
+  WithValues(floats, [out, size = floats.size()](const auto* values) HWY_ATTR {
+    size_t i = 0;
+    for (; i + kLanes <= size; i += kLanes) hn::StoreU(LoadFloats(kFloats, values + i), kFloats, out + i);
+    if (i < size) hn::StoreN(LoadFloats(kFloats, values + i, size - i), kFloats, out + i, size - i);
+  });
+}
+
+bool AreHalves(const float* values, size_t size) {
+  for (size_t i = 0; i < size; i += kLanes) {
+    const auto some = hn::LoadN(kFloats, values + i, size - i);
+    if (!hn::AllTrue(kFloats, hn::Eq(some, hn::PromoteTo(kFloats, hn::DemoteTo(kHalves, some)))))
+      return false;
+  }
+  return true;
+}
+
+void StoreHalves(const float* values, size_t size, uint16_t* out) {
+  constexpr hn::RebindToUnsigned<decltype(kHalves)> kBits;
+  for (size_t i = 0; i < size; i += kLanes) {
+    const auto some = hn::DemoteTo(kHalves, hn::LoadN(kFloats, values + i, size - i));
+    hn::StoreN(hn::BitCast(kBits, some), kBits, out + i, size - i);
+  }
+}
+
+float Score(const float* query, const Floats& floats) {
+  return WithValues(floats, [query, size = floats.size()](const auto* row) HWY_ATTR {
+    constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
+    constexpr hn::Half<decltype(kFloats)> kSome;
+    constexpr size_t kStep = kLanes / 2;
+    hn::Vec<decltype(kDoubles)> sums[4]{hn::Zero(kDoubles), hn::Zero(kDoubles), hn::Zero(kDoubles),
+                                        hn::Zero(kDoubles)};
+    const auto add = [&](auto& sum, auto x, auto y) HWY_ATTR {
+      sum = hn::MulAdd(hn::PromoteTo(kDoubles, x), hn::PromoteTo(kDoubles, y), sum);
+    };
+    size_t i = 0;
+    while (i + (4 * kStep) <= size) {
+#pragma GCC unroll 4
+      for (size_t k = 0; k < 4; ++k, i += kStep)
+        add(sums[k], hn::LoadU(kSome, query + i), LoadFloats(kSome, row + i));
+    }
+    for (; i < size; i += kStep)
+      add(sums[0], hn::LoadN(kSome, query + i, size - i), LoadFloats(kSome, row + i, size - i));
+    return static_cast<float>(
+        hn::ReduceSum(kDoubles, hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3]))));
+  });
+}
+
+}  // namespace
+}  // namespace genpin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace genpin {
+
+HWY_EXPORT(CopyFloats);
+HWY_EXPORT(AreHalves);
+HWY_EXPORT(StoreHalves);
+HWY_EXPORT(Score);
+
+void Floats::CopyTo(float* out) const { HWY_DYNAMIC_DISPATCH(CopyFloats)(*this, out); }
+
+std::vector<float> Floats::Copy() const {
+  std::vector<float> values(size_);
+  CopyTo(values.data());
+  return values;
+}
+
+std::span<const float> Floats::In(std::vector<float>& room) const {
+  if (precision_ == Precision::kFloat32) return float32();
+  room.resize(size_);
+  CopyTo(room.data());
+  return room;
+}
+
+Precision PrecisionOf(std::span<const float> values) {
+  return HWY_DYNAMIC_DISPATCH(AreHalves)(values.data(), values.size()) ? Precision::kFloat16
+                                                                       : Precision::kFloat32;
+}
+
+void Narrow(std::span<const float> values, Precision precision, std::byte* out) {
+  if (precision == Precision::kFloat32) {
+    std::ranges::copy(std::as_bytes(values), out);
+  } else {
+    HWY_DYNAMIC_DISPATCH(StoreHalves)(values.data(), values.size(), reinterpret_cast<uint16_t*>(out));
+  }
+}
+
+float Score(const float* query, Floats row) { return HWY_DYNAMIC_DISPATCH(Score)(query, row); }
+
+}  // namespace genpin
+#endif
