@@ -13,7 +13,7 @@ constexpr int kDim = 128;
 constexpr int kQueries = 64;
 constexpr int kEach = 280;
 constexpr float kThreshold = 0.5F;
-constexpr std::array kLimits{1., 1e-1, 1e-2, 1e-3, 1e-4, kLooseChance};
+constexpr std::array kLimits{1., 1e-1, 1e-2, 1e-3, 1e-4, LooseChanceFor(200)};
 
 // Query i is axis i. Some of its best 200 barely reach the threshold, at about `cosine`, and lie otherwise
 // along the last 64 axes. The others are as long, and lie along the query. The next 80 fill a bad answer up.
@@ -78,7 +78,7 @@ void TakeALooseRound(const TestIndex& index, const Matrix& queries, Findings& fi
     }
     findings.lost[query] += lost;
     const double tally = certificate.tally();
-    EXPECT_EQ(certificate.Tallies(), tally <= kLooseChance);
+    EXPECT_EQ(certificate.Tallies(), tally <= LooseChanceFor(200));
     for (size_t i = 0; i < kLimits.size() && tally <= kLimits[i]; ++i) {
       ++findings.accepted[i];
       findings.bad[query][i] += lost > 10 ? 1 : 0;

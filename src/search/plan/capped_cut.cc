@@ -25,7 +25,7 @@ constexpr double kLeastAboveAFloor = 100;
 // What some finds say of the number of items that a cap leaves.
 class CappedCount {
  public:
-  explicit CappedCount(uint32_t most) : most_(most) {}
+  CappedCount(uint32_t most, size_t finds) : most_(most), groups_(finds) {}
 
   void Add(std::span<const Value> values, double weight) {
     if (values.empty()) return uncapped_.Add(weight);
@@ -128,6 +128,23 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, const
 
 }  // namespace
 
+std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCount::Goal goal, Cap cap,
+                                    const Attributes& attributes, Sample::IdCheck eligible) {
+  const Column& column = attributes.columns[cap.attribute];
+  for (const Sample::Find& find : finds) __builtin_prefetch(column.AddressOf(find.item));
+  for (const Sample::Find& find : finds) __builtin_prefetch(column[find.item].data());
+  CappedCount count(cap.most, finds.size());
+  double uncapped = 0;
+  for (size_t size = 0; const Sample::Find& find : finds) {
+    ++size;
+    if (eligible && !(*eligible)(find.id)) continue;
+    count.Add(column[find.item], find.weight);
+    uncapped += find.weight;
+    if (uncapped >= goal.items && count.AtLeast(goal.deviations) >= goal.items) return size;
+  }
+  return std::nullopt;
+}
+
 CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, CutSearch cut_at) {
   const auto& [cap, goal, margin, tier_items, exclusions] = wanted;
   const Column& column = attributes.columns[cap.attribute];
@@ -138,16 +155,11 @@ CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, 
   std::span<const Value> full;
   for (double items = kFirstDepth * goal.items;;) {
     const Sample::Cut deep = cut_at({{items, goal.deviations}}, std::exchange(full, {}));
-    for (const Sample::Find& find : deep.best) __builtin_prefetch(column.AddressOf(find.item));
     finds.clear();
     for (const uint32_t i : ranking.Of(deep.best, &Sample::Find::score)) finds.push_back(deep.best[i]);
-    for (const Sample::Find& find : finds) __builtin_prefetch(column[find.item].data());
-    CappedCount count(cap.most);
-    for (size_t size = 0; const Sample::Find& find : finds) {
-      count.Add(column[find.item], find.weight);
-      ++size;
-      if (in_tiers + count.AtLeast(goal.deviations) < goal.items) continue;
-      found.cut = {.threshold = find.score, .best = std::span(finds).first(size)};
+    if (const auto size =
+            FindsUnderCap(finds, {goal.items - in_tiers, goal.deviations}, cap, attributes, {})) {
+      found.cut = {.threshold = finds[*size - 1].score, .best = std::span(finds).first(*size)};
       // A gateway drops every hit under the threshold.
       for (const Tier& tier : found.tiers) found.cut.threshold = std::min(found.cut.threshold, tier.floor);
       return found;

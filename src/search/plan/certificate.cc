@@ -1,15 +1,6 @@
 #include "search/plan/certificate.h"
 
 namespace genpin {
-namespace {
-
-const std::array<double, 256> kChances = [] {
-  std::array<double, 256> chances{};
-  for (ChanceCode code = 0; double& chance : chances) chance = ChanceOf(code++);
-  return chances;
-}();
-
-}  // namespace
 
 // Above the last item that a bad answer lost, it has at most its length less the fatal number. But under a
 // cap, others of a lost item's value can take its place.
@@ -26,14 +17,14 @@ Certificate::Certificate(const RoundTerms& terms, uint32_t count, uint32_t cap)
 
 void Certificate::Take(const Hit& hit) {
   ++head_;
-  if (cap_ > 0 && hit.has_value && terms_.exclusions) ++values_[hit.value].taken;
+  if (cap_ > 0 && hit.has_value && terms_.exclusions && !terms_.on_ladder) ++values_[hit.value].taken;
   Tally(hit);
   if (taken_++ == tallied_) --counts_[hit.chance];
   if (taken_ < kLeastAnswer && mean_loss_ > taken_ * mean_loss_each_) heads_hold_ = false;
 }
 
 void Certificate::PassOver(const Hit& hit) {
-  if (cap_ > 0 && hit.has_value && terms_.caution == Caution::kLoose) {
+  if (cap_ > 0 && hit.has_value && terms_.caution == Caution::kLoose && !terms_.on_ladder) {
     OfAValue& own = values_[hit.value];
     // It lies outside such a round's ranking.
     if (++own.passed_over > SpareOfAValue(cap_)) {
@@ -54,6 +45,7 @@ bool Certificate::Shallow() const {
   if (terms_.caution == Caution::kExact) return true;
   // Each ranking has a fixed part, or exclusions could choose which one is deep.
   const uint64_t heads = own_heads_ == 0 ? head_ : 2 * std::max(head_, own_heads_);
+  if (terms_.on_ladder) return heads <= MostRungHead(count_);
   return heads <= (terms_.caution == Caution::kAnyLook ? terms_.most_head : kMostFirstHead);
 }
 
@@ -63,7 +55,8 @@ bool Certificate::Tallies() const {
   if (count_ <= kLeastAnswer && !heads_hold_) return false;
   // The chances of what replicas passed over are not known.
   return terms_.passed_over == 0 && own_heads_ == 0 && spares_suffice_ &&
-         LossBoundWithin(counts_, fatal_, terms_.groups, kLooseChance);
+         LossBoundWithin(counts_, fatal_, terms_.groups,
+                         terms_.on_ladder ? kRungChance : LooseChanceFor(count_));
 }
 
 }  // namespace genpin

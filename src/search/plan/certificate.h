@@ -1,7 +1,9 @@
 // Whether a round's hits prove that their answer keeps the recall floor. docs/search-proof.md has the proof.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <ranges>
 #include <span>
 
 #include "absl/container/flat_hash_map.h"
@@ -19,20 +21,34 @@ inline constexpr uint64_t kMostFirstHead = 2'300;
 // The same for Caution::kAnyLook in a query's first round. It halves with each round of any kind, since the
 // next may meet other shards, or copies that hold their items otherwise.
 inline constexpr uint64_t kMostHead = 50'000;
-// The tally of a loose round may reach this.
-inline constexpr double kLooseChance = 8e-7;
 // An answer shorter than kLeastAnswer lacks at most this share of the best items, on average.
 inline constexpr double kMostMeanLoss = 0.049;
 
-// The budget of one in a million.
-inline constexpr double kLaterRoundsChance = 2 * kMostHead * kStrictChance / FatalFor(kLeastAnswer);
-inline constexpr double kWrongTableChance = 1e-8;
-static_assert((kMostFirstHead * kGuaranteedMissChance * (1 + kSieveShare) / FatalFor(kLeastAnswer)) +
-                  kLaterRoundsChance <
-              1e-6);
-// Tiles that were not dealt at random state no chance in a loose round, so any loss there counts as fatal.
-static_assert(kLooseChance + kWrongTableChance + (kMostFirstHead * kStrictChance) + kLaterRoundsChance <
-              1e-6);
+// From this count on, a query with exclusions may take one of so many loose rounds, the rungs of ladder.h.
+inline constexpr uint32_t kLeastOnLadder = 300;
+inline constexpr int kRungs = 30;
+constexpr uint64_t MostRungHead(uint32_t count) { return std::min(128 * FatalFor(count), 13'000U); }
+static_assert(kLeastOnLadder > kLeastAnswer, "kMostMeanLoss holds for one loose round only");
+
+// What the tally may reach on a rung, and in the loose round that takes no notice of exclusions.
+inline constexpr double kRungChance = 1.6e-8;
+constexpr double LooseChanceFor(uint32_t count) { return count < kLeastOnLadder ? 8e-7 : 2.5e-7; }
+
+// The chance of a bad answer over all rounds that a query may take, with either dealing. The count is at
+// least kLeastAnswer.
+constexpr double ChanceOfABadAnswer(uint32_t count) {
+  constexpr double kWrongTable = 1e-8;
+  const double first_on_runs = kMostFirstHead * kGuaranteedMissChance * (1 + kSieveShare) / FatalFor(count);
+  // Tiles that were not dealt at random state no chance in a loose round, so any loss there counts as fatal.
+  double loose = LooseChanceFor(count) + kWrongTable + (kMostFirstHead * kStrictChance);
+  if (count >= kLeastOnLadder)
+    loose += (kRungs * kRungChance) + (static_cast<double>(MostRungHead(count)) * kStrictChance);
+  const double later_rounds = 2 * kMostHead * kStrictChance / FatalFor(count);
+  return std::max(first_on_runs, loose) + later_rounds;
+}
+// For greater counts it only falls.
+static_assert(std::ranges::all_of(std::views::iota(uint32_t{kLeastAnswer}, 2'100U),
+                                  [](uint32_t count) { return ChanceOfABadAnswer(count) < 1e-6; }));
 
 // What is known of a round before its hits are read.
 struct RoundTerms {
@@ -43,10 +59,11 @@ struct RoundTerms {
   // In a loose round: the groups that were covered, and the greatest chance of any item.
   uint32_t groups = 0;
   ChanceCode worst = 0;
+  bool on_ladder = false;  // such a round ranks all that a cap skips
 };
 
 // Under a cap, a query with exclusions tallies so many hits of each value besides those that the cap allows.
-// A loose round bears as many exclusions for each value.
+// A loose round that is not on the ladder bears as many exclusions for each value.
 constexpr uint32_t SpareOfAValue(uint32_t cap) { return 3 + (cap / 4); }
 
 // Takes one query's hits best first, up to the last of its answer. Those that a takedown or a filter removes
@@ -67,7 +84,7 @@ class Certificate {
   bool Shallow() const;
   // Whether the hits' chances are low enough. Only a loose round can fail this.
   bool Tallies() const;
-  // What that holds against kLooseChance.
+  // What that holds against the round's share of the risk.
   double tally() const { return LossBound(counts_, fatal_, terms_.groups); }
 
  private:

@@ -121,6 +121,29 @@ TEST(Certificate, ALongerAnswerBearsMore) {
   EXPECT_FALSE(Of(kLoose, {{500, kWorst}, {1500}}, 2000).Tallies());
 }
 
+TEST(Certificate, ARungTalliesAllThatIsExcludedOrCappedAgainstItsOwnShare) {
+  constexpr RoundTerms kRung{
+      .caution = Caution::kLoose, .exclusions = true, .groups = 64, .worst = kWorst, .on_ladder = true};
+  const auto most_borne = [](const RoundTerms& terms, std::optional<int64_t> value) {
+    uint32_t hits = 0;
+    while (hits < 1000 &&
+           Of(terms, {{3, kNoChance, true, 7}, {hits + 1, kWorst, false, value}, {997}}, 1000, 3).Tallies())
+      ++hits;
+    return hits;
+  };
+  RoundTerms plain = kRung;
+  plain.on_ladder = false;
+  EXPECT_GT(most_borne(kRung, {}), 100);
+  EXPECT_LT(most_borne(kRung, {}), most_borne(plain, {}));
+  EXPECT_EQ(most_borne(kRung, 7), most_borne(kRung, {}));
+  EXPECT_EQ(most_borne(plain, 7), 1000);
+
+  const auto room = static_cast<uint32_t>(MostRungHead(1000) - 1051);
+  const Certificate deep = Of(kRung, {{room, kNoChance, false, 7}, {1000}}, 1000, 3);
+  EXPECT_TRUE(deep.Shallow() && deep.Tallies());
+  EXPECT_FALSE(Of(kRung, {{room + 1, kNoChance, false, 7}, {1000}}, 1000, 3).Shallow());
+}
+
 // Paging by one would otherwise meet every item that the pages before it lost.
 TEST(Certificate, AllCountsUpTo200NeedLowChancesAboveEachHeadOfTheAnswer) {
   for (const uint32_t count : {1, 20, 200}) {

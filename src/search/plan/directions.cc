@@ -11,16 +11,6 @@
 namespace genpin {
 namespace {
 
-// How many of the finds, best first, it takes to meet the goal. Nothing if all do not.
-std::optional<size_t> FindsFor(HeadCount::Goal goal, std::span<const Sample::Find> finds) {
-  HeadCount count;
-  for (size_t size = 1; size <= finds.size(); ++size) {
-    count.Add(finds[size - 1].weight);
-    if (count.Meets(goal)) return size;
-  }
-  return std::nullopt;
-}
-
 Sample::Find InCommonUnit(Sample::Find find, float scale) {
   find.score = ToCommonUnit(find.score, scale);
   find.given *= scale;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <vector>
 
 #include "search/plan/certificate.h"
@@ -25,6 +26,11 @@ constexpr double kSurelyOut = 1.25;
 // The margin is so many standard errors of the sample, less what the forecast overstates.
 constexpr double kErrors = 1.4;
 constexpr double kWithoutErrors = 0.7;
+
+// A rung's forecast takes this share of its finds, each so many times. Both were fitted, in
+// journal/ladder.md.
+constexpr double kHeadOfRung = 0.9;
+constexpr double kMarginOfRung = 1.1;
 
 struct Forecast {
   int need;
@@ -100,6 +106,38 @@ std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& 
     if (Load(table, finds, extra) <= most) return extra;
   }
   return std::nullopt;
+}
+
+// A rung is chosen so that the answer nearly always ends above it. This takes the tally itself, of the finds
+// that the answer would then pass.
+std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cut& rung, uint32_t count,
+                                        uint32_t groups, double covered_share) {
+  if (groups < kLeastGroups) return std::nullopt;
+  HeadCount all;
+  for (const Sample::Find& find : rung.best) all.Add(find.weight);
+  const double head = all.estimate() * kHeadOfRung;
+  if (head * covered_share > static_cast<double>(MostRungHead(count))) return std::nullopt;
+  thread_local std::vector<Forecast> finds;
+  finds.clear();
+  for (double above = 0; const Sample::Find& find : rung.best) {
+    if (above >= head) break;
+    above += find.weight;
+    finds.push_back({DepthOf(find, rung.threshold), DepthOf(find, find.score),
+                     static_cast<float>(find.weight * covered_share * kMarginOfRung)});
+  }
+  const auto fails = [&](int extra) {
+    std::array<float, 256> hits{};
+    for (const auto [need, has, own] : finds)
+      hits[table.Code(std::min(need + extra, kDepths - 1), has)] += own;
+    ChanceCounts counts;
+    std::ranges::transform(hits, counts.begin(), [](float own) { return static_cast<uint32_t>(own + 0.5F); });
+    counts[table.Worst(extra)] += FatalFor(count);
+    return RoughLossBound(counts, FatalFor(count), groups) > kRungChance;
+  };
+  if (!fails(0)) return 0;
+  if (fails(kMostExtraDepth)) return std::nullopt;
+  const auto depths = std::views::iota(1, kMostExtraDepth + 1);
+  return *std::ranges::partition_point(depths, fails);
 }
 
 }  // namespace genpin

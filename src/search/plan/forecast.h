@@ -15,4 +15,9 @@ namespace genpin {
 std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& cut, uint32_t count,
                                      uint32_t groups, double crowding);
 
+// The same for a rung of the ladder, whose tally has all items down to the answer's last. So much of the
+// catalog is in reach.
+std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cut& rung, uint32_t count,
+                                        uint32_t groups, double covered_share);
+
 }  // namespace genpin

@@ -1,6 +1,8 @@
 #include "search/plan/loss_bound.h"
 
+#include <Eigen/Core>
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <span>
 #include <tuple>
@@ -14,6 +16,9 @@ namespace {
 constexpr double kNegligible = 1e-12;
 // Over this chance the bound is taken for 1.
 constexpr double kMostChance = 0.3;
+
+// That of all counts up to 200.
+constexpr std::integral_constant<uint32_t, 11> kUsualFatal;
 
 // The joint law of how many groups have failed and how many items are lost, as items join in the order of
 // their chances. A group has failed if it drew under the latest. Only losses under `fatal` are kept.
@@ -123,6 +128,40 @@ double BoundOf(const ChanceCounts& counts, Count fatal, uint32_t groups) {
   return losses.Bound();
 }
 
+// The chances of 0 to `fatal` - 1 losses in one group, if it gets a Poisson number of each code's items.
+std::vector<double> PoissonLossesOfAGroup(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
+  // For each stretch in which the group's number may fall: the mean loss, and a term of the law.
+  Eigen::Array<double, Eigen::Dynamic, 1, Eigen::ColMajor, 256> means(256);
+  auto terms = decltype(means)(256);
+  Eigen::Index stretches = 0;
+  double items = 0;
+  double end = 1;
+  for (size_t code = 0; code < counts.size(); ++code) {
+    if (counts[code] == 0 && code != kNoChance) continue;
+    means[stretches] = items / groups;
+    terms[stretches++] = std::exchange(end, kChances[code]) - kChances[code];
+    items += counts[code];
+  }
+  means.conservativeResize(stretches);
+  terms.conservativeResize(stretches);
+  terms *= means.unaryExpr([](double mean) { return std::exp(-mean); });
+  std::vector<double> law(fatal);
+  for (double lost = 0; double& chance : law) {
+    chance = terms.sum();
+    terms *= means * (1 / ++lost);
+  }
+  return law;
+}
+
+// Of two independent counts, as far as their own laws go.
+std::vector<double> LawOfSum(std::span<const double> one, std::span<const double> other) {
+  std::vector<double> law(one.size());
+  for (size_t first = 0; first < law.size(); ++first) {
+    for (size_t sum = first; sum < law.size(); ++sum) law[sum] += one[first] * other[sum - first];
+  }
+  return law;
+}
+
 // Tries each of `joins` in turn: a code joins one that is at most so much worse.
 bool WithinWhenJoined(const ChanceCounts& counts, uint32_t fatal, uint32_t groups, double limit,
                       std::initializer_list<int> joins) {
@@ -159,11 +198,33 @@ Envelope& EnvelopeFor(const decltype(Envelope::terms)& terms) {
 
 double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
   // The usual one is worth its unrolled loops.
-  constexpr std::integral_constant<uint32_t, 11> kUsual;
-  return fatal == kUsual ? BoundOf(counts, kUsual, groups) : BoundOf(counts, fatal, groups);
+  return fatal == kUsualFatal ? BoundOf(counts, kUsualFatal, groups) : BoundOf(counts, fatal, groups);
+}
+
+// Given the groups' numbers, the items are lost independently. A Poisson law with the same mean only raises
+// the bound, and makes the losses a sum over independent groups.
+double RoughLossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
+  const std::vector<double> one = PoissonLossesOfAGroup(counts, fatal, groups);
+  std::vector<double> law = one;
+  for (int bit = std::bit_width(groups) - 2; bit >= 0; --bit) {
+    law = LawOfSum(law, law);
+    if (((groups >> bit) & 1U) != 0) law = LawOfSum(law, one);
+  }
+  // A law is a sum of up to 256 rounded terms, and each group repeats its error.
+  double excess = 1e-13 * groups * fatal;
+  for (size_t code = 0; code < counts.size(); ++code) excess += kChances[code] * counts[code];
+  double least = 1;
+  double at_most = 0;
+  for (uint32_t a = 0; a < fatal; ++a) {
+    least = std::min(least, excess / (fatal - a));
+    at_most += law[a];
+    excess -= 1 - at_most;
+  }
+  return least;
 }
 
 bool LossBoundWithin(const ChanceCounts& counts, uint32_t fatal, uint32_t groups, double limit) {
+  if (fatal > kUsualFatal && RoughLossBound(counts, fatal, groups) <= limit) return true;
   Envelope& envelope = EnvelopeFor({fatal, groups, limit});
   ChanceCounts sums;
   std::partial_sum(counts.begin(), counts.end(), sums.begin());

@@ -9,6 +9,13 @@
 
 namespace genpin {
 
+// ChanceOf, by code.
+inline const std::array<double, 256> kChances = [] {
+  std::array<double, 256> chances{};
+  for (ChanceCode code = 0; double& chance : chances) chance = ChanceOf(code++);
+  return chances;
+}();
+
 // How many items have each ChanceCode.
 using ChanceCounts = std::array<uint32_t, 256>;
 
@@ -17,8 +24,11 @@ using ChanceCounts = std::array<uint32_t, 256>;
 // least the chance of `fatal` losses, and never falls if an item is added or a chance grows.
 double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups);
 
-// Whether that is at most `limit`. Where it is far below, or no worse than sets that this thread has passed,
-// this is many times faster.
+// At least that, and close to it where `fatal` is some dozens. It takes a few microseconds.
+double RoughLossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups);
+
+// Whether LossBound is at most `limit`. Where it is far below, or no worse than sets that this thread has
+// passed, this is many times faster.
 bool LossBoundWithin(const ChanceCounts& counts, uint32_t fatal, uint32_t groups, double limit);
 
 }  // namespace genpin

@@ -114,6 +114,25 @@ TEST(LossBound, CoversCopiesThatAreDealtByAShuffle) {
   }
 }
 
+TEST(LossBound, TheRoughOneIsNeverLessAndCloseForLongAnswers) {
+  std::mt19937_64 random(1);
+  int compared = 0;
+  for (int trial = 0; trial < 400; ++trial) {
+    const auto fatal = static_cast<uint32_t>(1 + (random() % 101));
+    const auto groups = static_cast<uint32_t>(trial % 8 == 0 ? 1 + (random() % 8) : 48 + (random() % 200));
+    ChanceCounts counts{};
+    counts[39] = fatal;
+    for (int lump = 0; lump < 5; ++lump) counts[60 + (random() % 196)] += random() % (20 * fatal);
+    const double exact = LossBound(counts, fatal, groups);
+    const double rough = RoughLossBound(counts, fatal, groups);
+    EXPECT_GE(rough, exact - 1e-9) << "which allows for what the exact one leaves out";
+    if (fatal < 50 || groups < 48 || exact < 1e-8) continue;
+    EXPECT_LT(rough, 2 * exact);
+    ++compared;
+  }
+  EXPECT_GT(compared, 20);
+}
+
 TEST(LossBound, TheQuickTestAgreesAndNeitherFallsAsItemsJoin) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 5; ++trial) {

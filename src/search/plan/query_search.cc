@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "absl/cleanup/cleanup.h"
+#include "search/plan/capped_cut.h"
 #include "search/plan/forecast.h"
+#include "search/plan/ladder.h"
 #include "search/plan/own_best.h"
 
 namespace genpin {
@@ -13,6 +15,10 @@ namespace {
 constexpr uint32_t kGrowth = 4;
 // If exclusions leave a threshold this margin, a second round is still rare.
 constexpr double kDeviationsAfterExclusions = 2;
+// The margin of a threshold usually bears exclusions of this share of the count, which then need no ladder.
+constexpr double kUsuallyBorne = 0.05;
+// A guess, as a multiple of the count. A wrong one costs another search of the sample.
+constexpr double kUsualDepthOfACap = 1.5;
 
 // Without this share of its best items, a query still has the recall that --mean-recall was fitted to.
 constexpr double kMostIneligibleOfFitted = 0.1;
@@ -40,7 +46,8 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
   if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
 }
 
-Sample::Cut QuerySearch::CutAt(Sample::Goal goal, bool after_exclusions) {
+Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
+  const bool after_exclusions = counted == Counted::kEligible;
   const bool listed = after_exclusions && !excluded_.empty();
   size_t met = 0;
   const absl::Cleanup note = [&] {
@@ -53,9 +60,28 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, bool after_exclusions) {
   };
   const Sample::IdCheck check = listed || catalog_.takedowns() > 0 ? Sample::IdCheck(eligible) : std::nullopt;
   const Sample& sample = catalog_.searcher.sample();
+  if (selection_ && counted == Counted::kAll)
+    return selection_->UncappedCutAt(sample, goal, directions_, check, catalog_.in_sample.get());
   if (selection_)
     return selection_->CutAt(sample, goal, directions_, check, catalog_.in_sample.get(), after_exclusions);
   return directions_.CutAt(sample, goal, 1, check, catalog_.in_sample.get());
+}
+
+std::optional<Sample::Cut> QuerySearch::RungFor(Sample::Goal goal) {
+  const Sample& sample = catalog_.searcher.sample();
+  const std::optional<Cap> cap = selection_ ? selection_->whole_cap() : std::nullopt;
+  const auto search = [&](Sample::Goal deeper) { return CutAt(deeper, Counted::kAll); };
+  const auto finds_needed = [&](std::span<const Sample::Find> finds) {
+    const auto eligible = [&](int64_t id) { return !Excludes(id); };
+    const HeadCount::Goal own{goal.items, kDeviationsAfterExclusions};
+    return cap ? FindsUnderCap(finds, own, *cap, sample.attributes().attributes(), eligible)
+               : FindsFor(own, finds, eligible);
+  };
+  const double likely_depth =
+      (cap ? kUsualDepthOfACap : 1) + (static_cast<double>(excluded_ids()) / wanted());
+  const std::optional<Sample::Cut> rung = FindRung({goal, search, likely_depth, finds_needed});
+  if (rung && selection_) selection_->Adopt(sample, *rung);
+  return rung;
 }
 
 // The share of the tiles was fitted to the tower's vectors, and to their kLeastAnswer best items of the whole
@@ -99,8 +125,8 @@ std::optional<uint8_t> QuerySearch::ExtraDepth(const Sample::Cut& cut, uint32_t 
 }
 
 // Exclusions may hold earlier answers, which know something of the seed. So neither the threshold of a first
-// round nor its extra depth takes any notice of them. Where that will not do, the query takes the bars for
-// any look.
+// round nor its extra depth takes any notice of them, except to choose a rung of the ladder. Where that will
+// not do, the query takes the bars for any look.
 QueryHeader QuerySearch::Plan(uint32_t shards) {
   const Searcher& searcher = catalog_.searcher;
   const auto header = [&](const Sample::Cut& cut, uint8_t extra_depth) {
@@ -113,6 +139,7 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
     if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
     return sent_;
   };
+  on_ladder_ = false;
   if (reached_ && selection_ && excludes_any()) selection_->DropTiers();
   if (reached_) return header({.threshold = *std::exchange(reached_, {})}, 0);
 
@@ -121,8 +148,22 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
     if (const std::optional<Sample::Cut> cut = FittedCut(goal)) return header(*cut, 0);
     caution_ = Caution::kAnyLook;
   }
+  const auto climb = [&]() -> std::optional<QueryHeader> {
+    const std::optional<Sample::Cut> rung = RungFor(goal);
+    if (!rung) return std::nullopt;
+    const std::optional<uint8_t> extra =
+        ExtraDepthOfRung(searcher.loss_table(), *rung, wanted(), searcher.GroupsIn(shards),
+                         static_cast<double>(shards) / searcher.shards());
+    on_ladder_ = extra.has_value();
+    caution_ = on_ladder_ ? Caution::kLoose : Caution::kAnyLook;
+    return header(*rung, extra.value_or(0));
+  };
+  const bool may_climb = caution_ == Caution::kLoose && wanted() >= kLeastOnLadder && excludes_any();
+  const bool climbs_first = may_climb && ((selection_ && selection_->capped()) ||
+                                          static_cast<double>(excluded_ids()) > kUsuallyBorne * wanted());
+  if (const auto climbed = climbs_first ? climb() : std::nullopt) return *climbed;
   if (caution_ == Caution::kFirstRound || caution_ == Caution::kLoose) {
-    const Sample::Cut cut = CutAt(goal, false);
+    const Sample::Cut cut = CutAt(goal, Counted::kCapped);
     const bool bears = Bears(cut, goal);
     if (bears && caution_ == Caution::kFirstRound) return header(cut, 0);
     if (bears && !(selection_ && selection_->replicas_test_seen())) {
@@ -131,7 +172,8 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
     caution_ = Caution::kAnyLook;
     if (!excludes_any()) return header(cut, 0);
   }
-  return header(CutAt(goal, true), 0);
+  if (const auto climbed = may_climb && !climbs_first ? climb() : std::nullopt) return *climbed;
+  return header(CutAt(goal, Counted::kEligible), 0);
 }
 
 bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
@@ -181,6 +223,7 @@ std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent
   if (sent_.caution == Caution::kLoose) {
     terms.groups = catalog_.searcher.GroupsIn(shards);
     terms.worst = catalog_.searcher.loss_table().Worst(sent_.extra_depth);
+    terms.on_ladder = on_ladder_;
   }
   Certificate certificate(terms, count_, selection_ ? selection_->cap() : 0);
   std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= extent.threshold); });

@@ -71,7 +71,18 @@ class QuerySearch {
   bool Excludes(int64_t id) const { return excluded_.contains(id) || (selection_ && selection_->Seen(id)); }
   bool excludes_any() const { return !excluded_.empty() || (selection_ && selection_->any_seen()); }
 
-  Sample::Cut CutAt(Sample::Goal goal, bool after_exclusions);
+  // Roughly. A Bloom filter has a little over a byte for each.
+  size_t excluded_ids() const { return excluded_.size() + (selection_ ? selection_->seen_bytes() : 0); }
+
+  // What a cut's goal counts, of the items that pass the filter and are not taken down.
+  enum class Counted : uint8_t {
+    kAll,
+    kCapped,    // those that the cap leaves
+    kEligible,  // likewise, of those that are not excluded
+  };
+  Sample::Cut CutAt(Sample::Goal goal, Counted counted);
+  // The highest rung of the ladder that nearly always leaves the goal, if any does.
+  std::optional<Sample::Cut> RungFor(Sample::Goal goal);
   // Under --mean-recall, if the query is like those that it was fitted to.
   std::optional<Sample::Cut> FittedCut(Sample::Goal goal);
   std::optional<uint8_t> ExtraDepth(const Sample::Cut& cut, uint32_t shards) const;
@@ -96,6 +107,7 @@ class QuerySearch {
   std::optional<float> reached_;  // by a whole answer of the last round, which could not be certified
   uint64_t most_head_ = kMostHead;
   QueryHeader sent_;
+  bool on_ladder_ = false;  // whether that is a loose round on a rung
 };
 
 }  // namespace genpin

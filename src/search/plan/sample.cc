@@ -311,4 +311,16 @@ Eligibility Sample::Hide(absl::FunctionRef<bool(int64_t)> hide) const {
   return tiles_.Hide([&](uint32_t item) { return hide(ids[item]); });
 }
 
+std::optional<size_t> FindsFor(HeadCount::Goal goal, std::span<const Sample::Find> finds,
+                               Sample::IdCheck eligible) {
+  HeadCount count;
+  for (size_t size = 0; const Sample::Find& find : finds) {
+    ++size;
+    if (eligible && !(*eligible)(find.id)) continue;
+    count.Add(find.weight);
+    if (count.Meets(goal)) return size;
+  }
+  return std::nullopt;
+}
+
 }  // namespace genpin

@@ -105,4 +105,9 @@ class Sample {
   LookPlan plan_;
 };
 
+// How many of the finds, best first, it takes for those that are eligible to meet the goal. Nothing if all do
+// not.
+std::optional<size_t> FindsFor(HeadCount::Goal goal, std::span<const Sample::Find> finds,
+                               Sample::IdCheck eligible = {});
+
 }  // namespace genpin

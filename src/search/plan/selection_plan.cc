@@ -132,7 +132,7 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
     seen += was_seen ? 1 : 0;
     return !was_seen;
   };
-  bool thinned = unmasked_share_ < kThinShare * late_factor_ || (after_seen && any_seen());
+  bool thinned = IsThin() || (after_seen && any_seen());
   // A share of the tiles that was fitted to plain queries says nothing of where these items lie.
   const auto cut_at = [&](Sample::Goal own, std::span<const Value> full) {
     if (!full.empty()) eligible = &(filtered = Without(full, sample, *eligible));
@@ -153,6 +153,32 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
                                                      sample.attributes().attributes(), cut_at)
                                      : CappedCut{cut_at(goal, {})};
   duties_.tiers = std::move(tiers);
+  tier_hits_ = tier_hits;
+  NoteCut(sample, cut, after_seen, seen);
+  return cut;
+}
+
+Sample::Cut SelectionPlan::UncappedCutAt(const Sample& sample, Sample::Goal goal, Directions& directions,
+                                         Sample::IdCheck check, const Eligibility* eligible) {
+  if (eligible == nullptr) eligible = &sample.tiles().every_item();
+  FetchSeen();
+  Eligibility filtered;
+  unmasked_share_ = 1;
+  if (!selection_.filter.empty()) eligible = &(filtered = Filtered(sample, *eligible));
+  goal.thinned = IsThin();
+  return directions.CutAt(sample, goal, 1, check, eligible);
+}
+
+void SelectionPlan::Adopt(const Sample& sample, const Sample::Cut& cut) {
+  DropTiers();
+  tier_hits_ = 0;
+  NoteCut(sample, cut, false, 0);
+}
+
+bool SelectionPlan::IsThin() const { return unmasked_share_ < kThinShare * late_factor_; }
+
+void SelectionPlan::NoteCut(const Sample& sample, const Sample::Cut& cut, bool after_seen,
+                            size_t seen_passed) {
   HeadCount found;
   HeadCount found_seen;
   for (const Sample::Find& find : cut.best) {
@@ -160,18 +186,16 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
     if (!after_seen && Seen(find.id)) found_seen.Add(find.weight);
   }
   head_ = cut.threshold == kNoThreshold ? unmasked_share_ * ItemsOf(sample) : late_factor_ * found.estimate();
-  tier_hits_ = tier_hits;
-  if (!any_seen()) return cut;
+  if (!any_seen()) return;
   const double usual_weight =
       cut.best.empty() ? sample.mean_weight() : found.estimate() / static_cast<double>(cut.best.size());
-  seen_hits_ = found_seen.estimate() + (static_cast<double>(seen) * usual_weight);
+  seen_hits_ = found_seen.estimate() + (static_cast<double>(seen_passed) * usual_weight);
   duties_.tests_seen =
       cut.threshold == kNoThreshold ||
       (after_seen && seen_hits_ * kBytesForAHit > static_cast<double>(selection_.seen.bitset().size()));
   // A replica that does not know what was seen lets it fill the cap.
   if (!duties_.tests_seen)
     duties_.cap_room = std::max(duties_.cap_room, Saturated(selection_.seen.bitset().size() / kBytesForAHit));
-  return cut;
 }
 
 uint32_t SelectionPlan::Limit(uint32_t plain) const {

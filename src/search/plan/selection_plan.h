@@ -25,14 +25,21 @@ class SelectionPlan {
 
   bool capped() const { return selection_.cap.has_value(); }
   uint32_t cap() const { return capped() ? selection_.cap->most : 0; }
+  const std::optional<Cap>& whole_cap() const { return selection_.cap; }
   bool any_seen() const { return !selection_.seen.empty(); }
   bool Seen(int64_t id) const { return selection_.seen.contains(id); }
+  size_t seen_bytes() const { return selection_.seen.bitset().size(); }
   void FetchSeen() const { selection_.seen.Fetch(); }
 
   // As Sample::CutAt, for a goal that counts only what the filter and the cap leave, and if `after_seen`, the
   // Bloom filter.
   Sample::Cut CutAt(const Sample& sample, Sample::Goal goal, Directions& directions, Sample::IdCheck check,
                     const Eligibility* eligible, bool after_seen);
+  // As Sample::CutAt, for a goal that counts all that the filter leaves.
+  Sample::Cut UncappedCutAt(const Sample& sample, Sample::Goal goal, Directions& directions,
+                            Sample::IdCheck check, const Eligibility* eligible);
+  // The next round goes down to this beginning of the last such cut. Replicas return its seen hits too.
+  void Adopt(const Sample& sample, const Sample::Cut& cut);
   // For the round of the last cut. `plain` would do without a Selection.
   uint32_t Limit(uint32_t plain) const;
   bool tiered() const { return !duties_.tiers.empty(); }
@@ -62,6 +69,9 @@ class SelectionPlan {
  private:
   // It also decides which conditions replicas test late.
   Eligibility Filtered(const Sample& sample, const Eligibility& eligible);
+  bool IsThin() const;
+  // `seen_passed` finds were seen, and are not among the cut's.
+  void NoteCut(const Sample& sample, const Sample::Cut& cut, bool after_seen, size_t seen_passed);
   Eligibility Without(std::span<const Value> full, const Sample& sample, const Eligibility& eligible);
 
   const Selection& selection_;
