@@ -21,6 +21,9 @@ constexpr double kMillisecondsForEachHalving = 1.5;
 // for ever.
 constexpr size_t kMostCostlyHeld = 256;
 
+// The constants that count requests suit a gateway that plans one in this time or less.
+constexpr double kSecondsForRequest = 250e-6;
+
 constexpr int kStepsInPeriod = 5;
 // It is overload once a queue has grown in so many more periods than it has shrunk, and by so much. That
 // outlasts a stall. A period counts threefold if more came than has lately ever started, which no stall
@@ -82,6 +85,7 @@ void Admission::Step(const Signs& signs) {
   const Duration youngest = std::exchange(youngest_, Duration::max());
   in_ports_ = youngest == Duration::max() ? Duration() : youngest;
   most_in_flight_ = std::clamp<double>(static_cast<double>(signs.most_in_flight), kLeastWindow, kMostWork);
+  scale_ = signs.usual_work / std::max(1., signs.usual_work * signs.seconds_for_work / kSecondsForRequest);
   Steer(ordinary_.queueing + in_ports_);
   ordinary_.window = std::min(ordinary_.window, most_in_flight_);
   SteerCostlyPart(ordinary_.queueing);
@@ -91,8 +95,8 @@ void Admission::Step(const Signs& signs) {
 // A slow cluster would finish even kLeastWindow requests too late, so the floor sinks to what starts in half
 // a period. It sinks only by the share that is refused, or it could itself keep an overload going.
 double Admission::Floor() const {
-  return std::clamp(std::max(usually_started_ / 2, kLeastWindow * (1 - refused_share_)), kLeastWindow / 4,
-                    kLeastWindow);
+  const double most = kLeastWindow * scale_;
+  return std::clamp(std::max(usually_started_ / 2, most * (1 - refused_share_)), most / 4, most);
 }
 
 void Admission::Steer(Duration queueing) {
@@ -110,7 +114,7 @@ void Admission::Steer(Duration queueing) {
   const bool idle = !overloaded_ && queueing < kTarget / 2;
   window *= idle ? kFastestChange : std::max(1 + (kGain * slack), 1 / kFastestChange);
   const double used = in_flight + static_cast<double>(costly_.in_flight);
-  window = std::clamp(window, Floor(), std::max(2 * used, kIdleWindow));
+  window = std::clamp(window, Floor(), std::max(2 * used, kIdleWindow * scale_));
 }
 
 // It makes way at half of the others' target, and may itself queue for twice that target.
@@ -142,7 +146,7 @@ void Admission::Judge(bool waiting) {
   refused_share_ = (refused_share_ + share) / 2;
   constexpr double kNegligible = 0.01;
   overloaded_ = overloaded_ ? refused_share_ > kNegligible
-                            : periods_behind_ >= kPeriodsBehind && excess_ >= kLeastExcess;
+                            : periods_behind_ >= kPeriodsBehind && excess_ >= kLeastExcess * scale_;
 }
 
 }  // namespace genpin

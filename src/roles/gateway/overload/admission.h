@@ -1,4 +1,4 @@
-// Decides when requests start, wait or are refused. A typical request is one unit of work.
+// Decides when requests start, wait or are refused. A plain request is one unit of work.
 //
 // A window limits the work in flight. It shrinks while that work queues for longer than a target, anywhere on
 // its way, and grows otherwise. Work that finds it full waits. If work keeps coming faster than it starts,
@@ -23,9 +23,9 @@ class Admission {
   static constexpr Duration kStep = std::chrono::milliseconds(10);
   // With the scan's period and the gateway's own work, it leaves room for the spread within 40 ms.
   static constexpr Duration kTarget = std::chrono::milliseconds(10);
+  // These three count typical requests, and are smaller on a gateway that is slow to plan them.
   static constexpr double kIdleWindow = 1024;  // a burst after a lull starts so much at once
   static constexpr double kLeastWindow = 64;   // but see Floor
-
   static constexpr double kLeastCostlyPart = 16;
 
   struct Claim {
@@ -48,6 +48,8 @@ class Admission {
     bool waiting = false;               // some work waits for room
     bool stalled = false;               // the work in flight waits for a silent shard
     size_t most_in_flight = kMostWork;  // that there is memory for
+    double usual_work = 1;              // of a request
+    double seconds_for_work = 0;        // that the workers together need to embed and plan one unit
   };
   // Call every kStep.
   void Step(const Signs& signs);
@@ -82,6 +84,7 @@ class Admission {
   Class ordinary_{kIdleWindow};
   Class costly_{kLeastWindow};
   double most_in_flight_ = kMostWork;
+  double scale_ = 1;  // the work for each request that a constant counts
   bool overloaded_ = false;
   int steps_over_ = 0;  // the target, in a row
   Duration in_ports_{};

@@ -32,7 +32,7 @@ class Cluster {
         const size_t i = (now_ + turn) % gateways_.size();
         Offer(gateways_[i], static_cast<int>(offered * (i + 1) / shares));
       }
-      for (int i = 0; i < capacity && !queue_.empty(); ++i, queue_.pop_front()) {
+      for (int i = 0; now_ % period == 0 && i < capacity && !queue_.empty(); ++i, queue_.pop_front()) {
         queue_.front().served = now_;
         leaving_.push_back(queue_.front());
       }
@@ -54,6 +54,8 @@ class Cluster {
 
   int least_latency;
   bool stalled = false;
+  double seconds_for_work = 0;
+  int period = 1;  // The server works in one step of so many.
 
  private:
   struct Gateway {
@@ -78,7 +80,7 @@ class Cluster {
       queue_.push_back({&gateway, waiting.back(), now_});
     }
     if (milliseconds(now_) % Admission::kStep != Duration::zero()) return;
-    admission.Step({.waiting = !waiting.empty(), .stalled = stalled});
+    admission.Step({.waiting = !waiting.empty(), .stalled = stalled, .seconds_for_work = seconds_for_work});
     if (!admission.overloaded()) return;
     admission.Drop(waiting.size());
     counts.refused += static_cast<int>(std::exchange(waiting, {}).size());
@@ -217,6 +219,13 @@ TEST(Admission, KeepsGoodputWhenAnOverloadedClusterLosesMostOfItsSpeed) {
     cluster.Run(500, 2 * gateways, 4 * gateways);
     EXPECT_EQ(cluster.Run(2000, 2 * gateways, 4 * gateways).refused, 0);
   }
+}
+
+TEST(Admission, KeepsGoodputBehindASlowTower) {
+  Cluster cluster(/*least_latency=*/8);
+  cluster.period = 3;
+  cluster.seconds_for_work = 3e-3;
+  EXPECT_GT(cluster.Run(30'000, 1, 1).within_40_ms, 0.9 * 10'000);
 }
 
 // A smaller window would not shorten that wait, and would answer fewer.

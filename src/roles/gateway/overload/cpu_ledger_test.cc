@@ -12,6 +12,7 @@ namespace genpin {
 namespace {
 
 constexpr net::Peer kSender{1, 1};
+constexpr size_t kDear = 4;
 
 class CpuLedgers : public testing::Test {
  protected:
@@ -108,16 +109,16 @@ TEST_F(CpuLedgers, AHeavyTailMakesNobodyCostly) {
   for (int i = 0; i < 100; ++i) {
     Run(kSender, 100, 1);
     Run(kSender, 1, 200);
-    EXPECT_LT(Price(kSender), Ticket::kCostlyWork);
+    EXPECT_LT(Price(kSender), kDear);
   }
 }
 
 TEST_F(CpuLedgers, APriceIsNotEscapedByMoreConnections) {
   for (uint64_t connection = 1; connection < 20; ++connection) Run({1, connection, true}, 1, 100);
   Pass(1);
-  EXPECT_GE(Price({1, 1, false}), Ticket::kCostlyWork);
-  EXPECT_GE(Price({1, 20, true}), Ticket::kCostlyWork);
-  EXPECT_GE(Price({1, 20, false}), Ticket::kCostlyWork);
+  EXPECT_GE(Price({1, 1, false}), kDear);
+  EXPECT_GE(Price({1, 20, true}), kDear);
+  EXPECT_GE(Price({1, 20, false}), kDear);
   Run({1, 20}, 1, 1);
   EXPECT_EQ(Price({1, 20, false}), 1);
   EXPECT_EQ(Price({1, 21, false}), 1);

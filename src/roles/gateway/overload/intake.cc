@@ -55,7 +55,7 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
       Ticket ticket(call, request, life, dim_.load(std::memory_order_relaxed));
       lives += ticket.deadline + call->doubt - call->arrived;
       ticket.work = sender.Price(ticket);
-      ticket.costly = ticket.CostlyAt(ticket.work) || requests.size() > kLargestOrdinaryCall;
+      ticket.costly = usual_.IsCostly(ticket.work) || requests.size() > kLargestOrdinaryCall;
       const bool room = admission_.HasRoom({ticket.costly, false});
       const Admission::Claim claim = room ? Admission::Claim{ticket.costly, false} : ClaimOf(ticket, sender);
       if (now >= ticket.deadline || !admission_.Admit(ticket.work, now - call->arrived, claim)) {
@@ -79,6 +79,7 @@ bool Intake::Refuses(const net::Peer& sender, Duration age) {
 
 void Intake::Start(CpuLedger::Sender sender, Ticket& ticket, bool single) {
   sender.Pay(ticket);
+  usual_.Observe(ticket.size, ticket.work);
   admission_.Start(ticket.work, ticket.costly);
   ticket.started = true;
   batcher_.Add(std::move(ticket), single);
@@ -107,6 +108,16 @@ void Intake::Finish(size_t work, bool costly) {
   Update([&](Instant, Tickets&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { admission_.Finish(work, costly); });
 }
 
+void Intake::NotePlanning(size_t work, Duration took) {
+  // It starts low, since the first groups find every cache cold.
+  constexpr double kLeastSeconds = 20e-6;
+  constexpr double kStep = 1.05;
+  const double seconds = std::chrono::duration<double>(took).count() / static_cast<double>(work);
+  const absl::MutexLock lock(mutex_);
+  planning_seconds_ =
+      std::max(std::clamp(seconds, planning_seconds_ / kStep, planning_seconds_ * kStep), kLeastSeconds);
+}
+
 void Intake::Observe(Duration queueing, bool costly) {
   const absl::MutexLock lock(mutex_);
   admission_.Observe(queueing, costly);
@@ -120,7 +131,7 @@ void Intake::Settle(const Ticket& ticket, double beyond) {
 bool Intake::Underpriced(const Ticket& ticket) {
   if (!overloaded() || ticket.costly) return false;
   const absl::MutexLock lock(mutex_);
-  return ticket.CostlyAt(ledger_.Find(ticket.call->sender).Price(ticket));
+  return usual_.IsCostly(ledger_.Find(ticket.call->sender).Price(ticket));
 }
 
 void Intake::ExpectPlanning(Duration each, bool pooled) {
@@ -130,8 +141,11 @@ void Intake::ExpectPlanning(Duration each, bool pooled) {
 
 void Intake::Step() {
   Update([&](Instant now, Tickets& shed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    admission_.Step(
-        {.waiting = admission_.held() > 0, .stalled = options_.stalled(), .most_in_flight = most_in_flight_});
+    admission_.Step({.waiting = admission_.held() > 0,
+                     .stalled = options_.stalled(),
+                     .most_in_flight = most_in_flight_,
+                     .usual_work = *usual_,
+                     .seconds_for_work = planning_seconds_ / static_cast<double>(options_.workers)});
     overloaded_ = admission_.overloaded();
     if (++steps_ % kStepsInAge == 0) ledger_.Age();
     for (std::deque<Ticket>& waiting : waiting_) {

@@ -16,6 +16,7 @@
 #include "roles/gateway/overload/admission.h"
 #include "roles/gateway/overload/batcher.h"
 #include "roles/gateway/overload/cpu_ledger.h"
+#include "roles/gateway/overload/usual_work.h"
 
 namespace genpin {
 
@@ -44,18 +45,20 @@ class Intake {
   bool Refuses(const net::Peer& sender, Duration age);
   // Gives back the room that requests of one class took.
   void Finish(size_t work, bool costly);
+  // Notes how long a worker took to embed and plan so much ordinary work.
+  void NotePlanning(size_t work, Duration took);
   // Notes how long a round spent in queues.
   void Observe(Duration queueing, bool costly);
 
-  // A step has taken `seconds` of CPU for a request that has started, where a typical one takes
+  // A step has taken `seconds` of CPU for a request that has started, where a plain one takes
   // `usual_seconds`.
   void Charge(const Ticket& ticket, double seconds, double usual_seconds) {
     // About what the rest of a request's way costs.
     constexpr double kLeastUsual = 60e-6;
     const double work = seconds / std::max(usual_seconds, kLeastUsual);
     // Cold caches and busy neighbours explain less than that.
-    const double beyond =
-        work < Ticket::kCostlyWork ? 0 : std::max(work - static_cast<double>(ticket.size), 0.);
+    constexpr double kLeastCharged = 4;
+    const double beyond = work < kLeastCharged ? 0 : std::max(work - static_cast<double>(ticket.size), 0.);
     if (beyond > 0 || ticket.work > ticket.size) Settle(ticket, beyond);
   }
   // Whether there is overload, and the ticket started as ordinary, but its sender's have since proved costly.
@@ -88,6 +91,8 @@ class Intake {
   absl::Mutex mutex_;
   Admission admission_ ABSL_GUARDED_BY(mutex_);
   CpuLedger ledger_ ABSL_GUARDED_BY(mutex_);
+  UsualWork usual_ ABSL_GUARDED_BY(mutex_);
+  double planning_seconds_ ABSL_GUARDED_BY(mutex_) = 0;  // for a unit of work: the median of recent groups
   std::array<std::deque<Ticket>, 2> waiting_ ABSL_GUARDED_BY(mutex_);  // ordinary, and costly
   Batcher batcher_ ABSL_GUARDED_BY(mutex_){options_.workers};
   size_t steps_ ABSL_GUARDED_BY(mutex_) = 0;

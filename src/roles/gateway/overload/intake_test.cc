@@ -119,6 +119,19 @@ TEST_F(Intakes, IdleWorkersShareASmallBatchThatIsSlowToPlan) {
   EXPECT_EQ(groups_for(std::chrono::microseconds(190)), 3);
 }
 
+TEST_F(Intakes, AFeedsRequestsAreOrdinaryAndTheWindowHoldsAsManyOfThem) {
+  request.set_count(1000);
+  request.mutable_exclude_item_ids()->Resize(2000, 0);
+  for (int i = 0; i < 200; ++i) {
+    Send(kModest, 1);
+    intake.Finish(latest.front().work, latest.front().costly);
+  }
+  EXPECT_FALSE(latest.front().costly);
+  for (int step = 0; step < 20; ++step) clock.run_one();
+  for (int batch = 0; batch < 3; ++batch) Send(kGreedy, 256);
+  EXPECT_EQ(started[kGreedy.connection], 3 * 256);
+}
+
 TEST_F(Intakes, OnlyWhatTakesFarLongerThanUsualRaisesASendersPrice) {
   const auto run = [&](const net::Peer& sender, double seconds, double usual_seconds) {
     for (int i = 0; i < 100; ++i) {

@@ -41,23 +41,14 @@ size_t SizeOf(const v1::CandidatesRequest& request, size_t dim) {
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;
 }
 
-// Of that size, so much is only memory. A costly request cannot share the passes of ordinary ones, so a usual
-// seen list or blocked list must not make it one.
-size_t BulkOf(const v1::CandidatesRequest& request) {
-  constexpr size_t kBytesEach = 24 << 10;
-  size_t bytes = request.exclude_bloom().size();
-  for (const v1::Condition& condition : request.filter())
-    bytes += condition.none_of_ints_size() * sizeof(int64_t);
-  return (bytes + (kBytesEach / 2)) / kBytesEach;
-}
-
 Instant DeadlineOf(const v1::CandidatesRequest& request, const Call& call, Duration life) {
   if (request.timeout_ms() != 0) life = std::min<Duration>(life, milliseconds(request.timeout_ms()));
   return std::min(call.deadline, call.arrived - call.doubt + life);
 }
 
-uint8_t KindOf(const v1::CandidatesRequest& request, bool large) {
-  return (large ? 1 : 0) + (request.filter().empty() ? 0 : 2) + (request.has_cap() ? 4 : 0) +
+uint8_t KindOf(const v1::CandidatesRequest& request, size_t size) {
+  constexpr size_t kLarge = 4;
+  return (size >= kLarge ? 1 : 0) + (request.filter().empty() ? 0 : 2) + (request.has_cap() ? 4 : 0) +
          (request.exclude_bloom().empty() ? 0 : 8);
 }
 
@@ -69,7 +60,6 @@ Ticket::Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_
       request(its_request),
       deadline(DeadlineOf(*request, *call, life)),
       size(SizeOf(*request, dim)),
-      large(size >= kCostlyWork + BulkOf(*request)),
-      kind(KindOf(*request, large)) {}
+      kind(KindOf(*request, size)) {}
 
 }  // namespace genpin

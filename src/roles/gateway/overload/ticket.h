@@ -11,10 +11,8 @@ struct FoundItems;
 class ArmTally;
 struct ModelTally;
 
-// A request that is owed its one outcome. Its work counts in typical requests.
+// A request that is owed its one outcome. Its work counts in plain requests.
 struct Ticket {
-  // From so much work, a request waits behind the others at every step.
-  static constexpr size_t kCostlyWork = 4;
   static constexpr size_t kKinds = 16;
 
   static constexpr size_t kUsualDim = 128;
@@ -23,17 +21,15 @@ struct Ticket {
   Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life,
          size_t dim = kUsualDim);
 
-  bool CostlyAt(size_t price) const { return price > size ? price >= kCostlyWork : large; }
   uint64_t min_generation() const { return foreign ? 0 : request->min_generation(); }
 
   std::shared_ptr<Call> call;  // keeps `request` valid; null once the outcome is delivered
   const v1::CandidatesRequest* request;
   Instant deadline;
-  size_t size;         // the work that its fields show: a rough measure of both time and memory
-  size_t work = size;  // or more, if its sender's requests of this kind have been taking more
-  bool large;          // whether its fields alone make it costly
-  uint8_t kind;        // a bit each for being large, a filter, a cap and a Bloom filter
-  bool costly = large;
+  size_t size;          // the work that its fields show: a rough measure of both time and memory
+  size_t work = size;   // or more, if its sender's requests of this kind have been taking more
+  uint8_t kind;         // a bit each for being large, a filter, a cap and a Bloom filter
+  bool costly = false;  // If so, it waits behind the others at every step.
   bool started = false;
   bool foreign = false;  // once pinned: whether the request's `cluster_id` is another cluster's
   std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up

@@ -3,29 +3,31 @@
 #include <gtest/gtest.h>
 
 #include "roles/gateway/api/test_call.h"
+#include "roles/gateway/overload/usual_work.h"
 
 namespace genpin {
 namespace {
 
-TEST(Ticket, AUsualSeenOrBlockedListIsCostlyOnlyOnceItHasProvedSo) {
+bool CostlyAmongPlainOnes(const Ticket& ticket) { return UsualWork().IsCostly(ticket.work); }
+
+TEST(Ticket, AUsualSeenOrBlockedListIsNotCostlyEvenAmongPlainRequests) {
   v1::CandidatesRequest request;
   const auto ticket = [&] {
     return Ticket(std::make_shared<SilentCall>(), &request, std::chrono::seconds(1));
   };
   request.mutable_item_ids()->Resize(300, 1);
   request.mutable_exclude_bloom()->resize(26 << 10);
-  EXPECT_GE(ticket().size, Ticket::kCostlyWork);
-  EXPECT_FALSE(ticket().costly);
-  EXPECT_TRUE(ticket().CostlyAt(ticket().size + 1));
+  EXPECT_GE(ticket().size, 4);
+  EXPECT_FALSE(CostlyAmongPlainOnes(ticket()));
   request.mutable_exclude_bloom()->resize(128 << 10);
-  EXPECT_TRUE(ticket().costly);
+  EXPECT_TRUE(CostlyAmongPlainOnes(ticket()));
 
   request.clear_exclude_bloom();
   auto& blocked = *request.add_filter()->mutable_none_of_ints();
   blocked.Resize(2000, 1);
-  EXPECT_FALSE(ticket().costly);
+  EXPECT_FALSE(CostlyAmongPlainOnes(ticket()));
   blocked.Resize(20'000, 1);
-  EXPECT_TRUE(ticket().costly);
+  EXPECT_TRUE(CostlyAmongPlainOnes(ticket()));
 }
 
 TEST(Ticket, ItemVectorsArePricedByTheirValues) {
@@ -34,8 +36,8 @@ TEST(Ticket, ItemVectorsArePricedByTheirValues) {
   const auto ticket = [&](size_t dim) {
     return Ticket(std::make_shared<SilentCall>(), &request, std::chrono::seconds(1), dim);
   };
-  EXPECT_FALSE(ticket(128).costly);
-  EXPECT_TRUE(ticket(2048).costly);
+  EXPECT_FALSE(CostlyAmongPlainOnes(ticket(128)));
+  EXPECT_TRUE(CostlyAmongPlainOnes(ticket(2048)));
   EXPECT_GT(ticket(2048).size, 10 * ticket(128).size);
 }
 

@@ -20,7 +20,11 @@ void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups) {
   for (size_t i = 0; i < groups.size(); ++i) {
     path.workers.Post(path.priority, [&path, posted, tickets = std::move(groups[i]),
                                       batch = std::move(tokens[i])]() mutable {
-      StartRequests(path, std::move(tickets), 0, BootClock::now() - posted, std::move(batch));
+      size_t work = 0;
+      for (const Ticket& ticket : tickets) work += ticket.work;
+      const Instant began = BootClock::now();
+      StartRequests(path, std::move(tickets), 0, began - posted, std::move(batch));
+      if (path.priority == Priority::kOrdinary) path.intake.NotePlanning(work, BootClock::now() - began);
     });
   }
 }
