@@ -146,39 +146,67 @@ struct Column::Patch {
     return block.before + std::popcount(block.changed & (BitOf(item) - 1));
   }
 
+  // For a column of that size: `given[i]` for `named[i]`, and for other items what `earlier` has.
+  static Patch Joined(const Patch* earlier, std::span<const uint32_t> named, const Column& given,
+                      size_t size);
+
   std::vector<Block> blocks;
   std::vector<uint32_t> items;  // by row
   Column values;                // likewise
+  bool settled = false;
+  std::shared_ptr<const Patch> under;  // settled, and only under one that is not
 };
 
-std::span<const Value> Column::Patched(size_t item) const {
-  return patch_->Has(item) ? patch_->values.Original(patch_->RowOf(item)) : Original(item);
-}
-
-std::span<const uint32_t> Column::changed() const {
-  return patch_ == nullptr ? std::span<const uint32_t>() : patch_->items;
-}
-
-Column Column::With(std::span<const uint32_t> items, const Column& values) const {
+Column::Patch Column::Patch::Joined(const Patch* earlier, std::span<const uint32_t> named,
+                                    const Column& given, size_t size) {
   Patch patch;
-  if (patch_ != nullptr) patch.blocks = patch_->blocks;
-  patch.blocks.resize((size() / Patch::kBlockItems) + 1);
-  for (const uint32_t item : items) patch.blocks[item / Patch::kBlockItems].changed |= Patch::BitOf(item);
-  patch.items.reserve(changed().size() + items.size());
-  for (uint32_t first = 0; Patch::Block& block : patch.blocks) {
+  if (earlier != nullptr) patch.blocks = earlier->blocks;
+  patch.blocks.resize((size / kBlockItems) + 1);
+  for (const uint32_t item : named) patch.blocks[item / kBlockItems].changed |= BitOf(item);
+  patch.items.reserve((earlier == nullptr ? 0 : earlier->items.size()) + named.size());
+  for (uint32_t first = 0; Block& block : patch.blocks) {
     block.before = patch.items.size();
     for (uint32_t rest = block.changed; rest != 0; rest &= rest - 1)
       patch.items.push_back(first + std::countr_zero(rest));
-    first += Patch::kBlockItems;
+    first += kBlockItems;
   }
-  std::vector<uint32_t> given(patch.items.size(), Attributes::kNoItem);
-  for (uint32_t i = 0; i < items.size(); ++i) given[patch.RowOf(items[i])] = i;
-  patch.values = Gathered(given.size(), [&](size_t row) {
-    return given[row] == Attributes::kNoItem ? (*this)[patch.items[row]] : values[given[row]];
+  std::vector<uint32_t> source(patch.items.size(), Attributes::kNoItem);
+  for (uint32_t i = 0; i < named.size(); ++i) source[patch.RowOf(named[i])] = i;
+  patch.values = Gathered(source.size(), [&](size_t row) {
+    return source[row] != Attributes::kNoItem || earlier == nullptr
+               ? given[source[row]]
+               : earlier->values[earlier->RowOf(patch.items[row])];
   });
+  return patch;
+}
+
+std::span<const Value> Column::Patched(size_t item) const {
+  for (const Patch* patch = patch_.get(); patch != nullptr; patch = patch->under.get()) {
+    if (patch->Has(item)) return patch->values.Original(patch->RowOf(item));
+  }
+  return Original(item);
+}
+
+std::span<const uint32_t> Column::changed() const {
+  return patch_ == nullptr || patch_->settled ? std::span<const uint32_t>() : patch_->items;
+}
+
+Column Column::With(std::span<const uint32_t> items, const Column& values) const {
+  const bool goes_on = patch_ != nullptr && !patch_->settled;
+  Patch patch = Patch::Joined(goes_on ? patch_.get() : nullptr, items, values, size());
+  patch.under = goes_on ? patch_->under : patch_;
   Column patched = *this;
   patched.patch_ = std::make_shared<const Patch>(std::move(patch));
   return patched;
+}
+
+Column Column::Settled() const {
+  if (patch_ == nullptr || patch_->settled) return *this;
+  Patch all = Patch::Joined(patch_->under.get(), patch_->items, patch_->values, size());
+  all.settled = true;
+  Column settled = *this;
+  settled.patch_ = std::make_shared<const Patch>(std::move(all));
+  return settled;
 }
 
 Column Column::Select(std::span<const uint32_t> items) const {

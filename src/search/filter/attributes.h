@@ -76,8 +76,10 @@ class Column {
   // The same column, but that `items[i]` has `values[i]`. Of an item that is named twice the last counts. It
   // shares this one's memory, and takes more only for the changed values, and two bits for each item.
   Column With(std::span<const uint32_t> items, const Column& values) const;
-  // Those that With has changed, ascending.
+  // Those that With has changed since the last Settled, ascending. The time of With goes by their number.
   std::span<const uint32_t> changed() const;
+  // The same values, of which none counts as changed.
+  Column Settled() const;
 
  private:
   struct Patch;

@@ -6,6 +6,7 @@
 
 #include "absl/log/log.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "io/store/deadline.h"
 #include "rollout/items/batch_columns.h"
 #include "search/fresh/prices.h"
@@ -298,6 +299,20 @@ absl::Status AddedShards::Show(uint64_t position, const Takedowns& takedowns) {
   if (part) next.parts.push_back(std::move(part));
   old = std::exchange(view_, std::make_shared<View>(std::move(next)));
   return absl::OkStatus();
+}
+
+void AddedShards::SettleAttributes(uint64_t most_bytes) {
+  std::vector<std::weak_ptr<const LoadedShard>> all;
+  {
+    const absl::MutexLock lock(advancing_);
+    for (const Attached& one : attached_) all.push_back(one.shard);
+  }
+  for (const std::shared_ptr<const View> now = view(); const auto& part : now->parts)
+    all.push_back(part->served()->shared_data());
+  for (const auto& one : all) {
+    const std::shared_ptr<const LoadedShard> shard = one.lock();
+    while (shard && !BackgroundCancelled() && shard->attributes().Settle(most_bytes)) RestInBackground();
+  }
 }
 
 absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns, uint64_t most_bytes) {

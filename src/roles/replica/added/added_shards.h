@@ -78,6 +78,8 @@ class AddedShards {
   // Rids a part of the shards that were let go, or else merges some frozen parts if that pays. It builds at
   // most so many bytes. Returns whether it did.
   absl::StatusOr<bool> Merge(const Takedowns& takedowns, uint64_t most_bytes = UINT64_MAX);
+  // As ShardAttributes::Settle, for each of its shards and parts.
+  void SettleAttributes(uint64_t most_bytes = UINT64_MAX);
   // Swaps the changes of attributes on the disk for the store's packs, if that halves them. A load does too.
   absl::Status PackShelvedChanges(const pb::ItemLogHead& head, uint64_t spare) const {
     return reader_.PackShelvedChanges(head, spare);

@@ -315,6 +315,7 @@ void ItemFollower::KeepMerging(const std::stop_token& stop) {
     bool merged = false;
     for (const auto& added : All()) {
       allowed = spare_() / 4;
+      added->SettleAttributes(std::max(allowed.load(), kLeastStepBytes));
       const absl::StatusOr<bool> outcome =
           added->Merge(takedowns_(), std::max(allowed.load(), kLeastStepBytes));
       LOG_IF_EVERY_N_SEC(WARNING, !outcome.ok() && !BackgroundCancelled(), kSecondsBetweenWarnings)

@@ -5,6 +5,19 @@
 #include "search/filter/tiled/column_index.h"
 
 namespace genpin {
+namespace {
+
+// Indexing a changed item again takes about as long as indexing so many of a whole column.
+constexpr size_t kItemsForAChanged = 2;
+
+// The new index, the sorted values that it is made from, and the changed ones a second time.
+uint64_t BytesToSettle(const Column& column) {
+  uint64_t values = 0;
+  for (size_t item = 0; item < column.size(); ++item) values += column[item].size();
+  return (8 * column.size()) + (64 * values);
+}
+
+}  // namespace
 
 AttributeIndex::AttributeIndex(Attributes attributes, std::span<const uint32_t> items,
                                const Eligibility& every_item)
@@ -51,6 +64,30 @@ AttributeIndex AttributeIndex::With(std::span<const uint32_t> items, const Attri
   return next;
 }
 
+AttributeIndex AttributeIndex::Settled(size_t attribute) const {
+  AttributeIndex next = *this;
+  const Column& column = next.attributes_.columns[attribute] = attributes_.columns[attribute].Settled();
+  next.columns_[attribute] = std::make_shared<const ColumnIndex>(
+      attributes_.schema[static_cast<int>(attribute)], column, *places_, tiles_);
+  next.changed_[attribute] = nullptr;
+  return next;
+}
+
+AttributeIndex AttributeIndex::On(const AttributeIndex& settled, size_t attribute) const {
+  const Column& column = attributes_.columns[attribute];
+  AttributeIndex next = *this;
+  const Column& earlier = next.attributes_.columns[attribute] = settled.attributes_.columns[attribute];
+  next.columns_[attribute] = settled.columns_[attribute];
+  next.changed_[attribute] = nullptr;
+  std::vector<uint32_t> later;
+  std::ranges::copy_if(column.changed(), std::back_inserter(later),
+                       [&](uint32_t item) { return !std::ranges::equal(column[item], earlier[item]); });
+  if (later.empty()) return next;
+  Attributes changes{.columns = {column.Select(later)}};
+  *changes.schema.Add() = attributes_.schema[static_cast<int>(attribute)];
+  return next.With(later, changes);
+}
+
 std::shared_ptr<const AttributeIndex> ShardAttributes::Current() const {
   const absl::ReaderMutexLock lock(mutex_);
   return current_;
@@ -59,10 +96,36 @@ std::shared_ptr<const AttributeIndex> ShardAttributes::Current() const {
 void ShardAttributes::Change(std::span<const Changes> all) {
   const absl::MutexLock one_at_a_time(changing_);
   std::shared_ptr<const AttributeIndex> other = Current();
-  for (const auto& [items, changes] : all)
+  for (const auto& [items, changes] : all) {
     other = std::make_shared<const AttributeIndex>(other->With(items, changes));
+    for (const pb::Attribute& attribute : changes.schema) {
+      if (const std::optional<uint32_t> own = FindAttribute(schema_, attribute.name()))
+        indexed_[*own] += other->attributes().columns[*own].changed().size();
+    }
+  }
   const absl::MutexLock lock(mutex_);
   current_.swap(other);
+}
+
+bool ShardAttributes::Settle(uint64_t most_bytes) {
+  const absl::MutexLock one_at_a_time(settling_);
+  absl::ReleasableMutexLock looking(changing_);
+  const std::vector<size_t> indexed = indexed_;
+  const std::shared_ptr<const AttributeIndex> before = Current();
+  looking.Release();
+  for (size_t attribute = 0; attribute < indexed.size(); ++attribute) {
+    const Column& column = before->attributes().columns[attribute];
+    if (kItemsForAChanged * indexed[attribute] <= column.size() || BytesToSettle(column) > most_bytes)
+      continue;
+    const AttributeIndex settled = before->Settled(attribute);
+    const absl::MutexLock no_changes(changing_);
+    indexed_[attribute] = 0;
+    auto other = std::make_shared<const AttributeIndex>(Current()->On(settled, attribute));
+    const absl::MutexLock lock(mutex_);
+    current_.swap(other);
+    return true;
+  }
+  return false;
 }
 
 }  // namespace genpin

@@ -30,6 +30,11 @@ class AttributeIndex {
   // As Column::With, for the columns that both have, by name and type. Changed values get an index of their
   // own, so the time and the memory go by their number, and not by the size of their columns.
   AttributeIndex With(std::span<const uint32_t> items, const Attributes& changes) const;
+  // The same values, with one index again for that attribute. It takes as long as indexing the column does.
+  AttributeIndex Settled(size_t attribute) const;
+  // The same values, on the index that `settled` has for that attribute. That is what Settled made of an
+  // earlier state of this, and nothing else has settled since.
+  AttributeIndex On(const AttributeIndex& settled, size_t attribute) const;
 
  private:
   std::vector<uint32_t> PlacesOf(std::span<const uint32_t> items) const;
@@ -58,10 +63,17 @@ class ShardAttributes {
   };
   // Any Current() shows all of them or none, and every later one all.
   void Change(std::span<const Changes> all);
+  // Each change indexes the earlier ones of its column again. Once that has cost as much as indexing the
+  // whole column would, this does so, if it takes at most so many bytes meanwhile. Changes do not wait for
+  // it, and no value alters. Returns whether it has settled a column.
+  bool Settle(uint64_t most_bytes);
 
  private:
   const Schema schema_;
+  absl::Mutex settling_ ABSL_ACQUIRED_BEFORE(changing_);
   absl::Mutex changing_ ABSL_ACQUIRED_BEFORE(mutex_);
+  // By attribute: how many changed items have been indexed since it settled.
+  std::vector<size_t> indexed_ ABSL_GUARDED_BY(changing_) = std::vector<size_t>(schema_.size());
   mutable absl::Mutex mutex_;
   std::shared_ptr<const AttributeIndex> current_ ABSL_GUARDED_BY(mutex_);
 };

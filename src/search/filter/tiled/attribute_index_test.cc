@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "search/codes/test_targets.h"
 #include "search/filter/scan_selection.h"
@@ -138,6 +139,70 @@ TEST_F(Masks, FollowChangeAfterChangeAndCopyNoColumn) {
         ASSERT_TRUE(std::ranges::equal(column[item], expected.columns[number][item]));
     }
   }
+}
+
+TEST_F(Masks, AreTheSameWheneverAColumnSettles) {
+  AttributeIndex index(attributes_, items_, every_item_);
+  Attributes expected = attributes_;
+  const auto change = [&](size_t count) {
+    std::vector<uint32_t> changed(count);
+    for (uint32_t& item : changed) item = Below(kItems / 4);
+    Attributes changes;
+    for (const pb::Attribute& own : attributes_.schema)
+      AddColumn(changes, own.name(), own.type(), Draw(0, own.list() ? 9 : 1, 50, count), own.list());
+    index = index.With(changed, changes);
+    expected = Changed(expected, changed, changes);
+  };
+  for (const size_t meanwhile : {300, 0, 1}) {
+    change(1000);
+    for (size_t number = 0; number < expected.columns.size(); ++number) {
+      const AttributeIndex settled = index.Settled(number);
+      if (meanwhile > 0) change(meanwhile);
+      index = index.On(settled, number);
+      const Column& column = index.attributes().columns[number];
+      EXPECT_LE(column.changed().size(), meanwhile);
+      for (size_t item = 0; item < kItems; ++item)
+        ASSERT_TRUE(std::ranges::equal(column[item], expected.columns[number][item]));
+    }
+    ExpectTheDefinition(index, expected);
+  }
+}
+
+TEST_F(Masks, AChangeCostsLittleHoweverManyCameBefore) {
+  ShardAttributes shard(AttributeIndex{attributes_, items_, every_item_});
+  const uint32_t few = FindAttribute(attributes_.schema, "few").value_or(0);
+  size_t most = 0;
+  for (uint32_t first = 0; first + 10 <= kItems; first += 10) {
+    std::vector<uint32_t> changed(10);
+    std::iota(changed.begin(), changed.end(), first);
+    Attributes changes;
+    AddColumn(changes, "few", pb::Attribute::INT64, Draw(0, 1, 50, changed.size()));
+    shard.Change({{{changed, changes}}});
+    most = std::max(most, shard.Current()->attributes().columns[few].changed().size());
+    ASSERT_FALSE(shard.Settle(/*most_bytes=*/kItems));
+    shard.Settle(UINT64_MAX);
+  }
+  EXPECT_LT(most, kItems / 10);
+  EXPECT_GT(most, 100) << "or it settles too often";
+}
+
+TEST_F(Masks, NoChangeIsLostToAColumnThatSettlesMeanwhile) {
+  ShardAttributes shard(AttributeIndex{attributes_, items_, every_item_});
+  Attributes expected = attributes_;
+  std::atomic<int> settlings = 0;
+  std::jthread settler([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) settlings += shard.Settle(UINT64_MAX) ? 1 : 0;
+  });
+  while (settlings < 5) {
+    std::vector<uint32_t> changed(400);
+    for (uint32_t& item : changed) item = Below(kItems);
+    Attributes changes;
+    AddColumn(changes, "few", pb::Attribute::INT64, Draw(0, 1, 50, changed.size()));
+    shard.Change({{{changed, changes}}});
+    expected = Changed(expected, changed, changes);
+  }
+  settler = {};
+  ExpectTheDefinition(*shard.Current(), expected);
 }
 
 TEST_F(Masks, HideAnItemWhoseValueTheTypeCannotHold) {
