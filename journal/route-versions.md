@@ -37,7 +37,7 @@ So regions end alike, or a command fails and names the `route revert` that mends
 In the route itself, in the stored lineup. A change is then a function of the route and the command alone, and reads nothing else. `route export` carries the versions with no further code, and they have the same numbers in each region.
 That deleted `RestoreKeys`, both links, `stored_routes.cc` and the store's `imported_routes/`. A version has no time, since that would differ between regions.
 
-Gateways read etcd's record for each permit, so its copy has no versions. If the store loses the newest lineup and gets that copy back, the route keeps its keys and starts with one version.
+Gateways read etcd's record for each permit, so its copy has no versions. If the store loses the newest lineup and gets that copy back, the route keeps its keys and that one version, and [numbers later ones apart](bugs/B3141-lost-lineup-renumbered-versions.md).
 A gateway without etcd reads the stored lineup, so a route keeps at most 100 versions and 32 KiB of them. An unnumbered repeat from before those is dealt as new.
 
 The conversion gives older routes their versions from the last 256 lineups, and moves no key.

@@ -1,5 +1,6 @@
 """`genpin backup --to` copies one whole state, whatever goes on meanwhile."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,8 +10,9 @@ from test_backup_beside_commands import EVERYTHING, add, attributed_model
 from test_item_attributes import marked, set_creators
 from towers import ITEMS
 
+from harness import faults
 from harness.cluster import local_cluster
-from harness.program import genpin
+from harness.program import genpin, wait_until
 
 
 @pytest.mark.parametrize("flags", [(), ("--store", "s3")], ids=["directory", "bucket"])
@@ -58,9 +60,74 @@ def test_a_backup_that_fails_is_no_store_and_is_taken_up_again(start_cluster, tm
     assert not (copy / "default/cluster.json").exists()
     assert not list(files.parent.glob("backups/*"))
 
+    killed = cluster.run("backup begin").stdout.strip()  # B3147: its hold stays
+    (copy / "default/unfinished-backup").write_text(killed)
     serving.write_bytes(sound)
+    cut = next(path for path in copy.glob("default/files/*") if path.name not in {it.name for it in earlier})
+    cut.write_bytes(b"cut")  # B3143
     for path in earlier:
         path.unlink()
     assert "Generation 1 is not whole" in cluster.run("backup", "--to", copy).stderr
     assert {path.name for path in copy.glob("default/files/*")} == {path.name for path in files.iterdir()}
+    assert not list(files.parent.glob("backups/*"))
+    assert cut.read_bytes() == (files / cut.name).read_bytes()
     assert "either --to" in genpin("backup", "--cluster", cluster.directory, check=False).stderr
+
+
+def test_a_backup_reads_its_item_log_back_and_has_what_other_models_store(start_cluster, tmp_path):
+    cluster, copy = start_cluster(1, 1), tmp_path / "copy"
+    store = cluster.directory / "store"
+    cluster.publish(attributed_model(tmp_path, 0))
+    for item in 5000, 5001, 5002:
+        add(cluster, 0, item, tmp_path)
+    segment = sorted(store.glob("default/items/segments/*/*"))[1]
+    sound = segment.read_bytes()
+    for spoil in lambda: segment.write_bytes(sound[:-1]), segment.unlink:  # B3142
+        spoil()
+        assert "items repair" in cluster.run("backup", "--to", copy, check=False).stderr
+        assert not (copy / "default/cluster.json").exists()
+    segment.write_bytes(sound)
+
+    cluster.run("model create", "exp")
+    wait_until(lambda: list(store.glob("default/converted*")), "the first leader to have converted the store")
+    (mark := store / "exp/kept/0000000002-1-digest").parent.mkdir()  # B3144: as until an upgrade has ended
+    mark.touch()
+    cluster.run("backup", "--to", copy)
+    assert (copy / mark.relative_to(store)).exists()
+
+
+def test_a_replica_that_slept_through_a_restore_stays_away_until_it_has_checked_its_log(
+    start_cluster, tmp_path
+):  # B3146
+    cluster, link = start_cluster(1, 2, "--hosts", 2), tmp_path / "link"
+    link.symlink_to(store := cluster.directory / "store")
+    sleeper = cluster.relaunch(cluster.nodes("replica")[0], {"--store": link})
+    cluster.publish(attributed_model(tmp_path, 0))
+    add(cluster, 0, 5000, tmp_path)
+    cluster.run("backup", "--to", tmp_path / "copy")
+    for item in range(5001, 5006):
+        add(cluster, 0, item, tmp_path)
+    wait_until(lambda: sleeper.total("genpin_item_log_position") >= 6, "it to have the additions")
+    cluster.pause(sleeper)
+    cluster.kill(*(others := [node for node in cluster.nodes() if node.name != sleeper.name]))
+    for node in others:
+        faults.wipe_disk(node)
+    shutil.rmtree(store)
+    shutil.copytree(tmp_path / "copy", store)
+    cluster.restart(*others)
+    cluster.run("recover")
+    set_creators(cluster, [2], [-7])
+
+    link.unlink()
+    cluster.resume(sleeper)
+    log = cluster.directory / f"{sleeper.name}.relaunched.log"
+
+    def stays_away():
+        assert marked(cluster) == {2, 5000}
+        return "has yet to check its item log" in log.read_text()
+
+    wait_until(stays_away, "it to find that the cluster was recovered")
+    link.symlink_to(store)
+    cluster.wait_until_ready()
+    cluster.kill(*(node for node in cluster.nodes("replica") if node.name != sleeper.name))
+    assert marked(cluster) == {2, 5000}

@@ -5,6 +5,8 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "commands/cli/operate.h"
+#include "rollout/items/item_log.h"
+#include "rollout/items/stored_schema.h"
 #include "rollout/operator/backup.h"
 #include "rollout/record/store/backup_holds.h"
 #include "rollout/record/store/identity.h"
@@ -63,13 +65,28 @@ absl::Status CheckControllersHeedBackups(Operator& cluster) {
   return absl::OkStatus();
 }
 
+absl::Status ReadItemsBack(const StoreLayout& copy, const std::string& cluster_id) {
+  RETURN_IF_ERROR(ReadSchema(copy).status());
+  const ItemLog log(copy);
+  pb::ItemLogHead start;  // The copy has no settings yet, which would name its cluster.
+  start.mutable_entry()->set_cluster_id(cluster_id);
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadNewest(start));
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, log.ListSegments(stream, 0));
+    RETURN_IF_ERROR(log.ReadSegments(stream, chain, [](const pb::ItemSegment&) { return absl::OkStatus(); }));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status BackUpTo(Operator& cluster, const std::string& url) {
   RETURN_IF_ERROR(CheckControllersHeedBackups(cluster));
   // If this fails, so does the next line, which says why.
   if (std::error_code ignored; !absl::StrContains(url, "://"))
     std::filesystem::create_directories(url, ignored);
   ASSIGN_OR_RETURN(const std::unique_ptr<Store> to, OpenStore(url));
-  ASSIGN_OR_RETURN(const Backup backup, BackUp(cluster.catalog().store(), *to, cluster.environment()));
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.catalog().ReadConfig());
+  const auto check = [&](const StoreLayout& copy) { return ReadItemsBack(copy, config.cluster_id()); };
+  ASSIGN_OR_RETURN(const Backup backup, BackUp(cluster.catalog().store(), *to, cluster.environment(), check));
   for (const std::string& problem : backup.problems) std::cerr << problem << '\n';
   for (const auto& [model, id] : backup.serving) {
     if (id != 0)

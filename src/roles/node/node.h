@@ -183,6 +183,8 @@ struct NodeOptions {
   Security security;
   // Frees what the role keeps only for speed. Called when a load does not fit, or the limit is lowered.
   std::function<void()> free_idle_memory = [] {};
+  // Asked before a node that etcd has dropped shows itself again. It stays away while this fails.
+  std::function<absl::Status()> may_return = [] { return absl::OkStatus(); };
   // How long serving needs a load in the background to sleep, after that has computed for so long.
   std::function<Duration(Duration)> loader_rest = [](Duration) { return Duration(); };
   PeerMethods peer_methods;  // the role's own

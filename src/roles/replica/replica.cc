@@ -48,6 +48,7 @@ class RunningReplica final : public Replica {
         },
         std::bind_front(&RunningReplica::Spare, this),
         [this](uint32_t count, uint32_t shard) { return !started_ || node_->IsAssigned(count, shard); });
+    options.may_return = [this] { return follower_->CheckHasHeardEtcd(); };
     repeats_.emplace(*follower_);
     options.peer_methods[kFindRepeatsMethod] = [this] { return repeats_->NewCall(); };
     options.other_memory = [this] { return counted_bytes_ = follower_->bytes(); };

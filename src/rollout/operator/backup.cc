@@ -11,6 +11,7 @@
 
 #include "absl/strings/strip.h"
 #include "base/parallel_try.h"
+#include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/record/lineup.h"
 #include "rollout/record/store/backup_holds.h"
@@ -43,6 +44,8 @@ absl::StatusOr<Keys> ListKeys(Store& store, std::string_view prefix) {
   for (const StoredObject& object : objects) keys.push_back(object.key);
   return keys;
 }
+
+std::string DigestOfArtifact(const std::string& key) { return key.substr(key.rfind('/') + 1); }
 
 // What serves, and what the inventory says then.
 struct Moment {
@@ -95,6 +98,9 @@ class Copier {
       return absl::FailedPreconditionError(absl::StrCat("--to is not empty, as it has ", left.front(),
                                                         "; give each backup a place of its own"));
     }
+    // One that was killed has not ended its hold.
+    if (const absl::StatusOr<std::string> earlier = to_.Get(kUnfinished); earlier.ok())
+      EndBackup(StoreLayout(from_), *earlier).IgnoreError();
     RETURN_IF_ERROR(to_.Replace(kUnfinished, id_));
     for (const std::string& key : left) {
       if (key.starts_with(StoreLayout::kFiles)) unclaimed_files_.insert(key);
@@ -121,13 +127,16 @@ class Copier {
       ASSIGN_OR_RETURN(const Keys more, ListKeys(from_, absl::StrCat(StoreLayout::kRoot, folder)));
       keys.insert(keys.end(), more.begin(), more.end());
     }
-    ASSIGN_OR_RETURN(const Keys all, ListKeys(from_, StoreLayout::kRoot));
-    std::ranges::copy_if(all, std::back_inserter(keys), [](std::string_view key) {
-      const auto is_under = [&](const char* prefix) {
-        return absl::StripPrefix(key, StoreLayout::kRoot).starts_with(prefix);
-      };
-      return std::ranges::none_of(kInOrder, is_under) && std::ranges::none_of(kSetAside, is_under);
-    });
+    for (const auto& [model, markers] : moment.markers) {
+      const std::string root = absl::StrCat(model.text(), "/");
+      ASSIGN_OR_RETURN(const Keys all, ListKeys(from_, root));
+      std::ranges::copy_if(all, std::back_inserter(keys), [&](std::string_view key) {
+        const auto is_under = [&](const char* prefix) {
+          return absl::StripPrefix(key, root).starts_with(prefix);
+        };
+        return std::ranges::none_of(kInOrder, is_under) && std::ranges::none_of(kSetAside, is_under);
+      });
+    }
     // Under a backup's hold, only what nothing needs can go meanwhile.
     const auto copy = [&](size_t i) {
       const absl::Status copied = CopyObject(keys[i]);
@@ -140,7 +149,7 @@ class Copier {
   absl::Status CopyGeneration(const pb::InventoryEntry& entry) {
     Keys keys;
     for (const std::string& key : KeysOf(entry)) {
-      if (unclaimed_files_.erase(key) > 0) copied_.insert(key);
+      if (unclaimed_files_.erase(key) > 0 && IsWholeInCopy(key)) copied_.insert(key);
       if (!copied_.contains(key)) keys.push_back(key);
     }
     std::vector<absl::Status> outcomes(keys.size());
@@ -175,9 +184,17 @@ class Copier {
     return to_.Replace(key, content);
   }
 
-  // Its name is its digest.
+  bool IsWholeInCopy(const std::string& key) {
+    Sha256 digest;
+    const absl::Status read = to_.Read(key, 0, [&](std::string_view piece) {
+      digest.Update(piece);
+      return absl::OkStatus();
+    });
+    return read.ok() && digest.Finish() == DigestOfArtifact(key);
+  }
+
   absl::Status CopyArtifact(const std::string& key) {
-    const std::string digest = key.substr(key.rfind('/') + 1);
+    const std::string digest = DigestOfArtifact(key);
     std::error_code error;
     ASSIGN_OR_RETURN(const File file,
                      File::Open(std::filesystem::temp_directory_path(error), O_TMPFILE | O_RDWR));
@@ -239,11 +256,12 @@ absl::StatusOr<Backup> CopyUnderHold(Store& from, Store& to, Copier& copier) {
 
 }  // namespace
 
-absl::StatusOr<Backup> BackUp(Store& from, Store& to, Environment& environment) {
+absl::StatusOr<Backup> BackUp(Store& from, Store& to, Environment& environment,
+                              absl::FunctionRef<absl::Status(const StoreLayout&)> check_items) {
   const StoreLayout catalog(from);
   RETURN_IF_ERROR(catalog.ReadConfig().status());
   const uint64_t random = environment.Random();
-  Copier copier(from, to, absl::StrCat(absl::Hex(random)));
+  Copier copier(from, to, BackupId(random));
   RETURN_IF_ERROR(copier.Prepare());
   ASSIGN_OR_RETURN(const std::string hold, BeginBackup(catalog, random));
   absl::StatusOr<Backup> backup = CopyUnderHold(from, to, copier);
@@ -253,6 +271,7 @@ absl::StatusOr<Backup> BackUp(Store& from, Store& to, Environment& environment) 
         "the store became full or was recovered meanwhile, or a day has passed; try again");
   RETURN_IF_ERROR(backup.status());
   RETURN_IF_ERROR(held);
+  RETURN_IF_ERROR(check_items(StoreLayout(to)));
   RETURN_IF_ERROR(copier.Finish());
   backup->bytes = copier.bytes();
   return backup;

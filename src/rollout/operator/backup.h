@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/environment.h"
 #include "rollout/record/store/store_layout.h"
@@ -23,7 +24,8 @@ struct Backup {
 
 // `to` must be empty, or hold a backup that has failed, whose files are then not copied again. It holds no
 // cluster until the copy is whole. Files pass through the system's temporary directory, a few at a time, and
-// their checksums are verified.
-absl::StatusOr<Backup> BackUp(Store& from, Store& to, Environment& environment);
+// their checksums are verified. `check_items` reads the copy's item log back, which this module cannot.
+absl::StatusOr<Backup> BackUp(Store& from, Store& to, Environment& environment,
+                              absl::FunctionRef<absl::Status(const StoreLayout&)> check_items);
 
 }  // namespace genpin

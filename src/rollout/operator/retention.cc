@@ -8,6 +8,7 @@
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/record/store/backup_holds.h"
+#include "rollout/record/store/keep_count.h"
 #include "rollout/record/store/rollback_targets.h"
 #include "rollout/record/store/store_room.h"
 
@@ -113,11 +114,14 @@ absl::Status Operator::Keep(uint64_t id) {
   RETURN_IF_ERROR(AwaitUpgrade("`keep`", kNewestRecordFormat));
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
   ASSIGN_OR_RETURN(const GenerationKey generation, FindServed(catalog(), record, id));
+  ASSIGN_OR_RETURN(const uint64_t seen, ReadKeepCount(etcd()));
   const auto keep = [&](pb::Inventory& inventory) -> absl::Status {
     ASSIGN_OR_RETURN(pb::InventoryEntry* const entry, FindListed(inventory, id));
     ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(generation.manifest));
     RETURN_IF_ERROR(catalog().CheckFilesStored(manifest));
-    if (entry->keeper() != pb::InventoryEntry::OPERATOR) inventory.set_keeps(inventory.keeps() + 1);
+    // A count that has fallen stays so, or the leader would not notice the loss.
+    if (entry->keeper() != pb::InventoryEntry::OPERATOR && inventory.keeps() >= seen)
+      inventory.set_keeps(inventory.keeps() + 1);
     entry->set_keeper(pb::InventoryEntry::OPERATOR);
     return absl::OkStatus();
   };

@@ -58,11 +58,10 @@ absl::Status PutRoute(pb::Lineup& lineup, std::string_view name, pb::Route route
   return absl::OkStatus();
 }
 
-// Empty for a new one. One that was stored again from etcd's copy has lost its versions, and starts with the
-// present one.
+// Empty for a new one. One that was stored again from etcd's copy has lost its versions.
 pb::Route RouteToChange(const pb::Lineup& lineup, std::string_view name) {
   pb::Route route = GetRoute(lineup, name).value_or(pb::Route());
-  if (!route.stretches().empty() && route.versions().empty()) AddVersion(route, route);
+  if (!route.stretches().empty() && route.versions().empty()) BeginVersionsAgain(route);
   route.set_name(name);
   return route;
 }

@@ -270,5 +270,20 @@ TEST(RouteKeys, TheOldestVersionsAreDroppedAndEtcdHasNone) {
   EXPECT_EQ(region.Set({89.5, 10.5, 0}), keys);
 }
 
+TEST(RouteKeys, ANumberNamesOneDealingThoughARegionHasLostItsVersions) {  // B3141
+  Region east;
+  Region west;
+  for (const double share : {10, 50, 1, 10, 80}) {
+    east.Set({100 - share, share, 0});
+    west.Set({100 - share, share, 0});
+    if (share == 50) west.lineup = ForRecord(west.lineup);
+  }
+  for (const pb::Route& version : west.route().versions()) {
+    const pb::Route* const theirs = FindVersion(east.route(), version.version());
+    EXPECT_TRUE(theirs == nullptr || KeysDigest(*theirs) == KeysDigest(version)) << version.version();
+  }
+  EXPECT_TRUE(west.Revert(2).ok());
+}
+
 }  // namespace
 }  // namespace genpin

@@ -54,6 +54,12 @@ void AddVersion(pb::Route& route, const pb::Route& dealing) {
   DropOldest(*route.mutable_versions());
 }
 
+void BeginVersionsAgain(pb::Route& route) {
+  if (route.version() == 0) return AddVersion(route, route);  // of an earlier release
+  *route.add_versions() = AsVersion(route, route.version());
+  route.set_last_version(route.last_version() + (10 * kMostRouteVersions));
+}
+
 void ReturnTo(pb::Route& route, const pb::Route& version) {
   route.set_version(version.version());
   route.set_largest(version.largest());

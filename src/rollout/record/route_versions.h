@@ -22,6 +22,9 @@ const pb::Route* LastVersionWith(const pb::Route& route, const Shares& shares);
 
 // Gives `route` the keys of `dealing`, as a new version unless the last with these shares is the same.
 void AddVersion(pb::Route& route, const pb::Route& dealing);
+// For a route that has no versions. Its present one keeps its number. Later ones get numbers that no other
+// region keeps, since it can no longer tell a new dealing from an earlier one as they do.
+void BeginVersionsAgain(pb::Route& route);
 // Gives it those of one of its versions, and adds none.
 void ReturnTo(pb::Route& route, const pb::Route& version);
 

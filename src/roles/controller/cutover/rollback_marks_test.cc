@@ -151,6 +151,17 @@ TEST_F(RollbackMarks, GoingBackToTheSameExportLeavesNothing) {
   EXPECT_FALSE(IsHeld(NewExport(1)));
 }
 
+TEST_F(RollbackMarks, GoingBackToTheMendedExportLeavesTheFaultyOneHeld) {  // B3140
+  const pb::Manifest faulty = NewExport(1);
+  ASSERT_FALSE(IsHeld(NewExport(1)) || IsHeld(faulty));
+  ASSERT_TRUE(RollBack(1).ok() && IsHeld(NewExport(1)));
+  Accept();
+  ASSERT_FALSE(IsHeld(NewExport(2)));
+  ASSERT_TRUE(RollBack(4).ok());
+  EXPECT_FALSE(IsHeld(NewExport(1)));
+  EXPECT_TRUE(IsHeld(faulty));
+}
+
 TEST_F(RollbackMarks, ARetreatMarksTheCanarysRunAndNotTheServingOne) {
   ASSERT_FALSE(IsHeld(NewExport(1)));
   OpenCanary(NewExport(2));

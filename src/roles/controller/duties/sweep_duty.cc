@@ -5,13 +5,13 @@
 #include <utility>
 
 #include "absl/log/log.h"
-#include "absl/strings/numbers.h"
 #include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "roles/controller/upkeep/mend_history.h"
 #include "roles/controller/upkeep/model_records.h"
 #include "rollout/conversion/conversion.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/store/keep_count.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/store_room.h"
 #include "rollout/record/store/stored_history.h"
@@ -22,8 +22,6 @@ namespace {
 constexpr std::chrono::minutes kSweepInterval{10};
 constexpr std::chrono::minutes kSweepRetry{1};
 constexpr std::chrono::seconds kRoomCheckInterval{10};
-// The highest Inventory::keeps that a leader has seen, as text.
-constexpr char kKeepsKey[] = "/genpin/default/keeps";
 
 // Empty if no stored manifest has sample users' values.
 std::string DescribeSamples(const pb::Inventory& inventory) {
@@ -60,7 +58,7 @@ void SweepDuty::Step(const ClusterState& state) {
   if (!called_for && !just_converted) return;
   absl::Status status = CheckCurrentStore(catalog_, state);
   // Before the inventory is read, which then has no fewer unless it has lost some.
-  const absl::StatusOr<uint64_t> keeps = ReadKeeps();
+  const absl::StatusOr<uint64_t> keeps = ReadKeepCount(context_.etcd);
   absl::Status announced = keeps.status();
   if (status.ok() && keeps.ok()) {
     for (const ModelName& model : state.Models())
@@ -101,13 +99,6 @@ bool SweepDuty::NeedsRoom() {
   if (!releases_wait_ || context_.Now() < next_room_check_) return false;
   next_room_check_ = context_.Now() + kRoomCheckInterval;
   return IsFull(context_.store);
-}
-
-absl::StatusOr<uint64_t> SweepDuty::ReadKeeps() const {
-  ASSIGN_OR_RETURN(const Etcd::Result found,
-                   context_.etcd.Run({.reads = {kKeepsKey}}, DutyContext::kEtcdTimeout));
-  uint64_t keeps = 0;
-  return absl::SimpleAtoi(found.Find(kKeepsKey).value_or(""), &keeps) ? keeps : 0;
 }
 
 absl::Status SweepDuty::Announce(const pb::Inventory& inventory, uint64_t keeps, const ClusterState& state) {

@@ -32,7 +32,6 @@ class SweepDuty {
   bool Convert(const ClusterState& state);
   // Whether the store is full while released files wait in it. It looks every few seconds.
   bool NeedsRoom();
-  absl::StatusOr<uint64_t> ReadKeeps() const;
   // For the nodes and for `status`, which need etcd alone.
   absl::Status Announce(const pb::Inventory& inventory, uint64_t keeps, const ClusterState& state);
   void SetProblem(Kind kind, std::string_view problem);

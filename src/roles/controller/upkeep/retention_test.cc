@@ -148,6 +148,18 @@ TEST_F(Retention, AKeepOutlastsTheLossOfAnyOfTheInventory) {
   }
 }
 
+TEST_F(Retention, AnotherKeepDoesNotHideThatOneWasLost) {  // B3145
+  const uint64_t before = ReadInventory(*store)->version();
+  ASSERT_EQ(cluster.Keep(1), absl::OkStatus());
+  for (const char* folder : {kInventory, kInventorySpares}) {
+    for (const auto versions = *catalog.ListNumbers(folder); const uint64_t version : versions) {
+      if (version > before) store->Delete(StoreLayout::NumberedKey(folder, version)).IgnoreError();
+    }
+  }
+  ASSERT_EQ(cluster.Keep(2), absl::OkStatus());
+  EXPECT_THAT(cluster.ReadStatus()->kept(), testing::UnorderedElementsAre(1, 2));
+}
+
 TEST_F(Retention, NeitherSucceedsThroughACopyOrWithoutALeader) {
   EXPECT_TRUE(absl::IsUnknown(Through(CopyOfStore()).Keep(1)));
   EXPECT_TRUE(absl::IsUnknown(Through(CopyOfStore()).Forget(1).status()));

@@ -129,6 +129,7 @@ absl::Status Heartbeat::KeepLease() {
       // Read before writing again: this may be another cluster's etcd by now.
       lease_ = 0;
       may_write_ = false;
+      dropped_ = true;
       return absl::OkStatus();
     }
     RETURN_IF_ERROR(kept);
@@ -229,6 +230,8 @@ absl::Status Heartbeat::Hear(const Etcd::Result& result, Instant began, bool wro
     }
     has_planner_ = result.values.contains(keys::kLeader);
   }
+  if (dropped_) RETURN_IF_ERROR(node_.options.may_return());
+  dropped_ = false;
   may_write_ = !node_.view.ReadShared().cluster_id.empty();
   return absl::OkStatus();
 }

@@ -58,6 +58,7 @@ class Heartbeat {
 
   // The thread's own.
   bool may_write_ = false;  // the node has joined, and etcd is not known to be another cluster's
+  bool dropped_ = false;    // its lease has ended, and it has not returned yet
   bool has_planner_ = false;
   int64_t revision_heard_ = 0;
   uint64_t changes_read_ = 0;

@@ -229,6 +229,7 @@ void ItemFollower::Hear(const EtcdMirror::News& news) {
     reader_->SetRelays({head->relays().begin(), head->relays().end()});
     {
       const absl::MutexLock lock(mutex_);
+      heard_epoch_ = head->entry().epoch();
       doubted_ = head->position() < head_.position() ||
                  (head->position() == head_.position() && head->digest() != head_.digest());
     }
@@ -242,8 +243,7 @@ void ItemFollower::Follow(const std::stop_token& stop) {
   // One thread, so that the others go on scanning.
   AtOwnPriority({.threads = [] { return 1; }, .cancelled = [&] { return stop.stop_requested(); }}, [&] {
     while (!stop.stop_requested()) {
-      absl::Status status = FindHead();
-      status.Update(Blame(Advance()));
+      absl::Status status = TakeTurn();
       // An outage of the store shows by itself.
       on_read_(ChangesRead(),
                absl::IsDataLoss(status) || absl::IsFailedPrecondition(status) ? status : absl::OkStatus());
@@ -252,6 +252,27 @@ void ItemFollower::Follow(const std::stop_token& stop) {
       follower_wakeup_.Wait(stop, status.ok() ? kIdleInterval : kRetryInterval);
     }
   });
+}
+
+absl::Status ItemFollower::TakeTurn() {
+  absl::ReleasableMutexLock lock(mutex_);
+  const std::string epoch = heard_epoch_;
+  lock.Release();
+  const absl::Status found = FindHead();
+  const absl::Status advanced = Blame(Advance());
+  RETURN_IF_ERROR(found);
+  const absl::MutexLock again(mutex_);
+  checked_epoch_ = epoch;
+  return advanced;
+}
+
+absl::Status ItemFollower::CheckHasHeardEtcd() {
+  if (All().empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const pb::ItemLogHead hint, ItemLog::ReadHint(etcd_));
+  const absl::MutexLock lock(mutex_);
+  if (hint.position() == 0 || hint.entry().epoch() == checked_epoch_) return absl::OkStatus();
+  return absl::UnavailableError(
+      "the cluster has been recovered, and this replica has yet to check its item log");
 }
 
 // Asks the store, where etcd's word will not do.

@@ -37,6 +37,10 @@ class ItemFollower {
 
   std::vector<std::shared_ptr<AddedShards>> Of(std::string_view manifest) const;
 
+  // Fails until its shards have been held against the epoch of the log that etcd has now. After a restore
+  // they may claim positions that the log has used again.
+  absl::Status CheckHasHeardEtcd();
+
   // Ends its threads, and so its calls of `takedowns`, `on_read` and `assigned`.
   void Stop();
 
@@ -65,6 +69,7 @@ class ItemFollower {
   // A store that is not mounted has lost nothing.
   absl::Status Blame(const absl::Status& status) const;
   void Follow(const std::stop_token& stop);
+  absl::Status TakeTurn();
   absl::Status FindHead();
   absl::Status Advance();
   uint64_t ChangesRead() const;
@@ -91,7 +96,9 @@ class ItemFollower {
   // By manifest and shards: the bytes for which their last load found no memory.
   std::map<std::pair<std::string, std::vector<uint32_t>>, uint64_t> lacked_ ABSL_GUARDED_BY(mutex_);
   pb::ItemLogHead head_ ABSL_GUARDED_BY(mutex_);
-  bool doubted_ ABSL_GUARDED_BY(mutex_) = false;                // etcd has gone back
+  bool doubted_ ABSL_GUARDED_BY(mutex_) = false;       // etcd has gone back
+  std::string heard_epoch_ ABSL_GUARDED_BY(mutex_);    // of etcd's head
+  std::string checked_epoch_ ABSL_GUARDED_BY(mutex_);  // what that was before the last whole turn of Follow
   std::map<uint64_t, Instant> unread_ ABSL_GUARDED_BY(mutex_);  // positions, and when each was heard of
 
   // These run threads, so they go first.

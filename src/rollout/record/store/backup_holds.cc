@@ -5,8 +5,10 @@
 
 namespace genpin {
 
+std::string BackupId(uint64_t random) { return absl::StrFormat("%016x", random); }
+
 absl::StatusOr<std::string> BeginBackup(const StoreLayout& catalog, uint64_t random) {
-  std::string id = absl::StrFormat("%016x", random);
+  std::string id = BackupId(random);
   const absl::Status status = catalog.store().Create(absl::StrCat(kBackupHolds, "hold-", id), "");
   if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
   return id;

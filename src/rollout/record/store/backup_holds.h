@@ -20,6 +20,7 @@ inline constexpr char kBackupHolds[] = "default/backups/";  // hold-ID
 // A hold of this age has lost its backup.
 inline constexpr std::chrono::hours kLongestBackup{24};
 
+std::string BackupId(uint64_t random);
 // Returns the backup's id. Backups may overlap.
 absl::StatusOr<std::string> BeginBackup(const StoreLayout& catalog, uint64_t random);
 // FAILED_PRECONDITION if its hold is gone, as the copy may then lack something.

@@ -79,9 +79,10 @@ std::vector<Mark> MarksIn(Past past) {
         // When a canary fails its bake nobody is there to accept, and the serving run's refreshes must go on.
         marks.push_back({left, published_as(id), &one, !(one.automatic && Same(left->run, one.run))});
       }
-      // To go back to an export is to accept it, and those of its run before it.
+      // To go back to an export is to accept it, and those of its run that it was built on.
       std::erase_if(marks, [&, target = published_as(one.rollback_of)](const Mark& mark) {
-        return Same(mark.left->run, one.run) && mark.published_as <= target;
+        const bool built_on = mark.published_as <= target && target < mark.by->id;
+        return Same(mark.left->run, one.run) && (built_on || SameExport(*mark.left, one));
       });
     }
     served[one.id] = &one;
