@@ -7,6 +7,7 @@ namespace genpin {
 
 inline constexpr size_t kMaxRequestFeatures = 4096;
 inline constexpr size_t kMaxRequestConditions = 64;
+inline constexpr int kMaxRequestSources = 8;
 // That a request searches with. It may bring so many for each of a few training runs.
 inline constexpr size_t kMaxRequestVectors = 16;
 inline constexpr size_t kMaxQueryVectors = 4 * kMaxRequestVectors;

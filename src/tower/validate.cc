@@ -70,6 +70,28 @@ absl::Status ValidateQueryVectors(const v1::CandidatesRequest& request) {
   return absl::OkStatus();
 }
 
+// How many vectors the sources have in all may depend on the tower.
+absl::Status ValidateSources(const v1::CandidatesRequest& request) {
+  if (request.sources_size() > kMaxRequestSources)
+    return Refuse("there are %d sources; the limit is %d", request.sources_size(), kMaxRequestSources);
+  if (request.count() > 0) return Refuse("with sources, each has its own count; leave the request's out");
+  if (request.min_per_vector() > 0)
+    return Refuse("min_per_vector and sources cannot both be kept; give a vector a source of its own");
+  uint64_t items = 0;
+  size_t vectors = 0;
+  for (int place = 0; const v1::Source& source : request.sources()) {
+    if (source.count() == 0) return Refuse("sources[%d] has no count", place);
+    items += source.count();
+    vectors += std::max(1, source.like_item_ids_size());
+    ++place;
+  }
+  if (items > kMaxRequestCount)
+    return Refuse("the sources' counts add up to %d; the limit is %d", items, kMaxRequestCount);
+  if (vectors > kMaxRequestVectors)
+    return Refuse("the sources search with %d vectors in all; the limit is %d", vectors, kMaxRequestVectors);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
@@ -87,6 +109,7 @@ absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
   }
   if (request.count() > kMaxRequestCount)
     return Refuse("count is %d; the limit is %d", request.count(), kMaxRequestCount);
+  if (!request.sources().empty()) RETURN_IF_ERROR(ValidateSources(request));
   if (request.min_per_vector() > 0 && request.has_cap())
     return Refuse("min_per_vector and cap cannot both be kept; give one of them");
   if (std::cmp_greater(request.like_item_ids_size(), kMaxRequestVectors))

@@ -5,6 +5,7 @@ from collections import Counter
 import numpy as np
 import wire
 from check_items import DELAY, LEAD, Findings, Listing, fenced
+from check_sources import check_sources
 from hashes import Array
 from history import History
 from trouble import Trouble
@@ -150,7 +151,10 @@ def check_answer(
     ):
         yield "user-vector", "it is not this generation's"
     exact = queries @ generation.vectors.T if exact is None else exact
-    yield from Listing(history, row, request, response, queries, exact).findings(numbers, tally)
+    if request.sources:
+        yield from check_sources(history, row, request, response, (queries, numbers, exact), tally)
+    else:
+        yield from Listing(history, row, request, response, queries, exact).findings(numbers, tally)
 
 
 def parse(history: History, row: Row) -> tuple[Message, Message]:

@@ -1,7 +1,7 @@
 """Checks the items of one answer against brute force."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import attributes
 import numpy as np
@@ -32,14 +32,25 @@ def check_means(tally: Counter[str]) -> Findings:
 
 
 class Listing:
-    """An answer's items. `queries` are the vectors that it should have searched with."""
+    """An answer's items, or one source's after the `earlier` ones' ids.
+
+    `queries` are the vectors that it should have searched with.
+    """
 
     def __init__(
-        self, history: History, row: Row, request: Message, response: Message, queries: Array, exact: Array
+        self,
+        history: History,
+        row: Row,
+        request: Message,
+        response: Message,
+        queries: Array,
+        exact: Array,
+        earlier: Sequence[int] = (),
     ) -> None:
         self._history, self._row, self._request, self._response = history, row, request, response
         self._generation = generation = history.generation(response.generation)
         self._places = generation.place[history.world.rows(response.item_ids)]
+        self._earlier = history.world.rows(earlier)
         self._sizes = np.linalg.norm(queries.astype(float), axis=1)
         self._exact, self._best = exact, exact.max(axis=0) if len(exact) > 1 else exact[0]
         self._count = request.count or 200
@@ -123,7 +134,7 @@ class Listing:
                 f"{len(failing)} items fail the filter, as row {failing[0]}",
             )
         if request.HasField("cap"):
-            values, certain = self._cap_values(rows)
+            values, certain = self._cap_values(np.concatenate([self._earlier, rows]))
             if np.bincount(values[0][certain & (values[0] != MISSING)]).max(initial=0) > request.cap.most:
                 yield "caps", f"over {request.cap.most} of one {request.cap.attribute}"
 
@@ -139,7 +150,7 @@ class Listing:
             owed &= ~history.seen(self._row.seen)[rows]
         if self._request.HasField("cap"):
             # Nothing is owed of a value whose places may have gone to items that were changing.
-            shown, settled = self._cap_values(generation.rows[self._places])
+            shown, settled = self._cap_values(np.concatenate([self._earlier, generation.rows[self._places]]))
             full = [
                 v
                 for v in np.unique(shown[:, ~settled])
@@ -166,12 +177,13 @@ class Listing:
 
         scores = favoured(self._best[field])
         if request.HasField("cap"):
-            values, certain = self._cap_values(generation.rows[field])
-            return np.asarray(
-                field[
-                    capped_list(scores, self._count, np.where(certain, values[0], MISSING), request.cap.most)
-                ]
+            values, certain = self._cap_values(np.concatenate([self._earlier, generation.rows[field]]))
+            before = len(self._earlier)
+            scores = np.concatenate([np.full(before, np.inf), scores])
+            listed = capped_list(
+                scores, before + self._count, np.where(certain, values[0], MISSING), request.cap.most
             )
+            return np.asarray(field[listed[listed >= before][: self._count] - before])
         reserving = np.flatnonzero(self._sizes * request.min_per_vector)
         reserved = favoured(self._exact[reserving][:, field])
         return np.asarray(field[reserved_list(scores, self._count, reserved, request.min_per_vector)])

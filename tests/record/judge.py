@@ -39,6 +39,7 @@ _FIELDS = {
     "query_vectors",
     "min_per_vector",
     "min_position",
+    "sources",
 }
 _record: tuple[History, Trouble]  # which the workers inherit
 

@@ -1,5 +1,6 @@
 """Judges whole responses of one generation against its reference."""
 
+from collections.abc import Iterator
 from functools import partial
 from itertools import islice
 
@@ -9,7 +10,8 @@ from harness.cap import RowCap
 from harness.eligibility import Rule, TakenDown, cap_of, owed, rules_of
 from harness.record import Exchange
 from harness.reference import Best, Query, Reference
-from harness.verdict import Promise, Verdict
+from harness.sources import parts_of
+from harness.verdict import BrokenError, Verdict, require
 
 RECALL_FLOOR = 0.95
 LEAST_COUNT = 200  # A shorter answer is the head of one this long.
@@ -17,16 +19,6 @@ _VECTOR_TOLERANCE = 1e-3  # of the user vector's length
 _SCORE_TOLERANCE = 0.005  # of |user| x |item|
 _ITEM_VECTOR_TOLERANCE = 0.005  # of the item's length
 _TIE_TOLERANCE = 1e-5  # of the last exact score
-
-
-class _BrokenError(Exception):
-    def __init__(self, promise: Promise, how: str) -> None:
-        self.promise, self.how = promise, how
-
-
-def _require(holds: object, promise: Promise, how: str) -> None:
-    if not holds:
-        raise _BrokenError(promise, how)
 
 
 def from_tower(reference: Reference, exchange: Exchange) -> bool:
@@ -42,7 +34,7 @@ def _same_vector(given: np.ndarray, exact: np.ndarray) -> bool:
 def judge(reference: Reference, sample: list[tuple[Exchange, TakenDown]], cores: int = 0) -> Verdict:
     """Reports the first broken promise of each response. Those that break none are judged on recall."""
     verdict, searches = Verdict(), []
-    for exchange, down in sample:
+    for exchange, down in _source_by_source(reference, sample, verdict):
         try:
             _check_form(exchange)
             user, rows, exact = _check_generation(reference, exchange)
@@ -50,7 +42,7 @@ def judge(reference: Reference, sample: list[tuple[Exchange, TakenDown]], cores:
             _check_eligibility(rows, rules, cap)
             _check_length(reference, rows, exchange.request.count, rules, cap)
             _check_explanation(reference, exchange, user, rules)
-        except _BrokenError as error:
+        except BrokenError as error:
             verdict.fail(error.promise, f"line {exchange.line}: {error.how}")
             continue
         if len(rows) < (1 if cap else exchange.request.count):
@@ -72,6 +64,22 @@ def judge(reference: Reference, sample: list[tuple[Exchange, TakenDown]], cores:
             counted = _counted(rows, exact, bests[0], queries[0].cap)
         _note_recall(exchange, float(np.mean(counted)), int(np.sum(~counted)), verdict)
     return verdict
+
+
+def _source_by_source(
+    reference: Reference, sample: list[tuple[Exchange, TakenDown]], verdict: Verdict
+) -> Iterator[tuple[Exchange, TakenDown]]:
+    for exchange, down in sample:
+        if not exchange.request.sources:
+            yield exchange, down
+            continue
+        try:
+            _check_whole(exchange)
+            own = not exchange.request.return_user_vector or from_tower(reference, exchange)
+            require(own, "one generation", f"not generation {exchange.response.generation}'s user vector")
+            yield from [(part, down) for part in parts_of(reference, exchange)]
+        except BrokenError as error:
+            verdict.fail(error.promise, f"line {exchange.line}: {error.how}")
 
 
 def _counted(rows: np.ndarray, exact: np.ndarray, best: Best, cap: RowCap | None) -> np.ndarray:
@@ -115,51 +123,57 @@ def judge_mean(verdict: Verdict) -> None:
 
 
 def _check_form(exchange: Exchange) -> None:
+    _check_whole(exchange)
+    require(np.all(np.diff(exchange.response.scores) <= 0), "form", "scores are not best first")
+    require(not exchange.response.source_index, "form", "source_index is given without sources")
+
+
+def _check_whole(exchange: Exchange) -> None:
+    """What holds with sources too."""
     request, response = exchange.request, exchange.response
-    _require(response.tag == request.tag, "form", "the tag is not the request's")
-    _require(response.applied_fields == request.to_confirm, "form", "applied_fields are not the request's")
-    _require(len(response.scores) == len(response.item_ids), "form", "ids and scores differ in number")
-    _require(np.all(np.diff(response.scores) <= 0), "form", "scores are not best first")
-    _require(len(np.unique(response.item_ids)) == len(response.item_ids), "form", "an item appears twice")
-    _require(response.generation >= request.min_generation, "cutover", "older than min_generation")
-    _require(response.position >= request.min_position, "coverage", "behind min_position")
-    _require(not (response.partial and request.require_complete), "coverage", "partial, against the request")
+    require(response.tag == request.tag, "form", "the tag is not the request's")
+    require(response.applied_fields == request.to_confirm, "form", "applied_fields are not the request's")
+    require(len(response.scores) == len(response.item_ids), "form", "ids and scores differ in number")
+    require(len(np.unique(response.item_ids)) == len(response.item_ids), "form", "an item appears twice")
+    require(response.generation >= request.min_generation, "cutover", "older than min_generation")
+    require(response.position >= request.min_position, "coverage", "behind min_position")
+    require(not (response.partial and request.require_complete), "coverage", "partial, against the request")
     missing = response.missing_shards
-    _require(len(set(missing)) == len(missing), "coverage", "a missing shard is listed twice")
+    require(len(set(missing)) == len(missing), "coverage", "a missing shard is listed twice")
 
 
 def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Returns the exact user vectors, and the returned items' rows and exact scores."""
     response, named = exchange.response, f"generation {exchange.response.generation}"
     if response.training_run:
-        _require(response.training_run == reference.training_run, "one generation", f"not {named}'s run")
+        require(response.training_run == reference.training_run, "one generation", f"not {named}'s run")
     user = reference.searched_with(exchange.request)
-    _require(len(user), "one generation", f"the request has no vector for {named}")
+    require(len(user), "one generation", f"the request has no vector for {named}")
     if exchange.request.return_user_vector:
-        _require(_same_vector(response.user_vector, user), "one generation", f"not {named}'s user vector")
+        require(_same_vector(response.user_vector, user), "one generation", f"not {named}'s user vector")
     rows = reference.rows(response.item_ids)
-    _require(np.all(rows >= 0), "one generation", f"an item is not in {named}")
+    require(np.all(rows >= 0), "one generation", f"an item is not in {named}")
     vectors = reference.vectors(rows)
     _check_item_vectors(exchange, vectors)
     runs = [each.training_run for each in exchange.request.query_vectors]
     places = [place for place, run in enumerate(runs) if run == reference.training_run] or range(len(user))
-    _require(set(response.vector_index) <= set(places), "form", "vector_index names no vector that was used")
+    require(set(response.vector_index) <= set(places), "form", "vector_index names no vector that was used")
     index = np.searchsorted(places, response.vector_index)
-    _require(len(index) == (len(rows) if len(user) > 1 else 0), "form", "vector_index has a wrong length")
+    require(len(index) == (len(rows) if len(user) > 1 else 0), "form", "vector_index has a wrong length")
     index = index if len(user) > 1 else np.zeros(len(rows), int)
     scores = vectors @ user.T
     exact = scores.max(1)
     limits = _SCORE_TOLERANCE * np.linalg.norm(user, axis=1)[index] * np.linalg.norm(vectors, axis=1)
     wrong = np.count_nonzero(~(np.abs(response.scores - exact) <= limits))
-    _require(wrong == 0, "one generation", f"{wrong} scores are not {named}'s")
+    require(wrong == 0, "one generation", f"{wrong} scores are not {named}'s")
     named_scores = scores[np.arange(len(rows)), index]
-    _require(np.all(exact - named_scores <= limits), "form", "vector_index is not that of the highest score")
+    require(np.all(exact - named_scores <= limits), "form", "vector_index is not that of the highest score")
     return user, rows, exact
 
 
 def _check_item_vectors(exchange: Exchange, exact: np.ndarray) -> None:
     given = exchange.response.item_vectors
-    _require(
+    require(
         given.size == exact.size * exchange.request.return_item_vectors,
         "form",
         "item_vectors has a wrong length",
@@ -167,18 +181,18 @@ def _check_item_vectors(exchange: Exchange, exact: np.ndarray) -> None:
     if given.size:
         errors = np.linalg.norm(given.reshape(exact.shape) - exact, axis=1)
         close = errors <= _ITEM_VECTOR_TOLERANCE * np.linalg.norm(exact, axis=1)
-        _require(close.all(), "one generation", "item_vectors are not the items' own")
+        require(close.all(), "one generation", "item_vectors are not the items' own")
 
 
 def _check_eligibility(rows: np.ndarray, rules: list[Rule], cap: RowCap | None) -> None:
     for rule in rules:
-        _require(not rule.bars(rows).any(), rule.promise, rule.fault)
-    _require(cap is None or cap.keeps(rows).all(), "eligibility", "a value has more items than the cap")
+        require(not rule.bars(rows).any(), rule.promise, rule.fault)
+    require(cap is None or cap.keeps(rows).all(), "eligibility", "a value has more items than the cap")
 
 
 def _check_explanation(reference: Reference, exchange: Exchange, user: np.ndarray, rules: list[Rule]) -> None:
     item, told = exchange.request.explained, exchange.response.explanation
-    _require((item is None) == (told is None), "form", "an explanation is lacking, or was not asked for")
+    require((item is None) == (told is None), "form", "an explanation is lacking, or was not asked for")
     if item is None or told is None:
         return
     row = reference.known_rows(np.array([item]))
@@ -189,18 +203,18 @@ def _check_explanation(reference: Reference, exchange: Exchange, user: np.ndarra
         reasons = {"OUTSCORED", "CAPPED", "MISSED"}
     if "RETURNED" not in reasons and not owed(rules, row).any():
         reasons |= {"UNKNOWN", "TAKEN_DOWN", "EXCLUDED", "FILTERED_OUT", "MISSING_SHARD"}
-    _require(told["reason"] in reasons, "eligibility", f"the explanation {told['reason']} is untrue")
+    require(told["reason"] in reasons, "eligibility", f"the explanation {told['reason']} is untrue")
     if len(row) and "score" in told:
         (vector,) = reference.vectors(row)
         limit = _SCORE_TOLERANCE * np.linalg.norm(user, axis=1).max() * np.linalg.norm(vector)
         error = abs(told["score"] - (user @ vector).max())
-        _require(error <= limit, "one generation", "a wrong score is explained")
+        require(error <= limit, "one generation", "a wrong score is explained")
 
 
 def _check_length(
     reference: Reference, rows: np.ndarray, count: int, rules: list[Rule], cap: RowCap | None
 ) -> None:
-    _require(len(rows) <= count, "length", f"{len(rows)} items for a count of {count}")
+    require(len(rows) <= count, "length", f"{len(rows)} items for a count of {count}")
     if len(rows) < count:
         more = owed(rules, np.arange(len(reference.shard_of_row)))
         more[rows] = False
@@ -208,6 +222,6 @@ def _check_length(
             more = cap.keeps(np.concatenate([rows, np.flatnonzero(more)]))[len(rows) :]
         # An item whose value is being changed may have taken the place of one that is owed.
         taken = cap.unsettled(rows) if cap else 0
-        _require(
+        require(
             more.sum() <= taken, "length", f"{len(rows)} items of {count}, with {more.sum()} more eligible"
         )

@@ -23,6 +23,11 @@ _CAPS = [("creator", 3), ("creator", 3), ("creator", 1), ("language", 40), ("top
 Fields = dict[str, Any]
 
 
+def _vectors_in(fields: Fields) -> int:
+    """For either of the two training runs."""
+    return max(1, len(fields.get("like_item_ids", ())), len(fields.get("query_vectors", ())) // 2)
+
+
 @dataclass
 class Known:
     """What a client has learnt of the cluster so far."""
@@ -55,10 +60,13 @@ class RequestDraws:
         user = int(USERS * self._rng.random() ** 2)
         fields: Fields = {"tag": number * USERS + user} | self._vectors_of(user) | self._exclusions(user)
         fields |= self._selection() | self._routing() | self._extras(user)
+        if self._chance(0.3):
+            return pb.CandidatesRequest(**fields, sources=self._sources(fields))
         fields["count"] = self._count()
         if "cap" not in fields and self._chance(0.15):
-            vectors = max(1, len(fields.get("like_item_ids", ())), len(fields.get("query_vectors", ())) // 2)
-            fields["min_per_vector"] = int(self._rng.integers(1 + (fields["count"] or 200) // vectors))
+            fields["min_per_vector"] = int(
+                self._rng.integers(1 + (fields["count"] or 200) // _vectors_in(fields))
+            )
         return pb.CandidatesRequest(**fields)
 
     def _chance(self, share: float) -> bool:
@@ -70,6 +78,25 @@ class RequestDraws:
     def _count(self) -> int:
         short, long = self._rng.integers(1, 200), self._rng.integers(200, 2001)
         return int(self._one_of(0, 200, 200, 400, 1000, 1000, 2000, short, long))
+
+    def _sources(self, request: Fields) -> list[Fields]:
+        """Many want the same items."""
+        sources, items, vectors = [], 2000, 16
+        for _ in range(self._one_of(1, 2, 2, 3, 3, 4, 8)):
+            source: Fields = {
+                "count": min(items, self._one_of(200, 200, 300, 1000, int(self._rng.integers(1, 200))))
+            }
+            if self._chance(0.5):
+                source["filter"] = self._conditions()
+            if self._chance(0.3):
+                source["like_item_ids"] = [
+                    UNKNOWN_ITEM if self._chance(0.2) else i for i in self._some_items(4)
+                ]
+            items -= source["count"]
+            vectors -= _vectors_in(source if "like_item_ids" in source else request)
+            if vectors >= 0 and source["count"] > 0:
+                sources.append(source)
+        return sources
 
     def _some_items(self, most: int) -> list[int]:
         items = self._rng.choice(self._settled, self._rng.integers(1, most + 1)).tolist()

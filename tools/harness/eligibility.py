@@ -76,7 +76,7 @@ def cap_of(reference: Reference, exchange: Exchange) -> RowCap | None:
         return None
     history, in_force = reference.attributes[cap.attribute], _in_force(reference, exchange)
     groups, changing = (partial(test, in_force=in_force) for test in (history.groups, history.changing))
-    return RowCap(groups, changing, cap.most)
+    return RowCap(groups, changing, cap.most, reference.known_rows(exchange.request.earlier))
 
 
 def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:

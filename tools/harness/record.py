@@ -15,10 +15,10 @@ DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
     return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position
     query_vectors min_per_vector routing_key routing_id like_item_ids return_item_vectors explain_item_id
-    cluster_id"""
+    cluster_id sources"""
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing min_int max_int"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
-    model applied_fields position vector_index item_vectors explanation cluster_id"""
+    model applied_fields position vector_index item_vectors explanation cluster_id source_index"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
 _CONFIRMED_FIELDS = {
     "filter": 12,
@@ -29,6 +29,7 @@ _CONFIRMED_FIELDS = {
     "min_per_vector": 20,
     "like_item_ids": 14,
     "return_item_vectors": 21,
+    "sources": 24,
 }
 _EXPLAIN_FIELD = 22  # which may be set to 0
 _ROUTING_ID_FIELD = 27  # which may be "0"
@@ -108,6 +109,19 @@ class Vector:
 
 
 @dataclass
+class Source:
+    count: int
+    filter: list[Condition]
+    liked: np.ndarray
+
+    @staticmethod
+    def from_json(message: dict[str, Any]) -> "Source":
+        get = _fields(message, "count filter like_item_ids").get
+        conditions = list(map(Condition.from_json, get("filter", [])))
+        return Source(int(get("count", 0)), conditions, _ids(get("like_item_ids", [])))
+
+
+@dataclass
 class Request:
     item_ids: np.ndarray
     weights: np.ndarray
@@ -130,17 +144,21 @@ class Request:
     return_item_vectors: bool
     explained: int | None
     to_confirm: set[int]  # the numbers of fields that an older gateway would pass over
+    sources: list[Source]
+    earlier: np.ndarray  # If this stands for one source, the items of those before it.
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Request":
         get = _fields(message, _REQUEST_FIELDS).get
         item_ids = _ids(get("item_ids", []))
         explained = get("explain_item_id")
+        sources = list(map(Source.from_json, get("sources", [])))
+        liked = [*get("like_item_ids", []), *(item for each in sources for item in each.liked)]
         return Request(
             item_ids=item_ids,
             weights=np.array(get("weights") or np.ones(len(item_ids)), np.float32),
             count=int(get("count", 0)) or DEFAULT_COUNT,
-            excluded=_ids([*get("exclude_item_ids", []), *get("like_item_ids", [])]),
+            excluded=_ids([*get("exclude_item_ids", []), *liked]),
             min_generation=int(get("min_generation", 0)),
             min_position=int(get("min_position", 0)),
             require_complete=get("require_complete", False),
@@ -156,6 +174,8 @@ class Request:
             return_item_vectors=get("return_item_vectors", False),
             model=get("model") or "default",
             routing_key=get("routing_id", "").encode() or base64.b64decode(get("routing_key", "")),
+            sources=sources,
+            earlier=_ids([]),
             explained=None if explained is None else int(explained),
             to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET}
             | ({_ROUTING_ID_FIELD} if get("routing_id") else set())
@@ -179,6 +199,7 @@ class Response:
     model: str = "default"
     vector_index: list[int] = field(default_factory=list)
     item_vectors: np.ndarray = field(default_factory=lambda: np.zeros(0))
+    source_index: list[int] = field(default_factory=list)
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Response":
@@ -198,6 +219,7 @@ class Response:
             item_vectors=np.array(get("item_vectors", []), np.float32),
             explanation=get("explanation"),
             vector_index=get("vector_index", []),
+            source_index=get("source_index", []),
         )
 
 

@@ -13,6 +13,16 @@ Promise = Literal[
 _MOST_EXAMPLES = 3
 
 
+class BrokenError(Exception):
+    def __init__(self, promise: Promise, how: str) -> None:
+        self.promise, self.how = promise, how
+
+
+def require(holds: object, promise: Promise, how: str) -> None:
+    if not holds:
+        raise BrokenError(promise, how)
+
+
 @dataclass
 class Verdict:
     events: int = 0

@@ -3,7 +3,7 @@
 from genpin._async_client import AsyncClient
 from genpin._client import Client
 from genpin._filters import Cap, Condition
-from genpin._messages import Candidates, Explanation, Refused, Request, Vector
+from genpin._messages import Candidates, Explanation, Refused, Request, Source, Vector
 from genpin._seen import SeenFilter
 from genpin._string_ids import hash_catalog, hash_id
 from genpin._writer import LogState, Writer
@@ -19,6 +19,7 @@ __all__ = [
     "Refused",
     "Request",
     "SeenFilter",
+    "Source",
     "Vector",
     "Writer",
     "hash_catalog",

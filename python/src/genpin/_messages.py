@@ -28,12 +28,28 @@ class Vector:
 
 
 @dataclass(frozen=True)
+class Source:
+    """Takes its best `count` items that no earlier source has, under a cap that counts theirs."""
+
+    count: int
+    filter: Collection[Condition] = ()  # besides the request's
+    like_item_ids: Collection[int] = field(default=(), repr=False)  # in place of the request's vectors
+
+    def __post_init__(self) -> None:
+        vars(self)["like_item_ids"] = lasting(self.like_item_ids, {})
+
+
+class _UsualCount(int):
+    """Tells a count that was left out from one that was given, which a request with sources may not have."""
+
+
+@dataclass(frozen=True)
 class Request:
     """One user's request. Lists, tuples and one-dimensional NumPy arrays all work."""
 
     item_ids: Collection[int] = ()  # the viewing history, oldest first
     weights: Collection[float] = ()  # empty means all 1
-    count: int = 200
+    count: int = _UsualCount(200)
     exclude_item_ids: Collection[int] = ()
     features: Mapping[str, Feature] = field(default_factory=dict)  # the tower's further inputs
     min_generation: int = 0  # refuse rather than answer from an older one
@@ -52,10 +68,11 @@ class Request:
     routing_key: str | bytes = b""  # stands for the user
     cluster_id: str = ""  # whose numbers min_generation and min_position are
     routing_id: str = ""  # the routing key as text, such as the user's id; not both
+    sources: Collection[Source] = ()  # in place of `count`; they are filled in order
 
     def __post_init__(self) -> None:
         own, copies = vars(self), dict[Any, list[Any]]()
-        for name in "item_ids", "weights", "exclude_item_ids", "query_vectors", "like_item_ids":
+        for name in "item_ids", "weights", "exclude_item_ids", "query_vectors", "like_item_ids", "sources":
             own[name] = lasting(own[name], copies)
         if isinstance(self.features, Mapping):
             features = {name: lasting(feature, copies) for name, feature in self.features.items()}
@@ -83,6 +100,7 @@ class Candidates:
     explanation: "Explanation | None" = None  # if asked for
     model: str = "default"  # whose generation it is, also if the request named a route
     cluster_id: str = ""  # Each cluster numbers its own generations and positions.
+    source_index: list[int] = field(default_factory=list)  # with sources, which took each item
 
 
 @dataclass(frozen=True)
@@ -97,6 +115,7 @@ class Explanation:
     score: float | None
     vector_index: int | None
     shard: int | None
+    source_index: int | None = None  # with sources, the one that all but `message` tell of
 
 
 class Refused(Exception):
@@ -137,6 +156,17 @@ def _encode_vectors(vectors: Collection[Vector] | None) -> list[pb.Vector]:
     ]
 
 
+def _encode_sources(sources: Collection[Source] | None) -> list[pb.Source]:
+    return [
+        pb.Source(
+            count=plain_value(each.count),
+            filter=encode_filter(each.filter),
+            like_item_ids=int64s(in_order(each.like_item_ids)),
+        )
+        for each in in_order(sources)
+    ]
+
+
 _BAD_VALUE = (AttributeError, TypeError, ValueError, OverflowError)
 _IDS = "a list of 64-bit integers, not bytes or text; floats lose ids above 2^53"
 # For each field, its conversion and what it takes.
@@ -169,6 +199,10 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "routing_key": (lambda key: key.encode() if isinstance(key, str) else key, "a string or bytes"),
     "cluster_id": (plain_value, "a string"),
     "routing_id": (plain_value, "a string"),
+    "sources": (
+        _encode_sources,
+        "a list of Sources, each with a whole number, and with a filter and like_item_ids as in a Request",
+    ),
 }
 _UNSET = {each.name: each.default for each in fields(Request) if not each.default}
 # An older gateway would ignore these, and not say so.
@@ -185,6 +219,7 @@ _TO_CONFIRM = {
         "return_item_vectors",
         "explain_item_id",
         "routing_id",
+        "sources",
     )
 }
 
@@ -196,6 +231,8 @@ def encode(request: Request) -> pb.CandidatesRequest:
         for name, (convert, _) in _FIELDS.items():
             if (value := getattr(request, name)) is not _UNSET.get(name, MISSING):
                 values[name] = convert(value)
+        if values.get("sources") and isinstance(request.count, _UsualCount):
+            del values["count"]
         try:
             return request_of(values)
         except _BAD_VALUE:
@@ -229,6 +266,7 @@ def _decode_explanation(it: pb.Explanation) -> Explanation:
         it.score if it.HasField("score") else None,
         it.vector_index if it.HasField("vector_index") else None,
         it.shard if it.HasField("shard") else None,
+        it.source_index if it.HasField("source_index") else None,
     )
 
 
@@ -252,6 +290,7 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         _decode_explanation(response.explanation) if response.HasField("explanation") else None,
         response.model or "default",
         response.cluster_id,
+        response.source_index[:],
     )
 
 

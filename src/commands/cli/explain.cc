@@ -37,15 +37,27 @@ absl::StatusOr<pb::LoggedExchange> ReadLogged(const Path& path) {
                       NameOfText(path), read.message()));
 }
 
+// Of the source that the explanation tells of, if there are sources.
+std::optional<float> LastScore(const v1::CandidatesResponse& response) {
+  for (int i = response.scores_size() - 1; i >= 0; --i) {
+    if (i >= response.source_index_size() ||
+        response.source_index(i) == response.explanation().source_index())
+      return response.scores(i);
+  }
+  return std::nullopt;
+}
+
 void Print(int64_t item, const v1::CandidatesResponse& response, const pb::LoggedExchange& logged) {
   const Explanation& it = response.explanation();
   std::cout << absl::StrFormat("item %d in generation %d, of training run \"%s\": %s\n%s\n", item,
                                response.generation(), response.training_run(),
                                Explanation::Reason_Name(it.reason()), it.message());
+  if (it.has_source_index()) std::cout << "source " << it.source_index() << '\n';
   if (it.has_score()) {
     std::cout << "score " << it.score();
     if (it.has_vector_index()) std::cout << " with vector " << it.vector_index();
-    if (!response.scores().empty()) std::cout << "; the answer's last has " << *response.scores().rbegin();
+    if (const std::optional<float> last = LastScore(response))
+      std::cout << (it.has_source_index() ? "; the source's last has " : "; the answer's last has ") << *last;
     std::cout << '\n';
   }
   if (it.rank() > 0) {

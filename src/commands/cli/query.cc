@@ -19,6 +19,7 @@ namespace {
 constexpr std::string_view kFeaturesExample = R"({"hour": {"floats": [20.5]}})";
 constexpr std::string_view kFilterExample =
     R"([{"attribute": "regions", "any_of": ["DE"]}, {"attribute": "creator", "any_of_ints": [7]}])";
+constexpr std::string_view kSourcesExample = R"([{"count": 150}, {"count": 50, "like_item_ids": [12, 34]}])";
 constexpr std::string_view kVectorsExample = R"([{"training_run": "run-7", "values": [0.1, 0.7]}])";
 
 struct QueryFlags {
@@ -32,6 +33,7 @@ struct QueryFlags {
   std::optional<std::string> cap;
   Path exclude_bloom;
   std::optional<std::string> query_vectors;
+  std::optional<std::string> sources;
   uint32_t min_per_vector = 0;
   uint32_t count = 0;
   uint64_t min_generation = 0;
@@ -84,6 +86,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   if (flags.filter) RETURN_IF_ERROR(AddJson("filter", *flags.filter, kFilterExample, request));
   if (flags.query_vectors)
     RETURN_IF_ERROR(AddJson("query_vectors", *flags.query_vectors, kVectorsExample, request));
+  if (flags.sources) RETURN_IF_ERROR(AddJson("sources", *flags.sources, kSourcesExample, request));
   if (flags.cap) RETURN_IF_ERROR(ParseCap(*flags.cap, *request.mutable_cap()));
   if (!flags.exclude_bloom.empty()) {
     ASSIGN_OR_RETURN(*request.mutable_exclude_bloom(), ReadFile(flags.exclude_bloom));
@@ -110,9 +113,12 @@ void PrintTable(const v1::CandidatesResponse& response) {
   if (response.partial())
     std::cout << ", partial: missing shards " << absl::StrJoin(response.missing_shards(), ", ");
   const bool several = !response.vector_index().empty();
-  std::cout << absl::StrFormat("\n%4s  %20s  %sscore\n", "rank", "item", several ? "vector  " : "");
+  std::cout << absl::StrFormat("\n%4s  %20s  %s%sscore\n", "rank", "item",
+                               response.source_index().empty() ? "" : "source  ", several ? "vector  " : "");
   for (int rank = 0; rank < std::min(response.item_ids_size(), response.scores_size()); ++rank) {
     std::cout << absl::StrFormat("%4d  %20d  ", rank + 1, response.item_ids(rank));
+    if (rank < response.source_index_size())
+      std::cout << absl::StrFormat("%6d  ", response.source_index(rank));
     if (rank < response.vector_index_size())
       std::cout << absl::StrFormat("%6d  ", response.vector_index(rank));
     std::cout << absl::StrFormat("%g\n", response.scores(rank));
@@ -155,6 +161,9 @@ void AddQuery(CLI::App& app) {
       .add_option("--exclude-bloom", flags->exclude_bloom, "A file with a Bloom filter of ids to leave out")
       ->check(CLI::ExistingFile);
   command.add_option("--count", flags->count, "Items to return; 200 if not given");
+  command.add_option(
+      "--sources", flags->sources,
+      absl::StrCat("In place of --count, parts that are filled in order, as ", kSourcesExample));
   command.add_option("--min-generation", flags->min_generation, "Fail rather than answer from an older one");
   command.add_option("--min-position", flags->min_position,
                      "Wait for this position of the item log, or fail");

@@ -117,8 +117,8 @@ absl::StatusOr<std::vector<std::string>> RequestColumns(const arrow::Schema& sch
       return absl::InvalidArgumentError(absl::StrFormat(
           "column %s is %s, which rounds ids; keep ids as integers", column->name(), type.ToString()));
     }
-    has_history |=
-        field->name() == "item_ids" || field->name() == "like_item_ids" || field->name() == "query_vectors";
+    has_history |= field->name() == "item_ids" || field->name() == "like_item_ids" ||
+                   field->name() == "query_vectors" || field->name() == "sources";
     columns.push_back(column->name());
   }
   if (!has_history) {

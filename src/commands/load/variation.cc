@@ -38,17 +38,21 @@ void VaryCondition(v1::Condition& condition, const v1::Condition& other, absl::B
   }
 }
 
-void DrawLiked(v1::CandidatesRequest& request, absl::BitGenRef random) {
-  Ids& history = *request.mutable_item_ids();
-  Ids& liked = *request.mutable_like_item_ids();
+void DrawLiked(Ids history, Ids& liked, absl::BitGenRef random) {
   std::ranges::sort(history);
   history.erase(std::ranges::unique(history).begin(), history.end());
   if (history.size() >= liked.size()) {
     std::shuffle(history.begin(), history.end(), random);
     std::copy_n(history.begin(), liked.size(), liked.begin());
   }
-  request.clear_item_ids();
-  request.clear_weights();
+}
+
+template <class Asked>  // a request or a source
+void VaryFilter(Asked& asked, const Asked& other, absl::BitGenRef random) {
+  for (v1::Condition& condition : *asked.mutable_filter()) {
+    const auto same = std::ranges::find(other.filter(), condition.attribute(), &v1::Condition::attribute);
+    if (same != other.filter().end()) VaryCondition(condition, *same, random);
+  }
 }
 
 }  // namespace
@@ -67,11 +71,16 @@ void Variation::Apply(v1::CandidatesRequest& request, absl::BitGenRef random) co
   const v1::CandidatesRequest& other = *alike[absl::Uniform<size_t>(random, 0, alike.size())];
   ReplaceOne(*request.mutable_exclude_item_ids(), other.item_ids(), random);
   AddOne(*request.mutable_exclude_bloom(), random);
-  for (v1::Condition& condition : *request.mutable_filter()) {
-    const auto same = std::ranges::find(other.filter(), condition.attribute(), &v1::Condition::attribute);
-    if (same != other.filter().end()) VaryCondition(condition, *same, random);
+  VaryFilter(request, other, random);
+  for (int place = 0; v1::Source& source : *request.mutable_sources()) {
+    if (place < other.sources_size()) VaryFilter(source, other.sources(place++), random);
+    if (!source.like_item_ids().empty())
+      DrawLiked(request.item_ids(), *source.mutable_like_item_ids(), random);
   }
-  if (!request.like_item_ids().empty()) DrawLiked(request, random);
+  if (request.like_item_ids().empty()) return;
+  DrawLiked(std::move(*request.mutable_item_ids()), *request.mutable_like_item_ids(), random);
+  request.clear_item_ids();
+  request.clear_weights();
 }
 
 }  // namespace genpin

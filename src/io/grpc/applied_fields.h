@@ -26,6 +26,7 @@ inline FieldNumbers FieldsToConfirm(const v1::CandidatesRequest& request) {
   if (request.min_per_vector() > 0) fields.push_back(Request::kMinPerVectorFieldNumber);
   if (request.return_item_vectors()) fields.push_back(Request::kReturnItemVectorsFieldNumber);
   if (request.has_explain_item_id()) fields.push_back(Request::kExplainItemIdFieldNumber);
+  if (!request.sources().empty()) fields.push_back(Request::kSourcesFieldNumber);
   if (!request.routing_id().empty()) fields.push_back(Request::kRoutingIdFieldNumber);
   return fields;
 }

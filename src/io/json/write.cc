@@ -127,8 +127,8 @@ void AppendList(std::string_view name, const google::protobuf::RepeatedField<Num
 
 size_t MostJsonBytes(const v1::CandidatesResponse& response) {
   return 512 + MostBytes(response.item_ids()) + MostBytes(response.scores()) +
-         MostBytes(response.vector_index()) + MostBytes(response.user_vector()) +
-         MostBytes(response.item_vectors());
+         MostBytes(response.vector_index()) + MostBytes(response.source_index()) +
+         MostBytes(response.user_vector()) + MostBytes(response.item_vectors());
 }
 
 std::string ResponseJson(const v1::CandidatesResponse& response) {
@@ -146,6 +146,7 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   if (!response.cluster_id().empty())
     absl::StrAppend(&json, R"(,"clusterId":)", boost::json::serialize(response.cluster_id()));
   if (!response.vector_index().empty()) AppendList("vectorIndex", response.vector_index(), json);
+  if (!response.source_index().empty()) AppendList("sourceIndex", response.source_index(), json);
   if (!response.item_vectors().empty()) AppendList("itemVectors", response.item_vectors(), json);
   if (response.has_explanation()) {
     std::string explanation;

@@ -1,10 +1,13 @@
 #include "search/filter/from_request.h"
 
+#include <algorithm>
+
 namespace genpin {
 
-absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, const Schema& schema) {
+absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, const Schema& schema,
+                                      const v1::Source& source) {
   SelectionRequest view{.exclude_bloom = request.exclude_bloom()};
-  for (const v1::Condition& asked : request.filter()) {
+  const auto add = [&](const v1::Condition& asked) {
     view.filter.push_back({.attribute = asked.attribute(),
                            .any_of = {asked.any_of().begin(), asked.any_of().end()},
                            .none_of = {asked.none_of().begin(), asked.none_of().end()},
@@ -15,7 +18,9 @@ absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, cons
                            .allow_missing = asked.allow_missing(),
                            .min_int = asked.has_min_int() ? std::optional(asked.min_int()) : std::nullopt,
                            .max_int = asked.has_max_int() ? std::optional(asked.max_int()) : std::nullopt});
-  }
+  };
+  std::ranges::for_each(request.filter(), add);
+  std::ranges::for_each(source.filter(), add);
   if (request.has_cap()) view.cap = {request.cap().attribute(), request.cap().most()};
   return Selection::Check(view, schema);
 }

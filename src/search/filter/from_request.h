@@ -6,7 +6,9 @@
 
 namespace genpin {
 
-// Selection::Check of a request's fields. The result points into the request.
-absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, const Schema& schema);
+// Selection::Check of a request's fields. The conditions of `source` follow the request's. The result points
+// into the request.
+absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, const Schema& schema,
+                                      const v1::Source& source = v1::Source::default_instance());
 
 }  // namespace genpin

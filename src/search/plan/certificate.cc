@@ -26,9 +26,11 @@ void Certificate::Take(const Hit& hit) {
 void Certificate::PassOver(const Hit& hit) {
   if (cap_ > 0 && hit.has_value && terms_.caution == Caution::kLoose && !terms_.on_ladder) {
     OfAValue& own = values_[hit.value];
+    // The places of a value that earlier sources have taken are further spares.
+    const uint32_t earlier = terms_.earlier.WithValue(hit.value);
     // It lies outside such a round's ranking.
-    if (++own.passed_over > SpareOfAValue(cap_)) {
-      spares_suffice_ &= own.taken == cap_;
+    if (++own.passed_over > SpareOfAValue(cap_) + earlier) {
+      spares_suffice_ &= own.taken + earlier == cap_;
       return;
     }
   }

@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "search/codes/bars.h"
 #include "search/codes/messages.h"
+#include "search/plan/earlier_items.h"
 #include "search/plan/loss_bound.h"
 
 namespace genpin {
@@ -56,6 +57,7 @@ struct RoundTerms {
   bool exclusions = false;  // whether the query has any
   uint64_t most_head = kMostHead;
   uint64_t passed_over = 0;  // by all replicas
+  Earlier earlier;
   // In a loose round: the groups that were covered, and the greatest chance of any item.
   uint32_t groups = 0;
   ChanceCode worst = 0;

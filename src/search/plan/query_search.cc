@@ -36,11 +36,12 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
       as_fitted_(query.from_tower && query.count <= kLeastAnswer),
       min_per_vector_(directions_.all().size() > 1 ? query.min_per_vector : 0),
       excluded_(query.excluded),
+      earlier_(query.earlier),
       // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
-      limit_(wanted() + excluded_.size() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
+      limit_(wanted() + listed() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
   if (query.selection != nullptr && !query.selection->empty())
-    selection_.emplace(*query.selection, wanted(), excluded_.size(), catalog.takedowns() > 0);
+    selection_.emplace(*query.selection, wanted(), listed(), catalog.takedowns() > 0, earlier_);
   if (min_per_vector_ == 0) return;
   directions_.SeekOwnBest(static_cast<double>(min_per_vector_) / wanted());
   if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
@@ -48,7 +49,7 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
 
 Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
   const bool after_exclusions = counted == Counted::kEligible;
-  const bool listed = after_exclusions && !excluded_.empty();
+  const bool by_list = after_exclusions && listed() > 0;
   size_t met = 0;
   const absl::Cleanup note = [&] {
     if (met > 0) catalog_.searcher.NoteTakedownsMet(met);
@@ -56,9 +57,10 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
   const auto eligible = [&](int64_t id) {
     const bool down = catalog_.TakenDown(id);
     met += down ? 1 : 0;
-    return !down && !(listed && excluded_.contains(id));
+    return !down && !(by_list && Lists(id));
   };
-  const Sample::IdCheck check = listed || catalog_.takedowns() > 0 ? Sample::IdCheck(eligible) : std::nullopt;
+  const Sample::IdCheck check =
+      by_list || catalog_.takedowns() > 0 ? Sample::IdCheck(eligible) : std::nullopt;
   const Sample& sample = catalog_.searcher.sample();
   if (selection_ && counted == Counted::kAll)
     return selection_->UncappedCutAt(sample, goal, directions_, check, catalog_.in_sample.get());
@@ -133,6 +135,7 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
     // A tier leaves items out uncounted, so with exclusions a strict round would not know its depth.
     if (caution_ == Caution::kAnyLook && excludes_any() && selection_ && selection_->tiered())
       caution_ = Caution::kExact;
+    finds_ = cut.best;
     sent_ = {cut.threshold, selection_ ? selection_->Limit(limit_) : limit_,
              searcher.EndLevelFor(cut.end_level), cut.threshold == kNoThreshold ? Caution::kExact : caution_,
              extra_depth};
@@ -218,7 +221,8 @@ std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent
   RoundTerms terms{.caution = sent_.caution,
                    .exclusions = excludes_any(),
                    .most_head = most_head_,
-                   .passed_over = extent.passed_over};
+                   .passed_over = extent.passed_over,
+                   .earlier = earlier_};
   most_head_ /= 2;
   if (sent_.caution == Caution::kLoose) {
     terms.groups = catalog_.searcher.GroupsIn(shards);

@@ -15,6 +15,7 @@
 #include "search/plan/searcher.h"
 #include "search/plan/selection_plan.h"
 #include "search/plan/setback.h"
+#include "search/plan/source.h"
 
 namespace genpin {
 
@@ -25,8 +26,11 @@ struct Query {
   std::span<const int64_t> excluded;
   const Selection* selection = nullptr;  // checked against the searcher's schema
   uint32_t min_per_vector = 0;           // not with a cap, nor over `count` in all
-  bool item_vectors = false;             // whether the answer is to have them
+  bool item_vectors = false;             // whether the answer is to have them; not with sources
   bool from_tower = true;                // --mean-recall is fitted to such vectors alone
+  // If there are any, they are searched in place of this, and `count` is the sum of theirs.
+  std::span<Source> sources;
+  Earlier earlier;  // if this is itself a source
 };
 
 // What the queries of a batch search. It must outlive them.
@@ -47,6 +51,8 @@ class QuerySearch {
   QuerySearch(const SearchedCatalog& catalog, const Query& query, Directions directions, bool exact);
 
   Directions& directions() { return directions_; }
+  // Of the sample, those that the last Plan expects in the answer. They hold until this thread's next Plan.
+  std::span<const Sample::Find> finds() const { return finds_; }
 
   // So many shards are expected to answer.
   QueryHeader Plan(uint32_t shards);
@@ -68,11 +74,13 @@ class QuerySearch {
 
  private:
   uint32_t wanted() const { return std::max<uint32_t>(count_, kLeastAnswer); }
-  bool Excludes(int64_t id) const { return excluded_.contains(id) || (selection_ && selection_->Seen(id)); }
-  bool excludes_any() const { return !excluded_.empty() || (selection_ && selection_->any_seen()); }
+  bool Lists(int64_t id) const { return excluded_.contains(id) || earlier_.contains(id); }
+  size_t listed() const { return excluded_.size() + earlier_.most; }
+  bool Excludes(int64_t id) const { return Lists(id) || (selection_ && selection_->Seen(id)); }
+  bool excludes_any() const { return listed() > 0 || (selection_ && selection_->any_seen()); }
 
   // Roughly. A Bloom filter has a little over a byte for each.
-  size_t excluded_ids() const { return excluded_.size() + (selection_ ? selection_->seen_bytes() : 0); }
+  size_t excluded_ids() const { return listed() + (selection_ ? selection_->seen_bytes() : 0); }
 
   // What a cut's goal counts, of the items that pass the filter and are not taken down.
   enum class Counted : uint8_t {
@@ -100,6 +108,8 @@ class QuerySearch {
   bool as_fitted_;
   uint32_t min_per_vector_;  // 0 with one vector
   ChainedIds excluded_;
+  Earlier earlier_;
+  std::span<const Sample::Find> finds_;
   std::optional<SelectionPlan> selection_;
   double surplus_ = 1;  // ask for this many times the wanted items
   uint32_t limit_;

@@ -13,7 +13,10 @@ namespace {
 
 size_t VectorsIn(std::span<const Query> queries, size_t dim) {
   size_t values = 0;
-  for (const Query& query : queries) values += query.vector.size();
+  for (const Query& query : queries) {
+    if (query.sources.empty()) values += query.vector.size();
+    for (const Source& source : query.sources) values += source.vector.size();
+  }
   return values / dim;
 }
 
@@ -30,6 +33,15 @@ std::vector<std::vector<std::string_view>> RowsByQuery(std::span<const ScanReply
 
 }  // namespace
 
+Answer PartOf(const Answer& whole, const Source& source) {
+  const auto own = std::ranges::equal_range(whole.source_index, source.number);
+  const auto part = [&](auto all) {
+    return all.subspan(own.begin() - whole.source_index.begin(), own.size());
+  };
+  return {part(whole.item_ids), part(whole.scores), whole.missing_shards, part(whole.vector_index), {},
+          part(whole.hits)};
+}
+
 SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> queries,
                          std::shared_ptr<const IdSet> taken_down, Mode mode)
     : catalog_{searcher, std::move(taken_down)},
@@ -41,15 +53,32 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
   searches_.reserve(queries.size());
   std::span room(directions_);
   std::span units(units_.data(), units_.size());
+  const auto make_search = [&](const Query& query) {
+    return QuerySearch(catalog_, query, Directions(query.vector, searcher.sample(), room, units),
+                       mode == Mode::kExact);
+  };
   for (const Query& query : queries) {
     if (query.item_vectors) wanting_rows_.push_back(searches_.size());
-    searches_.emplace_back(catalog_, query, Directions(query.vector, searcher.sample(), room, units),
-                           mode == Mode::kExact);
+    if (query.sources.empty()) {
+      searches_.emplace_back(make_search(query));
+    } else {
+      searches_.emplace_back(std::make_unique<Page>(query, make_search));
+    }
   }
   directions_.resize(directions_.size() - room.size());
   prepared_ = searcher.sample().Prepare(ViewOf({units_.data(), units.data()}, searcher.dim()));
   for (Direction& direction : directions_)
     direction.prepared = &prepared_[(direction.unit.data() - units_.data()) / searcher.dim()];
+}
+
+Page* SearchBatch::PageOf(size_t query) const {
+  const auto* const page = std::get_if<std::unique_ptr<Page>>(&searches_[query]);
+  return page == nullptr ? nullptr : page->get();
+}
+
+std::optional<ScanPrice> SearchBatch::PriceOf(size_t query) const {
+  const Page* const page = PageOf(query);
+  return page == nullptr ? std::get<QuerySearch>(searches_[query]).Price() : page->Price();
 }
 
 void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
@@ -62,21 +91,29 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
   SectionsBuilder sections;
   planned_ = 0;
   for (const uint32_t i : open_) {
-    Directions& directions = searches_[i].directions();
-    const double began = searches_[i].selects() ? ThreadCpuSeconds() : 0;
-    const QueryHeader header = searches_[i].Plan(expected);
-    if (searches_[i].selects()) {
-      planning_seconds_.resize(searches_.size());
-      planning_seconds_[i] = ThreadCpuSeconds() - began;
+    if (i < planning_seconds_.size()) planning_seconds_[i] = 0;
+    const auto plan = [&](QuerySearch& search) {
+      Directions& directions = search.directions();
+      const double began = search.selects() ? ThreadCpuSeconds() : 0;
+      const QueryHeader header = search.Plan(expected);
+      if (search.selects()) {
+        planning_seconds_.resize(searches_.size());
+        planning_seconds_[i] += ThreadCpuSeconds() - began;
+      }
+      if (const std::string own = directions.Append(header, catalog_.searcher, request); !own.empty())
+        sections.AddEntry(SectionId::kSiblings, {planned_, own});
+      if (const std::string own = search.ForReplicas(); !own.empty())
+        sections.AddEntry(SectionId::kSelection, {planned_, own});
+      for (uint32_t own = 0; own < directions.sent().size() && std::ranges::binary_search(wanting_rows_, i);
+           ++own)
+        sections.AddEntry(SectionId::kHitRows, {planned_ + own, ""});
+      planned_ += directions.sent().size();
+    };
+    if (Page* const page = PageOf(i)) {
+      page->Plan(plan);
+    } else {
+      plan(std::get<QuerySearch>(searches_[i]));
     }
-    if (const std::string own = directions.Append(header, catalog_.searcher, request); !own.empty())
-      sections.AddEntry(SectionId::kSiblings, {planned_, own});
-    if (const std::string own = searches_[i].ForReplicas(); !own.empty())
-      sections.AddEntry(SectionId::kSelection, {planned_, own});
-    for (uint32_t own = 0; own < directions.sent().size() && std::ranges::binary_search(wanting_rows_, i);
-         ++own)
-      sections.AddEntry(SectionId::kHitRows, {planned_ + own, ""});
-    planned_ += directions.sent().size();
   }
   sections_ = std::move(sections).Build();
   return request;
@@ -105,9 +142,27 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
   std::vector<float> rows;
   const auto rows_by_query = RowsByQuery(replies, wanting_rows_.empty() ? 0 : planned_);
   for (size_t next = 0; const uint32_t i : std::exchange(open_, {})) {
-    const Directions& directions = searches_[i].directions();
+    if (Page* const page = PageOf(i)) {
+      next += page->planned_vectors();
+      if (const auto setback = page->Settle(usable, covered.size(), missing))
+        ++setbacks[static_cast<size_t>(*setback)];
+      if (page->settled()) {
+        on_answer(i, {page->ids(),
+                      page->scores(),
+                      missing,
+                      page->vector_index(),
+                      {},
+                      page->hits(),
+                      page->source_index()});
+      } else {
+        open_.push_back(i);
+      }
+      continue;
+    }
+    auto& search = std::get<QuerySearch>(searches_[i]);
+    const Directions& directions = search.directions();
     const size_t first = std::exchange(next, next + directions.sent().size());
-    if (const auto setback = searches_[i].Settle(usable, covered.size() - missing.size(), hits)) {
+    if (const auto setback = search.Settle(usable, covered.size() - missing.size(), hits)) {
       ++setbacks[static_cast<size_t>(*setback)];
       open_.push_back(i);
       continue;

@@ -6,25 +6,31 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "base/id_set.h"
 #include "io/sections/sections.h"
 #include "search/codes/messages.h"
+#include "search/plan/page.h"
 #include "search/plan/query_search.h"
 
 namespace genpin {
 
 // Valid only during the callback that receives it.
 struct Answer {
-  std::span<const int64_t> item_ids;  // best first
+  std::span<const int64_t> item_ids;  // best first, or so within each source
   std::span<const float> scores;
   std::span<const uint32_t> missing_shards;  // ascending; may be all of them
   std::span<const uint8_t> vector_index;     // by item, if the query has several vectors
   std::span<const float> item_vectors;       // [items, dim], if the query asks for them
   std::span<const Hit> hits;                 // by item
+  std::span<const uint8_t> source_index;  // by item, if the query has sources; it then has a vector_index too
 };
+
+// The items that one source has in an answer, without their vectors.
+Answer PartOf(const Answer& whole, const Source& source);
 
 // What one ScanJob replied, after it had scanned these shards.
 struct ScanReply {
@@ -71,7 +77,7 @@ class SearchBatch {
   // In that request, one for each vector of an open query.
   size_t planned() const { return planned_; }
   // Of that request, for a query that is in it and has a Selection.
-  std::optional<ScanPrice> PriceOf(size_t query) const { return searches_[query].Price(); }
+  std::optional<ScanPrice> PriceOf(size_t query) const;
   // Likewise, the CPU that planning it took.
   double PlanningSecondsOf(size_t query) const { return planning_seconds_[query]; }
 
@@ -86,11 +92,14 @@ class SearchBatch {
   bool finished() const { return open_.empty(); }
 
  private:
+  // Null unless the query has sources.
+  Page* PageOf(size_t query) const;
+
   const SearchedCatalog catalog_;
   Matrix units_;
   PreparedQueries prepared_;  // for the sample
   std::vector<Direction> directions_;
-  std::vector<QuerySearch> searches_;
+  std::vector<std::variant<QuerySearch, std::unique_ptr<Page>>> searches_;
   std::vector<double> planning_seconds_;
   std::vector<uint32_t> open_;
   std::vector<uint32_t> wanting_rows_;  // ascending

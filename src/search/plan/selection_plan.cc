@@ -78,9 +78,11 @@ uint32_t Saturated(double number) { return static_cast<uint32_t>(std::min<double
 
 }  // namespace
 
-SelectionPlan::SelectionPlan(const Selection& selection, size_t wanted, size_t excluded, bool any_taken_down)
+SelectionPlan::SelectionPlan(const Selection& selection, size_t wanted, size_t excluded, bool any_taken_down,
+                             Earlier earlier)
     : selection_(selection),
       wanted_(wanted),
+      earlier_(earlier),
       duties_{.cap_room = static_cast<uint32_t>(excluded + (any_taken_down ? kRoomForTakedowns : 0)),
               .counts_capped = selection.cap && (excluded > 0 || !selection.seen.empty())} {}
 
@@ -226,7 +228,9 @@ bool SelectionPlan::TiersHold(std::span<const Hit> answer) const {
     const auto fills = [&](const Hit& hit) {
       return hit.has_value && hit.score >= tier.floor && std::ranges::binary_search(tier.values, hit.value);
     };
-    return std::cmp_equal(std::ranges::count_if(answer, fills), tier.values.size() * cap());
+    size_t places = 0;
+    for (const Value value : tier.values) places += cap() - earlier_.WithValue(value);
+    return std::cmp_equal(std::ranges::count_if(answer, fills), places);
   });
 }
 
@@ -236,13 +240,14 @@ SelectionPlan::Capping::Capping(SelectionPlan& plan) : plan_(plan) {
 
 bool SelectionPlan::Capping::Admits(const Hit& hit, bool eligible) {
   if (!hit.has_value) return eligible;
-  const uint32_t most = plan_.selection_.cap->most;
+  const uint32_t cap = plan_.selection_.cap->most;
+  const uint32_t most = cap - plan_.earlier_.WithValue(hit.value);
   uint32_t& room = plan_.duties_.cap_room;
   ValueCount& count = CountsByValue()[hit.value];
   if (count.kept == most) return false;
   ++(eligible ? count.kept : count.dropped);
   // Only a replica that sent this many of a value can have left one out.
-  if (count.kept < most && uint64_t{count.kept} + count.dropped >= uint64_t{most} + room) {
+  if (count.kept < most && uint64_t{count.kept} + count.dropped >= uint64_t{cap} + room) {
     room = Saturated((double{kGrowth} * room) + kRoomForTakedowns);
     unsure_ = true;
   }

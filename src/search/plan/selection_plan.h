@@ -8,6 +8,7 @@
 
 #include "search/filter/scan_selection.h"
 #include "search/plan/directions.h"
+#include "search/plan/earlier_items.h"
 
 namespace genpin {
 
@@ -21,7 +22,8 @@ struct ScanPrice {
 class SelectionPlan {
  public:
   // `selection` must outlive this, and fit the sample's schema. The gateway may drop `excluded` ids.
-  SelectionPlan(const Selection& selection, size_t wanted, size_t excluded, bool any_taken_down);
+  SelectionPlan(const Selection& selection, size_t wanted, size_t excluded, bool any_taken_down,
+                Earlier earlier);
 
   bool capped() const { return selection_.cap.has_value(); }
   uint32_t cap() const { return capped() ? selection_.cap->most : 0; }
@@ -76,6 +78,7 @@ class SelectionPlan {
 
   const Selection& selection_;
   size_t wanted_;
+  Earlier earlier_;
   ScanDuties duties_;
   double head_ = 0;            // about so many items reach the last cut, and are scored
   double tier_hits_ = 0;       // and besides, so many reach their tier's floor

@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CandidatesRequest(_message.Message):
-    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id", "cluster_id", "routing_id")
+    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id", "cluster_id", "sources", "routing_id")
     class FeaturesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -39,6 +39,7 @@ class CandidatesRequest(_message.Message):
     RETURN_ITEM_VECTORS_FIELD_NUMBER: _ClassVar[int]
     EXPLAIN_ITEM_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    SOURCES_FIELD_NUMBER: _ClassVar[int]
     ROUTING_ID_FIELD_NUMBER: _ClassVar[int]
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     weights: _containers.RepeatedScalarFieldContainer[float]
@@ -63,8 +64,19 @@ class CandidatesRequest(_message.Message):
     return_item_vectors: bool
     explain_item_id: int
     cluster_id: str
+    sources: _containers.RepeatedCompositeFieldContainer[Source]
     routing_id: str
-    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ..., cluster_id: _Optional[str] = ..., routing_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ..., cluster_id: _Optional[str] = ..., sources: _Optional[_Iterable[_Union[Source, _Mapping]]] = ..., routing_id: _Optional[str] = ...) -> None: ...
+
+class Source(_message.Message):
+    __slots__ = ("count", "filter", "like_item_ids")
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    LIKE_ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
+    count: int
+    filter: _containers.RepeatedCompositeFieldContainer[Condition]
+    like_item_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, count: _Optional[int] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Vector(_message.Message):
     __slots__ = ("values", "training_run")
@@ -119,7 +131,7 @@ class Feature(_message.Message):
     def __init__(self, ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., strings: _Optional[_Iterable[str]] = ..., doubles: _Optional[_Iterable[float]] = ...) -> None: ...
 
 class CandidatesResponse(_message.Message):
-    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "model", "vector_index", "item_vectors", "applied_fields", "explanation", "cluster_id")
+    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "model", "vector_index", "item_vectors", "applied_fields", "explanation", "cluster_id", "source_index")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     SCORES_FIELD_NUMBER: _ClassVar[int]
@@ -136,6 +148,7 @@ class CandidatesResponse(_message.Message):
     APPLIED_FIELDS_FIELD_NUMBER: _ClassVar[int]
     EXPLANATION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_INDEX_FIELD_NUMBER: _ClassVar[int]
     generation: int
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     scores: _containers.RepeatedScalarFieldContainer[float]
@@ -152,10 +165,11 @@ class CandidatesResponse(_message.Message):
     applied_fields: _containers.RepeatedScalarFieldContainer[int]
     explanation: Explanation
     cluster_id: str
-    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., model: _Optional[str] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ..., cluster_id: _Optional[str] = ...) -> None: ...
+    source_index: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., model: _Optional[str] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ..., cluster_id: _Optional[str] = ..., source_index: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Explanation(_message.Message):
-    __slots__ = ("reason", "message", "failed_conditions", "score", "vector_index", "shard", "rank", "rank_is")
+    __slots__ = ("reason", "message", "failed_conditions", "score", "vector_index", "shard", "rank", "rank_is", "source_index")
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         REASON_UNSPECIFIED: _ClassVar[Explanation.Reason]
@@ -168,6 +182,7 @@ class Explanation(_message.Message):
         OUTSCORED: _ClassVar[Explanation.Reason]
         CAPPED: _ClassVar[Explanation.Reason]
         MISSED: _ClassVar[Explanation.Reason]
+        NO_VECTOR: _ClassVar[Explanation.Reason]
     REASON_UNSPECIFIED: Explanation.Reason
     RETURNED: Explanation.Reason
     UNKNOWN: Explanation.Reason
@@ -178,6 +193,7 @@ class Explanation(_message.Message):
     OUTSCORED: Explanation.Reason
     CAPPED: Explanation.Reason
     MISSED: Explanation.Reason
+    NO_VECTOR: Explanation.Reason
     class Precision(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         PRECISION_UNSPECIFIED: _ClassVar[Explanation.Precision]
@@ -196,6 +212,7 @@ class Explanation(_message.Message):
     SHARD_FIELD_NUMBER: _ClassVar[int]
     RANK_FIELD_NUMBER: _ClassVar[int]
     RANK_IS_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_INDEX_FIELD_NUMBER: _ClassVar[int]
     reason: Explanation.Reason
     message: str
     failed_conditions: _containers.RepeatedScalarFieldContainer[int]
@@ -204,7 +221,8 @@ class Explanation(_message.Message):
     shard: int
     rank: int
     rank_is: Explanation.Precision
-    def __init__(self, reason: _Optional[_Union[Explanation.Reason, str]] = ..., message: _Optional[str] = ..., failed_conditions: _Optional[_Iterable[int]] = ..., score: _Optional[float] = ..., vector_index: _Optional[int] = ..., shard: _Optional[int] = ..., rank: _Optional[int] = ..., rank_is: _Optional[_Union[Explanation.Precision, str]] = ...) -> None: ...
+    source_index: int
+    def __init__(self, reason: _Optional[_Union[Explanation.Reason, str]] = ..., message: _Optional[str] = ..., failed_conditions: _Optional[_Iterable[int]] = ..., score: _Optional[float] = ..., vector_index: _Optional[int] = ..., shard: _Optional[int] = ..., rank: _Optional[int] = ..., rank_is: _Optional[_Union[Explanation.Precision, str]] = ..., source_index: _Optional[int] = ...) -> None: ...
 
 class Currency(_message.Message):
     __slots__ = ("current_ms", "takedown_version", "routes_version", "canary")

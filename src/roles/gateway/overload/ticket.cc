@@ -1,6 +1,7 @@
 #include "roles/gateway/overload/ticket.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/request_limits.h"
@@ -19,12 +20,15 @@ size_t SizeOf(const v1::CandidatesRequest& request, size_t dim) {
   }
   constexpr size_t kTypical = 256;
   // Each replica reads a filter's lists, and a string is hashed first.
-  for (const v1::Condition& condition : request.filter()) {
-    values += (kTypical / 8) + ((condition.any_of_ints_size() + condition.none_of_ints_size()) / 4);
-    for (const auto* texts : {&condition.any_of(), &condition.none_of()}) {
-      for (const std::string& text : *texts) values += 1 + (text.size() / 64);
+  const auto add_filter = [&](const auto& asked) {
+    for (const v1::Condition& condition : asked.filter()) {
+      values += (kTypical / 8) + ((condition.any_of_ints_size() + condition.none_of_ints_size()) / 4);
+      for (const auto* texts : {&condition.any_of(), &condition.none_of()}) {
+        for (const std::string& text : *texts) values += 1 + (text.size() / 64);
+      }
     }
-  }
+  };
+  add_filter(request);
   // The search looks past the items that are capped or seen.
   values += (request.has_cap() ? kTypical : 0) + (request.exclude_bloom().size() / 48);
   // Each further vector is most of a search. A caller sends as many for each training run.
@@ -32,10 +36,21 @@ size_t SizeOf(const v1::CandidatesRequest& request, size_t dim) {
   if (const auto& own = request.query_vectors(); !own.empty())
     vectors = std::ranges::count(own, own[0].training_run(), &v1::Vector::training_run);
   values += (std::min(vectors, kMaxRequestVectors) - 1) * kTypical * 3 / 4;
+  // Each source is a search with the request's filter and cap.
+  size_t source_items = 0;
+  for (const v1::Source& source : request.sources() | std::views::take(kMaxRequestSources)) {
+    const size_t own = source.like_item_ids().empty() ? vectors : source.like_item_ids_size();
+    add_filter(source);
+    source_items += std::min(source.count(), 2000U);
+    if (&source == &request.sources(0) && source.like_item_ids().empty()) continue;  // It is counted above.
+    add_filter(request);
+    values += (request.has_cap() ? kTypical : 0) + (std::min(own, kMaxRequestVectors) * kTypical * 3 / 4);
+  }
+  values += source_items;
   constexpr size_t kReturnedForOne = 64;
   // Replicas send a vector with each hit, and no search is for fewer than kLeastAnswer.
   if (request.return_item_vectors())
-    values += std::clamp<size_t>(request.count(), kLeastAnswer, 2000) * dim / kReturnedForOne;
+    values += std::clamp<size_t>(request.count() + source_items, kLeastAnswer, 2000) * dim / kReturnedForOne;
   if (request.return_user_vector()) values += std::min(vectors, kMaxRequestVectors) * dim / kReturnedForOne;
   if (request.has_explain_item_id()) values += 8 * kTypical * std::min(vectors, kMaxRequestVectors);
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;

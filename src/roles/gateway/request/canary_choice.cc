@@ -5,6 +5,7 @@
 
 #include "io/grpc/routing_key.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/request_vectors.h"
 
 #define XXH_INLINE_ALL
 #include "arrow/vendored/xxhash.h"
@@ -61,7 +62,7 @@ Tickets TakeForCanary(const Pin& pin, Tickets& tickets, CanaryTally& tally) {
 
 bool FallsBack(Ticket& ticket, const absl::Status& why) {
   // These never meet the tower.
-  if (!ticket.request->query_vectors().empty() || !ticket.request->like_item_ids().empty()) return false;
+  if (!UsesTower(*ticket.request)) return false;
   if (!absl::IsInvalidArgument(why)) return false;
   if (ticket.arm != nullptr) std::exchange(ticket.arm, nullptr)->Failed();
   ticket.canary_refusal = why;

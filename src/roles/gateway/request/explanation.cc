@@ -19,8 +19,13 @@ using v1::Explanation;
 
 class Explainer {
  public:
-  Explainer(const v1::CandidatesRequest& request, const Searched& searched)
-      : request_(request), searched_(searched), query_(searched.query), answer_(searched.answer) {}
+  // `searched` may be one source's part, and `earlier` are then the items of those before it.
+  Explainer(const v1::CandidatesRequest& request, const Searched& searched, std::span<const Hit> earlier = {})
+      : request_(request),
+        searched_(searched),
+        query_(searched.query),
+        answer_(searched.answer),
+        earlier_(earlier) {}
 
   Explanation Of(const FoundItem* item, std::span<const uint32_t> unasked) && {
     if (item != nullptr) Describe(*item);
@@ -73,6 +78,10 @@ class Explainer {
       Say(Explanation::EXCLUDED, "It is in the request's exclude_item_ids.");
     if (std::ranges::count(request_.like_item_ids(), id) > 0)
       Say(Explanation::EXCLUDED, "It is one of the request's like_item_ids.");
+    for (int place = 0; place < request_.sources_size(); ++place) {
+      if (std::ranges::count(request_.sources(place).like_item_ids(), id) > 0)
+        Say(Explanation::EXCLUDED, "It is one of sources[%d].like_item_ids.", place);
+    }
     if (query_.selection != nullptr && query_.selection->seen.contains(id))
       Say(Explanation::EXCLUDED, "It is in the request's exclude_bloom, perhaps as a false positive.");
   }
@@ -83,8 +92,9 @@ class Explainer {
       const std::vector<Value>& values = item.values[condition.attribute];
       if (condition.Admits(values)) continue;
       it_.add_failed_conditions(i);
-      Say(Explanation::FILTERED_OUT, "It fails filter[%d], on \"%s\"%s.", i, NameOf(condition.attribute),
-          DescribeLack(values));
+      const size_t shared = request_.filter_size();
+      Say(Explanation::FILTERED_OUT, "It fails %sfilter[%d], on \"%s\"%s.", i < shared ? "" : "the source's ",
+          i < shared ? i : i - shared, NameOf(condition.attribute), DescribeLack(values));
     }
     if (const std::optional<Cap> cap = query_.selection == nullptr ? std::nullopt : query_.selection->cap;
         cap && IsUnreadable(item.values[cap->attribute])) {
@@ -101,13 +111,14 @@ class Explainer {
     const float tie = it_.score() - margin;
     const size_t ahead = std::ranges::count_if(answer_.scores, [&](float score) { return score >= tie; });
     const std::span behind = answer_.hits.subspan(ahead);
-    const size_t capped = FellowsAmong(answer_.hits.first(ahead), item);
+    const size_t earlier = FellowsAmong(earlier_, item);
+    const size_t capped = earlier + FellowsAmong(answer_.hits.first(ahead), item);
     if (answer_.hits.size() == query_.count && std::ranges::all_of(behind, &Hit::reserved)) {
       Say(Explanation::OUTSCORED, "The answer has %d items that score as high or higher%s.", ahead,
           behind.empty() ? "" : ", and min_per_vector took its other places");
     } else if (capped > 0 && capped >= request_.cap().most()) {
-      Say(Explanation::CAPPED, "The answer already has %d better ones with its value of \"%s\".", capped,
-          request_.cap().attribute());
+      Say(Explanation::CAPPED, "The answer already has %d %s ones with its value of \"%s\".", capped,
+          earlier > 0 ? "earlier or better" : "better", request_.cap().attribute());
     } else {
       Say(Explanation::MISSED,
           "It belongs in the answer. The search missed it, as the promised recall allows, or it has only "
@@ -141,13 +152,57 @@ class Explainer {
   const Searched& searched_;
   const Query& query_;
   const Answer& answer_;
+  std::span<const Hit> earlier_;
   Explanation it_;
 };
+
+Explanation ExplainInSource(const v1::CandidatesRequest& request, const Searched& searched,
+                            const Source& source, const FoundItem* item, std::span<const uint32_t> unasked) {
+  const Query query = QueryOf(searched.query, source);
+  const Answer part = PartOf(searched.answer, source);
+  const std::span earlier(searched.answer.hits.begin(), part.hits.begin());
+  Explanation it =
+      Explainer(request, {searched.searcher, searched.taken_down, query, part, searched.ahead}, earlier)
+          .Of(item, unasked);
+  it.set_source_index(source.number);
+  if (it.has_vector_index() || (it.has_score() && request.sources(source.number).like_item_ids_size() > 1))
+    it.set_vector_index(source.vector_numbers[it.vector_index()]);
+  return it;
+}
+
+// How near an item came to being taken.
+int NearnessOf(const Explanation& it) {
+  if (it.reason() == Explanation::MISSED) return 2;
+  return it.rank() > 0 || it.reason() == Explanation::MISSING_SHARD ? 1 : 0;
+}
+
+// Tells of the source that took the item, or else of the first that came nearest to it.
+Explanation ExplainInSources(const v1::CandidatesRequest& request, const Searched& searched,
+                             const FoundItem* item, std::span<const uint32_t> unasked) {
+  if (searched.query.sources.front().count == 0) {
+    Explanation none;
+    none.set_reason(Explanation::NO_VECTOR);
+    none.set_message("No source has a vector, since this generation knows none of their like_item_ids.");
+    return none;
+  }
+  std::vector<Explanation> all;
+  for (const Source& source : searched.query.sources) {
+    all.push_back(ExplainInSource(request, searched, source, item, unasked));
+    if (all.back().reason() == Explanation::RETURNED) return all.back();
+  }
+  Explanation nearest = std::ranges::max(all, {}, NearnessOf);
+  if (std::ranges::count(all, nearest.message(), &Explanation::message) == std::ssize(all)) return nearest;
+  nearest.set_message(absl::StrJoin(all, " ", [](std::string* out, const Explanation& it) {
+    absl::StrAppend(out, "In source ", it.source_index(), ": ", it.message());
+  }));
+  return nearest;
+}
 
 }  // namespace
 
 Explanation Explain(const v1::CandidatesRequest& request, const Searched& searched, const FoundItem* item,
                     std::span<const uint32_t> unasked) {
+  if (!searched.query.sources.empty()) return ExplainInSources(request, searched, item, unasked);
   return Explainer(request, searched).Of(item, unasked);
 }
 

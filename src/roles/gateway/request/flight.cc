@@ -73,7 +73,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
     std::vector<absl::Status> embedded(tickets_.size());
     queries_.reserve(tickets_.size());
     for (size_t i = 0; i < tickets_.size(); ++i) {
-      const absl::StatusOr<const Selection*> selection = selections_.Add(*tickets_[i].request);
+      const absl::StatusOr<const Selection*> selection =
+          selections_.Add(*tickets_[i].request, queries[i].ok() ? queries[i]->sources : std::span<Source>());
       embedded[i] = queries[i].ok() ? selection.status() : queries[i].status();
       if (embedded[i].ok()) queries[i]->selection = *selection;
     }
@@ -214,10 +215,17 @@ class Flight : public std::enable_shared_from_this<Flight> {
       const absl::Status why = WhyNotWait(ticket, position_, now);
       return why.ok() ? early_.push_back(std::move(ticket)) : outcomes.Refuse(ticket, why);
     }
-    if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[request], answer, position_);
+    if (path_.audit != nullptr) OfferToAudit(queries_[request], answer);
     if (ticket.request->return_item_vectors() && !queries_[request].item_vectors && !answer.item_ids.empty())
       return RespondWithVectors(request, answer);
     Respond(ticket, queries_[request], answer, position_, outcomes);
+  }
+
+  // Only the first source's items depend on no others'.
+  void OfferToAudit(const Query& query, const Answer& answer) const {
+    if (query.sources.empty()) return path_.audit->Offer(pin_, query, answer, position_);
+    const Source& first = query.sources.front();
+    if (first.count > 0) path_.audit->Offer(pin_, QueryOf(query, first), PartOf(answer, first), position_);
   }
 
   void Respond(Ticket& ticket, const Query& query, const Answer& answer, uint64_t position,
@@ -238,9 +246,11 @@ class Flight : public std::enable_shared_from_this<Flight> {
     Tickets asking;
     asking.push_back(std::move(tickets_[request]));
     asking[0].wanted_vectors.assign(answer.item_ids.begin(), answer.item_ids.end());
-    asking[0].found = nullptr;
-    const auto respond = [self = shared_from_this(), request, position = position_,
-                          kept = KeptAnswer(answer)](Tickets told, uint64_t floor) {
+    // The first look-up has decided which liked items are known.
+    const auto first_found = std::exchange(asking[0].found, nullptr);
+    const uint64_t position = first_found ? std::min(position_, first_found->position) : position_;
+    const auto respond = [self = shared_from_this(), request, position, kept = KeptAnswer(answer)](
+                             Tickets told, uint64_t floor) {
       if (told.empty()) return;  // It was refused.
       Ticket& ticket = told[0];
       const std::vector<int64_t> ids = std::exchange(ticket.wanted_vectors, {});

@@ -7,6 +7,7 @@
 #include "io/sections/position.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/request/outcomes.h"
+#include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
 
 namespace genpin {
@@ -18,8 +19,7 @@ bool NeedsAttributes(const Ticket& ticket) {
 
 bool NeedsLookUp(const Ticket& ticket, const Pin& pin) {
   const v1::CandidatesRequest& request = *ticket.request;
-  if (request.like_item_ids().empty() && !request.has_explain_item_id() && ticket.wanted_vectors.empty())
-    return false;
+  if (!LikesItems(request) && !request.has_explain_item_id() && ticket.wanted_vectors.empty()) return false;
   return ticket.found == nullptr || ticket.found->generation != pin.generation->key.id ||
          ticket.found->position < request.min_position();
 }
@@ -32,6 +32,8 @@ Round RoundFor(const Pin& pin, const Tickets& tickets) {
   for (const Ticket& ticket : tickets) {
     const v1::CandidatesRequest& request = *ticket.request;
     ids.insert(request.like_item_ids().begin(), request.like_item_ids().end());
+    for (const v1::Source& source : request.sources())
+      ids.insert(source.like_item_ids().begin(), source.like_item_ids().end());
     ids.insert(ticket.wanted_vectors.begin(), ticket.wanted_vectors.end());
     if (request.has_explain_item_id()) ids.insert(request.explain_item_id());
     needs_attributes |= NeedsAttributes(ticket);

@@ -41,6 +41,14 @@ void TellCurrency(const Ticket& ticket, const Pin& pin, Instant arrived, v1::Cur
   if (pin.canary_percent > 0) currency.set_canary(pin.canary_id);
 }
 
+// Whether one of the sources has. Unknown liked items count, so that the form of the response does not depend
+// on them.
+bool HasSeveralVectors(const v1::CandidatesRequest& request, const Query& query, size_t dim) {
+  return std::ranges::any_of(request.sources(), [&](const v1::Source& source) {
+    return source.like_item_ids().empty() ? query.vector.size() > dim : source.like_item_ids_size() > 1;
+  });
+}
+
 }  // namespace
 
 Outcomes::~Outcomes() {
@@ -67,7 +75,10 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
     TellCurrency(ticket, pin, call_->arrived, *response.mutable_currency());
   response.mutable_item_ids()->Add(answer.item_ids.begin(), answer.item_ids.end());
   response.mutable_scores()->Add(answer.scores.begin(), answer.scores.end());
-  response.mutable_vector_index()->Add(answer.vector_index.begin(), answer.vector_index.end());
+  if (query.sources.empty() ||
+      HasSeveralVectors(*ticket.request, query, GatewayGeneration::Of(pin).searcher->dim()))
+    response.mutable_vector_index()->Add(answer.vector_index.begin(), answer.vector_index.end());
+  response.mutable_source_index()->Add(answer.source_index.begin(), answer.source_index.end());
   response.set_partial(!answer.missing_shards.empty());
   response.mutable_missing_shards()->Add(answer.missing_shards.begin(), answer.missing_shards.end());
   if (ticket.request->return_user_vector())
@@ -78,7 +89,8 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
         Explain(request, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer, ahead},
                 ticket.found->Find(request.explain_item_id()), ticket.found->missing_shards);
   }
-  if (!ticket.request->query_vectors().empty()) NumberAsRequested(*ticket.request, response);
+  if (!ticket.request->query_vectors().empty() && query.sources.empty())
+    NumberAsRequested(*ticket.request, response);
   write_by_ = std::min(write_by_, ticket.deadline);
 
   latencies_.Add(now_ - call_->arrived);

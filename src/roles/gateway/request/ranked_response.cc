@@ -14,9 +14,24 @@ std::vector<T> CopyOf(std::span<const T> values) {
   return {values.begin(), values.end()};
 }
 
-Round RoundFor(const Ticket& ticket, const Pin& pin, const Query& query, uint64_t position) {
+// With sources, the rank is among the items that are left to the source that the explanation tells of.
+CountRequest PlanRank(const Ticket& ticket, const Searched& searched) {
   const FoundItem& item = *ticket.found->Find(ticket.request->explain_item_id());
-  CountRequest count = PlanCount(*GatewayGeneration::Of(pin).searcher, query, item.id, item.vector);
+  const Query& query = searched.query;
+  if (query.sources.empty()) return PlanCount(searched.searcher, query, item.id, item.vector);
+  const uint32_t number = Explain(*ticket.request, searched, &item, {}).source_index();
+  Query own = QueryOf(query, *std::ranges::find(query.sources, number, &Source::number));
+  std::vector<int64_t> excluded = CopyOf(query.excluded);
+  for (size_t i = 0; i < searched.answer.item_ids.size() && searched.answer.source_index[i] < number; ++i)
+    excluded.push_back(searched.answer.item_ids[i]);
+  own.excluded = excluded;
+  return PlanCount(searched.searcher, own, item.id, item.vector);
+}
+
+Round RoundFor(const Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer,
+               uint64_t position) {
+  CountRequest count =
+      PlanRank(ticket, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer});
   Round round = GatewayGeneration::EmptyRound(pin);
   round.request = std::move(count.bytes);
   round.queries = count.queries;
@@ -34,7 +49,8 @@ KeptAnswer::KeptAnswer(const Answer& answer)
       missing_shards_(CopyOf(answer.missing_shards)),
       vector_index_(CopyOf(answer.vector_index)),
       item_vectors_(CopyOf(answer.item_vectors)),
-      hits_(CopyOf(answer.hits)) {}
+      hits_(CopyOf(answer.hits)),
+      source_index_(CopyOf(answer.source_index)) {}
 
 bool NeedsRank(const Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer) {
   if (!ticket.request->has_explain_item_id()) return false;
@@ -45,7 +61,7 @@ bool NeedsRank(const Ticket& ticket, const Pin& pin, const Query& query, const A
 
 void RespondWithRank(const RequestPath& path, Ticket ticket, const Pin& pin,
                      std::shared_ptr<const Query> query, const Answer& answer, uint64_t position) {
-  Round round = RoundFor(ticket, pin, *query, position);
+  Round round = RoundFor(ticket, pin, *query, answer, position);
   round.priority = path.priority;
   round.skipped = CopyOf(answer.missing_shards);
   const size_t shards = round.shards - round.skipped.size();

@@ -12,7 +12,9 @@ namespace genpin {
 class KeptAnswer {
  public:
   explicit KeptAnswer(const Answer& answer);
-  Answer view() const { return {item_ids_, scores_, missing_shards_, vector_index_, item_vectors_, hits_}; }
+  Answer view() const {
+    return {item_ids_, scores_, missing_shards_, vector_index_, item_vectors_, hits_, source_index_};
+  }
 
  private:
   std::vector<int64_t> item_ids_;
@@ -21,6 +23,7 @@ class KeptAnswer {
   std::vector<uint8_t> vector_index_;
   std::vector<float> item_vectors_;
   std::vector<Hit> hits_;
+  std::vector<uint8_t> source_index_;
 };
 
 // Whether the request asks to explain an eligible item.

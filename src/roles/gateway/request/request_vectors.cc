@@ -1,6 +1,7 @@
 #include "roles/gateway/request/request_vectors.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
@@ -22,17 +23,64 @@ constexpr size_t kMostValuesWithHits = 2 * kMostItemValues;
 
 uint32_t CountOf(const v1::CandidatesRequest& request) {
   constexpr uint32_t kDefaultCount = 200;
-  return request.count() == 0 ? kDefaultCount : request.count();
+  uint32_t count = request.count();
+  for (const v1::Source& source : request.sources()) count += source.count();
+  return count == 0 ? kDefaultCount : count;
+}
+
+bool HasOwnVectors(const v1::Source& source) { return !source.like_item_ids().empty(); }
+
+// If the request itself has so many.
+size_t SearchedVectors(const v1::CandidatesRequest& request, size_t vectors) {
+  size_t searched = request.sources().empty() ? vectors : 0;
+  for (const v1::Source& source : request.sources())
+    searched += HasOwnVectors(source) ? source.like_item_ids_size() : vectors;
+  return searched;
+}
+
+// Refusals get logged, so they name no video that somebody has liked.
+absl::Status MayBeOnAMissingShard(std::string_view which, const FoundItems& found) {
+  return WithReason(absl::UnavailableError(absl::StrFormat("%s may be on one of the missing shards: %s",
+                                                           which, absl::StrJoin(found.missing_shards, ", "))),
+                    v1::Refusal::LIKE_ITEM_IDS);
+}
+
+// What the request calls each of the vectors that it has for this training run.
+std::array<uint8_t, kMaxRequestVectors> PlacesOfVectors(const v1::CandidatesRequest& request,
+                                                        std::string_view run) {
+  std::array<uint8_t, kMaxRequestVectors> places{};
+  std::iota(places.begin(), places.end(), 0);
+  for (int place = 0, next = 0; place < request.query_vectors_size(); ++place) {
+    if (request.query_vectors(place).training_run() == run) places[next++] = place;
+  }
+  return places;
 }
 
 }  // namespace
 
-size_t MostVectors(const v1::CandidatesRequest& request, const Tower& tower) {
-  if (UsesTower(request)) return tower.vectors();
-  return std::min<size_t>(kMaxRequestVectors, request.query_vectors_size());
+bool UsesTower(const v1::CandidatesRequest& request) {
+  if (!request.query_vectors().empty() || !request.like_item_ids().empty()) return false;
+  return request.sources().empty() || request.return_user_vector() ||
+         !std::ranges::all_of(request.sources(), HasOwnVectors);
 }
 
-absl::Status CheckMinPerVector(const v1::CandidatesRequest& request, size_t vectors) {
+bool LikesItems(const v1::CandidatesRequest& request) {
+  return !request.like_item_ids().empty() || std::ranges::any_of(request.sources(), HasOwnVectors);
+}
+
+size_t MostVectors(const v1::CandidatesRequest& request, const Tower& tower) {
+  const size_t own =
+      UsesTower(request) ? tower.vectors() : request.query_vectors_size() + request.like_item_ids_size();
+  return std::min(kMaxRequestVectors, SearchedVectors(request, own));
+}
+
+absl::Status CheckVectorCount(const v1::CandidatesRequest& request, size_t vectors) {
+  if (const size_t searched = SearchedVectors(request, vectors); searched > kMaxRequestVectors) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the sources search with %d vectors in all, since each without like_item_ids takes the request's %d; "
+        "the limit is %d",
+        searched, vectors, kMaxRequestVectors));
+  }
   if (request.min_per_vector() * vectors <= CountOf(request)) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
       "min_per_vector is %d, and with %d vectors that is over the count of %d; give at most %d",
@@ -40,10 +88,7 @@ absl::Status CheckMinPerVector(const v1::CandidatesRequest& request, size_t vect
 }
 
 void NumberAsRequested(const v1::CandidatesRequest& request, v1::CandidatesResponse& response) {
-  std::vector<uint32_t> places;
-  for (int place = 0; place < request.query_vectors_size(); ++place) {
-    if (request.query_vectors(place).training_run() == response.training_run()) places.push_back(place);
-  }
+  const auto places = PlacesOfVectors(request, response.training_run());
   for (uint32_t& index : *response.mutable_vector_index()) index = places[index];
   if (response.explanation().has_vector_index())
     response.mutable_explanation()->set_vector_index(places[response.explanation().vector_index()]);
@@ -65,16 +110,19 @@ std::vector<absl::StatusOr<Query>> RequestVectors::Queries(std::span<const Ticke
   queries.reserve(tickets.size());
   for (size_t user = 0; const Ticket& ticket : tickets) {
     const v1::CandidatesRequest* const request = ticket.request;
-    if (!UsesTower(*request)) {
-      queries.push_back(request->like_item_ids().empty() ? FromOwnVectors(*request)
-                                                         : FromLikedItems(*request, *ticket.found));
-      continue;
+    if (UsesTower(*request)) {
+      seconds[queries.size()] += took[user];
+      queries.push_back(outcomes[user].ok()
+                            ? QueryOf(*request, std::span(embedded_).subspan(user * width, width))
+                            : outcomes[user]);
+      ++user;
+    } else if (!request->like_item_ids().empty()) {
+      queries.push_back(FromLikedItems(*request, *ticket.found));
+    } else {
+      queries.push_back(request->query_vectors().empty() ? QueryOf(*request, {}) : FromOwnVectors(*request));
     }
-    seconds[queries.size()] += took[user];
-    queries.push_back(outcomes[user].ok()
-                          ? QueryOf(*request, std::span(embedded_).subspan(user * width, width))
-                          : outcomes[user]);
-    ++user;
+    if (request->sources().empty() || !queries.back().ok()) continue;
+    if (const absl::Status added = AddSources(ticket, *queries.back()); !added.ok()) queries.back() = added;
   }
   return queries;
 }
@@ -82,7 +130,7 @@ std::vector<absl::StatusOr<Query>> RequestVectors::Queries(std::span<const Ticke
 absl::StatusOr<Query> RequestVectors::QueryOf(const v1::CandidatesRequest& request,
                                               std::span<const float> vectors) const {
   const size_t dim = generation_.searcher->dim();
-  if (request.min_per_vector() > 0) RETURN_IF_ERROR(CheckMinPerVector(request, vectors.size() / dim));
+  RETURN_IF_ERROR(CheckVectorCount(request, vectors.size() / dim));
   const size_t most_values = std::min(
       kMostItemValues, kMostValuesWithTheUsers - (request.return_user_vector() ? vectors.size() : 0));
   if (request.return_item_vectors() && CountOf(request) * dim > most_values) {
@@ -96,7 +144,7 @@ absl::StatusOr<Query> RequestVectors::QueryOf(const v1::CandidatesRequest& reque
                .count = CountOf(request),
                .excluded = request.exclude_item_ids(),
                .min_per_vector = request.min_per_vector(),
-               .item_vectors = request.return_item_vectors() && are_few,
+               .item_vectors = request.return_item_vectors() && are_few && request.sources().empty(),
                .from_tower = UsesTower(request)};
 }
 
@@ -106,17 +154,11 @@ absl::StatusOr<Query> RequestVectors::FromLikedItems(const v1::CandidatesRequest
   std::vector<int64_t>& excluded =
       exclusions_.emplace_back(request.exclude_item_ids().begin(), request.exclude_item_ids().end());
   for (size_t place = 0; const int64_t id : request.like_item_ids()) {
-    // Refusals get logged, so they name no video that somebody has liked.
     const FoundItem* const item = found.Find(id);
     if (item == nullptr && found.missing_shards.empty())
       return absl::NotFoundError(
           absl::StrFormat("like_item_ids[%d] is not an item of generation %d", place, generation_.key.id));
-    if (item == nullptr) {
-      return WithReason(
-          absl::UnavailableError(absl::StrFormat("like_item_ids[%d] may be on one of the missing shards: %s",
-                                                 place, absl::StrJoin(found.missing_shards, ", "))),
-          v1::Refusal::LIKE_ITEM_IDS);
-    }
+    if (item == nullptr) return MayBeOnAMissingShard(absl::StrFormat("like_item_ids[%d]", place), found);
     vectors.insert(vectors.end(), item->vector.begin(), item->vector.end());
     excluded.push_back(id);
     ++place;
@@ -143,6 +185,43 @@ absl::StatusOr<Query> RequestVectors::FromOwnVectors(const v1::CandidatesRequest
       "generation %d is of training run \"%s\", and none of query_vectors is; around a cutover, send the "
       "vectors of both runs",
       generation_.key.id, generation_.training_run));
+}
+
+absl::Status RequestVectors::AddSources(const Ticket& ticket, Query& query) {
+  const v1::CandidatesRequest& request = *ticket.request;
+  std::vector<Source>& sources = sources_.emplace_back();
+  std::vector<int64_t>& excluded = exclusions_.emplace_back(query.excluded.begin(), query.excluded.end());
+  for (uint8_t place = 0; const v1::Source& asked : request.sources()) {
+    Source source{.vector = query.vector,
+                  .count = asked.count(),
+                  .number = place++,
+                  .vector_numbers = PlacesOfVectors(request, generation_.training_run)};
+    if (HasOwnVectors(asked)) {
+      RETURN_IF_ERROR(UseLikedItems(asked, *ticket.found, source));
+      excluded.insert(excluded.end(), asked.like_item_ids().begin(), asked.like_item_ids().end());
+    }
+    if (!source.vector.empty()) sources.push_back(source);
+  }
+  // Even an empty answer must tell which shards it covers, so something is searched.
+  if (sources.empty()) sources.push_back({.vector = generation_.searcher->sample().tie_breaker()});
+  query.sources = sources;
+  query.excluded = excluded;
+  return absl::OkStatus();
+}
+
+absl::Status RequestVectors::UseLikedItems(const v1::Source& asked, const FoundItems& found, Source& source) {
+  std::vector<float>& vectors = gathered_.emplace_back();
+  for (int place = 0, known = 0; place < asked.like_item_ids_size(); ++place) {
+    if (const FoundItem* const item = found.Find(asked.like_item_ids(place))) {
+      vectors.insert(vectors.end(), item->vector.begin(), item->vector.end());
+      source.vector_numbers[known++] = place;
+    } else if (!found.missing_shards.empty()) {
+      return MayBeOnAMissingShard(absl::StrFormat("sources[%d].like_item_ids[%d]", source.number, place),
+                                  found);
+    }
+  }
+  source.vector = vectors;
+  return absl::OkStatus();
 }
 
 }  // namespace genpin

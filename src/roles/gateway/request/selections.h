@@ -1,6 +1,7 @@
 // The filters, caps and Bloom filters of a group's requests, checked against the generation that they pinned.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <forward_list>
 #include <span>
@@ -10,11 +11,14 @@
 #include "genpin/v1/candidates.pb.h"
 #include "roles/gateway/metrics/attribute_use.h"
 #include "search/filter/selection.h"
+#include "search/plan/source.h"
 
 namespace genpin {
 
 inline bool HasSelection(const v1::CandidatesRequest& request) {
-  return !request.filter().empty() || request.has_cap() || !request.exclude_bloom().empty();
+  return !request.filter().empty() || request.has_cap() || !request.exclude_bloom().empty() ||
+         std::ranges::any_of(request.sources(),
+                             [](const v1::Source& source) { return !source.filter().empty(); });
 }
 
 // One thread at a time. What it is made from must outlive it.
@@ -25,12 +29,16 @@ class Selections {
       : schema_(schema), required_(required) {}
 
   // Null if the request has none of the three. The result lives as long as both this and the request.
-  absl::StatusOr<const Selection*> Add(const v1::CandidatesRequest& request);
+  // It checks all of the request's sources, and gives each of `sources` its own.
+  absl::StatusOr<const Selection*> Add(const v1::CandidatesRequest& request, std::span<Source> sources = {});
 
   // Notes the attributes that the valid requests named.
   void Report(AttributeUse& use, Instant now) const;
 
  private:
+  absl::StatusOr<const Selection*> Keep(const v1::CandidatesRequest& request, const v1::Source& source,
+                                        std::bitset<kMostAttributes>& used);
+
   const Schema& schema_;
   std::span<const std::string> required_;
   std::forward_list<Selection> kept_;

@@ -74,7 +74,7 @@ std::pair<TrialTally::Outcome, TrialTally::Outcome> InTowers(const Pin& serving,
     RETURN_IF_ERROR(
         Selections(generation.searcher->schema(), generation.required_filters).Add(request).status());
     if (!UsesTower(request)) return absl::OkStatus();
-    RETURN_IF_ERROR(CheckMinPerVector(request, generation.tower->vectors()));
+    RETURN_IF_ERROR(CheckVectorCount(request, generation.tower->vectors()));
     return generation.tower->EmbedAlone(request).status();
   };
   const absl::Status after = embed(staged);

@@ -28,7 +28,13 @@ bool HaveRoom(const std::vector<size_t>& bytes) {
 size_t AttributesOf(const v1::CandidatesRequest& request) {
   std::set<std::string_view> names;
   for (const v1::Condition& condition : request.filter()) names.insert(condition.attribute());
-  return absl::HashOf(names);
+  size_t hash = absl::HashOf(names);
+  for (const v1::Source& source : request.sources()) {
+    names.clear();
+    for (const v1::Condition& condition : source.filter()) names.insert(condition.attribute());
+    hash = absl::HashOf(hash, names);
+  }
+  return hash;
 }
 
 // What a tower may refuse a request for, whatever it computes: the features' names and types, and roughly
@@ -38,6 +44,7 @@ size_t FormOf(const v1::CandidatesRequest& request) {
   const size_t views = request.item_ids_size();
   size_t form = std::bit_width(views);
   if (request.min_per_vector() > 0) form += absl::HashOf(request.min_per_vector(), request.count());
+  for (const v1::Source& source : request.sources()) form += absl::HashOf(source.like_item_ids_size());
   for (const auto& [name, feature] : request.features()) {
     const size_t size =
         feature.ints_size() + feature.floats_size() + feature.doubles_size() + feature.strings_size();
