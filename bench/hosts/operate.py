@@ -17,7 +17,7 @@ from plan import Host, Plan, new_parser, read_plan
 
 from harness import program
 from harness.checker import check
-from harness.export import Export
+from harness.export import Export, partition_flags
 from harness.feed.figures import FeedFigures
 from harness.feed.workload import LINES
 from harness.record import read_events, read_exchanges
@@ -52,7 +52,8 @@ def write(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
 
 def build(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     began = time.monotonic()
-    Export(flags.export).build_index(flags.shards, flags.index, "--store", plan.store)
+    parts = partition_flags(flags.partition_by)
+    Export(flags.export).build_index(flags.shards, flags.index, "--store", plan.store, *parts)
     print(f"built and stored after {time.monotonic() - began:.1f} s")
 
 
@@ -202,6 +203,7 @@ def main() -> None:
     command.add_argument("export", type=Path)
     command.add_argument("index", type=Path)
     command.add_argument("--shards", type=int, default=64)
+    command.add_argument("--partition-by", default="", help="if the program can; `language` for a feed")
     command.set_defaults(act=build)
     command = commands.add_parser("publish", help="publish, and note it in the timeline")
     command.add_argument("export", type=Path)

@@ -18,7 +18,7 @@ from typing import Any
 from genpin import Writer
 from harness.activity import machine_seconds, processor, stolen_share
 from harness.cluster import Cluster, Load, local_cluster
-from harness.export import Export, reference_export
+from harness.export import Export, partition_flags, reference_export
 from harness.feed.figures import FeedFigures
 from harness.feed.workload import LINES, Feed
 from harness.feed.writers import Writers
@@ -47,6 +47,9 @@ def add_flags(parser: argparse.ArgumentParser, feed: bool = False) -> None:
         parser.add_argument("--lines", type=int, default=LINES, help="of the feed's file of requests")
         parser.add_argument(
             "--aged", type=int, default=0, metavar="MINUTES", help="of the feed's writes before"
+        )
+        parser.add_argument(
+            "--partition-by", default="language", help="for a feed's index, if the program can; '' for none"
         )
     parser.add_argument("--items", type=int, default=2_000_000)
     parser.add_argument("--seed", default="0", help="of the workload: a number, or 'fresh' to draw one")
@@ -118,18 +121,20 @@ class Benchmark:
         if flags.feed:
             self.feed = Feed(self._out / "data", flags.items, self.seed, flags.lines, 60 * flags.aged)
         self._writers: Writers | None = None
+        self._build_flags = partition_flags(flags.partition_by) if self.feed else []
         say(f"Preparing {self}")
         with ThreadPoolExecutor() as pool:
             self.exports: list[Export] = (
                 self.feed.exports if self.feed else list(pool.map(self._export, (1, 2)))
             )
         # An index serves only the program that built it. Those of two are kept, which may take turns.
-        self._indexes = self._out / "indexes" / hashlib.sha256(GENPIN.read_bytes()).hexdigest()[:16]
+        maker = hashlib.sha256(GENPIN.read_bytes() + " ".join(self._build_flags).encode())
+        self._indexes = self._out / "indexes" / maker.hexdigest()[:16]
         others = set(self._indexes.parent.glob("*")) - {self._indexes}
         for stale in sorted(others, key=lambda path: path.stat().st_mtime)[:-1]:
             shutil.rmtree(stale)
         for export in self.exports:
-            Cluster(self._out, flags.shards, self._indexes).index(export)
+            Cluster(self._out, flags.shards, self._indexes).index(export, *self._build_flags)
         self._indexes.touch()
         say("The data and the indexes are ready")
 
@@ -144,6 +149,7 @@ class Benchmark:
             f"{flags.items:,} items, seed {self.seed}, {flags.shards} x {flags.replicas} "
             f"in {flags.hosts} processes, {flags.gateways} gateway(s), {'unary' if flags.unary else 'stream'}"
             f"{' over TLS' if flags.tls else ''}, {processor()}"
+            f"{f', in parts by {flags.partition_by}' if self._build_flags else ''}"
             f"{f', {flags.steal}% stolen' if flags.steal else ''}"
         )
 

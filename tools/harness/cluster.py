@@ -235,12 +235,13 @@ class Cluster:
 
     # Generations
 
-    def index(self, export: Export) -> Path:
+    def index(self, export: Export, *flags: object) -> Path:
+        """`flags` are for the build, if the index is not there yet."""
         # Exports of one name and run may hold different items.
         place = hashlib.sha256(bytes(export.directory.resolve())).hexdigest()[:12]
         out = self._indexes / f"{export.directory.name}-{place}-{export.training_run}-shards{self.shards}"
         self._indexes.mkdir(parents=True, exist_ok=True)
-        return out if out.exists() else export.build_index(self.shards, out)
+        return out if out.exists() else export.build_index(self.shards, out, *flags)
 
     def start_publish(self, export: Export, *flags: object) -> Rollout:
         """Going back to an index that has served and was replaced is taken as meant."""

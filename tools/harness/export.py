@@ -90,6 +90,12 @@ class Export:
         return out
 
 
+def partition_flags(attribute: str) -> list[str]:
+    """For `index build`. Releases up to 0.7.0 have no such flag."""
+    knows = attribute and "--partition-by" in genpin("index", "build", "--help").stdout
+    return ["--partition-by", attribute] if knows else []
+
+
 def reference_directory(
     cache: Path,
     items: int,

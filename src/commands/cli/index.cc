@@ -30,6 +30,8 @@ struct Arguments {
   Flags<Schema> read_schema;
   AttributeFile::Options types;  // of the attributes
   BuildOptions build;
+  std::optional<std::string> partition_by;
+  std::optional<std::string> recent_by;  // empty for none
   std::vector<std::string> positions;
   std::optional<std::string> as_of;
   Path out;
@@ -68,6 +70,42 @@ absl::StatusOr<Attributes> AttributesOf(const Arguments& arguments, const ItemFi
   return std::move(aligned.attributes);
 }
 
+absl::StatusOr<PartitionRules> RulesOf(const Arguments& arguments, const Attributes& attributes) {
+  PartitionRules rules;
+  if (arguments.partition_by) {
+    const absl::StatusOr<uint32_t> found = AttributeToPartitionBy(attributes.schema, *arguments.partition_by);
+    RETURN_IF_ERROR(Annotate(found.status(), "--partition-by"));
+    rules.by_value = *found;
+  }
+  if (!arguments.recent_by) {
+    rules.by_time = FirstTime(attributes);
+  } else if (!arguments.recent_by->empty()) {
+    const absl::StatusOr<uint32_t> found = AttributeForRecency(attributes.schema, *arguments.recent_by);
+    RETURN_IF_ERROR(Annotate(found.status(), "--recent-by"));
+    rules.by_time = *found;
+  }
+  return rules;
+}
+
+void Report(const Partition& partition, const Arguments& arguments, const BuildOptions& options,
+            ProgressBar& bar) {
+  if (arguments.partition_by && partition.first_recent > 1) {
+    bar.Print(absl::StrFormat("The items lie in %d parts by %s.", partition.first_recent, *arguments.partition_by));
+  } else if (arguments.partition_by) {
+    bar.Print(absl::StrFormat("Note: --partition-by changes nothing, since %s does not split the items into "
+                              "parts that are large enough.", *arguments.partition_by));
+  }
+  if (!options.partition.by_time) return;
+  const std::string& time = options.attributes.schema[static_cast<int>(*options.partition.by_time)].name();
+  const auto recent =
+      std::ranges::count_if(partition.of_item, [&](Part part) { return part >= partition.first_recent; });
+  if (recent > 0) {
+    bar.Print(absl::StrFormat("The %d most recent items by %s lie apart.", recent, time));
+  } else if (arguments.recent_by) {
+    bar.Print(absl::StrFormat("Note: --recent-by changes nothing, since too few items are recent by %s.", time));
+  }
+}
+
 absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments, const S3Copies& copies) {
   ProgressBar bar;
   ASSIGN_OR_RETURN(const ItemFiles files, FetchItemFiles(arguments.files, copies, bar.AsProgress()));
@@ -99,6 +137,8 @@ absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments
   if (!arguments.attributes.empty()) {
     ASSIGN_OR_RETURN(options.attributes, AttributesOf(arguments, files, items->ids(), copies, bar));
   }
+  ASSIGN_OR_RETURN(options.partition, RulesOf(arguments, options.attributes));
+  options.on_partition = [&](const Partition& partition) { Report(partition, arguments, options, bar); };
   ASSIGN_OR_RETURN(const std::vector<uint16_t> shards,
                    BuildIndex(*items, options, directory.fresh(), bar.AsProgress()));
   ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory.fresh()));
@@ -199,6 +239,20 @@ const Command kIndex(20, [](CLI::App& app) {
           [arguments](const std::string& name) { arguments->build.dealing = kDealings.at(name); },
           "How items go to shards; by default, as is cheaper for first pages with guaranteed recall")
       ->check(CLI::IsMember(kDealings));
+  // At 40M items, a feed's request then costs a quarter less. It is off because requests without such a filter
+  // cost more. Turn it on if most filter by that attribute. See journal/parts-of-the-catalog.md.
+  build
+      .add_option_function<std::string>(
+          "--partition-by", [arguments](const std::string& name) { arguments->partition_by = name; },
+          "Keep its values apart, so that filters which list a few cost less, and other requests more")
+      ->check(filled)
+      ->type_name("ATTRIBUTE");
+  build
+      .add_option_function<std::string>(
+          "--recent-by", [arguments](const std::string& name) { arguments->recent_by = name; },
+          "Keep the newest 3% by it apart, so that filters for those cost little; by default the first "
+          "that holds times, and '' for none")
+      ->type_name("ATTRIBUTE");
   build.add_option("--expect-items", arguments->expected_items, "Refuse a catalog of any other size")
       ->check(CLI::Range(uint64_t{1}, uint64_t{kMaxItems}));
   build.add_option("--out", arguments->out, "The index's directory; an earlier index there is replaced")

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -13,7 +14,9 @@
 #include "base/file.h"
 #include "base/progress.h"
 #include "genpin/internal/index.pb.h"
+#include "search/build/partition.h"
 #include "search/filter/attributes.h"
+#include "search/format/runs.h"
 
 namespace genpin {
 
@@ -48,6 +51,9 @@ struct BuildOptions {
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.
   uint64_t sample_seed = RealEnvironment().Random();
   Dealing dealing = Dealing::kCheaper;
+  PartitionRules partition;
+  size_t list_items = kListItems;  // Tests make it less, so that a small catalog has parts.
+  std::function<void(const Partition&)> on_partition;  // may be empty
 };
 
 // Of the input's rows, in its order.

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/threads.h"
-#include "search/build/list_order.h"
 #include "search/codes/look_plan.h"
 #include "search/format/groups.h"
 #include "search/format/runs.h"
@@ -56,12 +55,11 @@ Matrix StandIns(std::span<const Nearest> items, const Matrix& centroids) {
 }
 
 // The stretches of lists that would be a lane in every group, in the order of the tiles.
-std::vector<Runs::Run> LanesOf(std::span<const Nearest> items, const Matrix& centroids, size_t groups) {
-  std::vector<size_t> blocks(centroids.rows());
-  for (size_t i = 0; const uint32_t list : OrderLists(centroids)) blocks[list] = i++ / kBlockLists;
+std::vector<Runs::Run> LanesOf(std::span<const Nearest> items, size_t groups) {
   std::vector<Runs::Run> lanes = Runs(items, kLaneItems * groups).all;
   std::ranges::sort(lanes, {}, [&](const Runs::Run& lane) {
-    return std::pair(blocks[lane.centroid], blocks[lane.centroid] % 2 == 1 ? lane.radius : -lane.radius);
+    const size_t block = lane.centroid / kBlockLists;
+    return std::pair(block, block % 2 == 1 ? lane.radius : -lane.radius);
   });
   return lanes;
 }
@@ -73,7 +71,7 @@ DealingCosts CostsOfDealing(std::span<const Nearest> items, const Matrix& centro
   const size_t dim = centroids.cols();
   const size_t groups = GroupsFor(items.size(), shards);
   const std::vector<Runs::Run> tiles = Runs(items, kTileItems).all;
-  const std::vector<Runs::Run> lanes = LanesOf(items, centroids, groups);
+  const std::vector<Runs::Run> lanes = LanesOf(items, groups);
   const Matrix users = StandIns(items, centroids);
   const Eigen::VectorXf thresholds = Thresholds(users, sample, items.size());
   const Matrix scores = Times(users, PackedMatrix<float>(centroids.transpose()));

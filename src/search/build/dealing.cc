@@ -6,7 +6,6 @@
 #include <queue>
 #include <random>
 
-#include "search/build/list_order.h"
 #include "search/format/groups.h"
 #include "search/format/limits.h"
 #include "search/format/runs.h"
@@ -61,11 +60,9 @@ Deal DealByRuns(std::span<const Nearest> items, uint32_t shards) {
   return deal;
 }
 
-Deal DealAtRandom(std::span<const Nearest> items, const Matrix& centroids, uint32_t shards, uint64_t seed) {
-  const std::vector<uint32_t> order = OrderLists(centroids);
-  std::vector<uint32_t> number_of_list(order.size());
-  for (uint32_t number = 0; const uint32_t list : order) number_of_list[list] = number++;
-
+Deal DealAtRandom(std::span<const Nearest> items, size_t lists, uint32_t shards, uint64_t seed) {
+  std::vector<uint32_t> all_lists(lists);
+  std::iota(all_lists.begin(), all_lists.end(), 0);
   const uint32_t each = GroupsFor(items.size(), shards) / shards;
   std::vector<uint32_t> groups(size_t{each} * shards);
   std::iota(groups.begin(), groups.end(), 0);
@@ -76,7 +73,7 @@ Deal DealAtRandom(std::span<const Nearest> items, const Matrix& centroids, uint3
   Deal deal{.shards = std::vector<uint16_t>(items.size()),
             .runs = std::vector<uint32_t>(items.size()),
             .groups = std::vector<uint8_t>(items.size()),
-            .lists = std::vector(shards, order)};
+            .lists = std::vector(shards, all_lists)};
   std::mt19937_64 random(ShuffleSeed(seed));
   for (const std::vector<uint32_t>& stretch : members) {
     std::ranges::shuffle(groups, random);
@@ -84,7 +81,7 @@ Deal DealAtRandom(std::span<const Nearest> items, const Matrix& centroids, uint3
       const uint32_t group = groups[i++];
       deal.shards[item] = group / each;
       deal.groups[item] = group % each;
-      deal.runs[item] = number_of_list[items[item].centroid];
+      deal.runs[item] = items[item].centroid;
     }
   }
   return deal;

@@ -24,6 +24,6 @@ Deal DealByRuns(std::span<const Nearest> items, uint32_t shards);
 
 // Each list is ordered by distance, and cut into stretches of one item for each group. A shuffle deals each
 // stretch. A shard's run is then its share of a whole list.
-Deal DealAtRandom(std::span<const Nearest> items, const Matrix& centroids, uint32_t shards, uint64_t seed);
+Deal DealAtRandom(std::span<const Nearest> items, size_t lists, uint32_t shards, uint64_t seed);
 
 }  // namespace genpin

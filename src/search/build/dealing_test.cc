@@ -19,10 +19,9 @@ std::vector<Nearest> InLists(size_t items, uint32_t lists) {
 }
 
 TEST(DealAtRandom, GivesEveryGroupAnEqualShareOfEveryList) {
-  const Matrix centroids = Gaussians(5, 3, 1);
   const std::vector<Nearest> items = InLists(5003, 5);
   for (const uint32_t shards : {1, 3, 64, 100}) {
-    const Deal deal = DealAtRandom(items, centroids, shards, 7);
+    const Deal deal = DealAtRandom(items, 5, shards, 7);
     std::map<std::tuple<int, int, int>, size_t> shares;
     for (size_t i = 0; i < items.size(); ++i) {
       ASSERT_EQ(deal.lists[deal.shards[i]][deal.runs[i]], items[i].centroid);
@@ -37,12 +36,11 @@ TEST(DealAtRandom, GivesEveryGroupAnEqualShareOfEveryList) {
 
 // The proof needs that, also for the last stretch of a list, which is not full.
 TEST(DealAtRandom, AnyItemMayGoToAnyGroup) {
-  const Matrix centroids = Gaussians(1, 3, 1);
   const std::vector<Nearest> items = InLists(kLeastGroups + 1, 1);
   constexpr int kEach = 100;
   std::map<std::tuple<size_t, int, int>, int> times;
   for (uint64_t seed = 0; seed < kEach * kLeastGroups; ++seed) {
-    const Deal deal = DealAtRandom(items, centroids, 4, seed);
+    const Deal deal = DealAtRandom(items, 1, 4, seed);
     for (const size_t item : {size_t{0}, items.size() - 1})
       ++times[{item, deal.shards[item], deal.groups[item]}];
   }

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/threads.h"
+#include "search/format/runs.h"
 
 namespace genpin {
 namespace {
@@ -22,6 +23,8 @@ constexpr double kImaginedHits = 3;
 constexpr double kPower = 0.7;
 // No item's chance is under this share of the mean. That bounds the harm to users who want other kinds.
 constexpr float kLeastRate = 0.25F;
+// Nor is a recent item's under this. A request for those alone takes its best from far down the ranking.
+constexpr float kLeastRecentRate = 2;
 
 // A build has no users, so some of the items ask for the `count` others that score best.
 std::vector<uint32_t> BestForOneAnother(const Matrix& items, size_t count) {
@@ -64,14 +67,17 @@ std::vector<uint32_t> BestForOneAnother(const Matrix& items, size_t count) {
 
 }  // namespace
 
-WeightedSample::WeightedSample(MatrixView even, const Centroids& lists, size_t items)
-    : directions_(lists.rows()), kinds_(items) {
+WeightedSample::WeightedSample(MatrixView even, std::span<const uint32_t> even_items,
+                               const Partition& partition, const Lists& lists)
+    : partition_(partition), lists_(lists), directions_(lists.centroids()), kinds_(partition.of_item.size()) {
   for (auto row : directions_.rowwise()) Normalise(Flat(row), row.data());
   const Eigen::Index step = ((even.size() - 1) / kMostJudged) + 1;
   const Matrix judged = even(Eigen::seq(0, Eigen::placeholders::last, step), Eigen::placeholders::all);
   const auto size = static_cast<double>(judged.rows());
+  std::vector<Part> parts(judged.rows());
+  for (size_t i = 0; i < parts.size(); ++i) parts[i] = partition.of_item[even_items[i * step]];
   std::vector<Lengths> lengths;
-  for (const Nearest& nearest : lists.AssignAll(ViewOf(Flat(judged), judged.cols())))
+  for (const Nearest& nearest : lists.AssignAll(ViewOf(Flat(judged), judged.cols()), parts))
     lengths.push_back(LengthsOf(RowOf(judged, lengths.size()), nearest));
   for (size_t side = 0; side < edges_.size(); ++side) {
     std::vector<float> values(lengths.size());
@@ -87,7 +93,7 @@ WeightedSample::WeightedSample(MatrixView even, const Centroids& lists, size_t i
   std::array<double, kGrades * kGrades> hits{};
   for (const Lengths& own : lengths) shares[KindOf(own)] += 1 / size;
   const std::vector<uint32_t> best = BestForOneAnother(
-      judged, static_cast<size_t>(std::ceil(kUsualCount * size / static_cast<double>(items))));
+      judged, static_cast<size_t>(std::ceil(kUsualCount * size / static_cast<double>(kinds_.size()))));
   for (const uint32_t item : best) ++hits[KindOf(lengths[item])];
   for (size_t kind = 0; kind < rates_.size(); ++kind) {
     const double expected = shares[kind] * static_cast<double>(best.size());
@@ -117,10 +123,14 @@ void WeightedSample::Classify(size_t first, MatrixView rows, std::span<const Nea
 
 // Each item waits a random time, which is shorter at a higher rate, and the first are taken.
 void WeightedSample::Draw(size_t count, uint64_t seed) {
+  const auto rate = [&](size_t item) {
+    return std::max(rates_[kinds_[item]],
+                    partition_.of_item[item] >= partition_.first_recent ? kLeastRecentRate : 0);
+  };
   const auto for_each_wait = [&](auto take) {
     std::mt19937_64 random(seed);
     std::uniform_real_distribution<double> uniform;
-    for (size_t item = 0; item < kinds_.size(); ++item) take(item, uniform(random) / rates_[kinds_[item]]);
+    for (size_t item = 0; item < kinds_.size(); ++item) take(item, uniform(random) / rate(item));
   };
   std::vector<double> first;
   double end = INFINITY;  // the wait of the first that is not taken
@@ -138,7 +148,7 @@ void WeightedSample::Draw(size_t count, uint64_t seed) {
   for_each_wait([&](size_t item, double wait) {
     if (wait >= end) return;
     chosen_.push_back(item);
-    weights_.push_back(static_cast<float>(std::max(1., 1 / (end * rates_[kinds_[item]]))));
+    weights_.push_back(static_cast<float>(std::max(1., 1 / (end * rate(item)))));
   });
   kinds_ = {};
   rows_.resize(chosen_.size() * directions_.cols());
@@ -150,7 +160,7 @@ void WeightedSample::Collect(size_t first, MatrixView rows) {
     std::ranges::copy(RowOf(rows, *item - first), &rows_[(item - chosen_.begin()) * rows.cols()]);
 }
 
-Items WeightedSample::Finish(const Centroids& lists, std::span<const int64_t> ids,
+Items WeightedSample::Finish(std::span<const int64_t> ids,
                              const Attributes& attributes) && {
   std::vector<int64_t> own(chosen_.size());
   std::ranges::transform(chosen_, own.begin(), [&](uint32_t item) { return ids[item]; });
@@ -158,12 +168,23 @@ Items WeightedSample::Finish(const Centroids& lists, std::span<const int64_t> id
   sample.rows = sample.Keep(std::move(rows_));
   sample.ids = sample.Keep(std::move(own));
   std::vector<uint32_t> own_lists;
-  std::ranges::transform(lists.AssignAll(ViewOf(sample.rows.float32(), sample.dim)),
-                         std::back_inserter(own_lists), &Nearest::centroid);
-  const std::span centroids = Flat(lists.rows());
+  std::ranges::transform(lists_.AssignAll(ViewOf(sample.rows.float32(), sample.dim), partition_.Of(chosen_)), std::back_inserter(own_lists),
+                         &Nearest::centroid);
+  const std::span centroids = Flat(lists_.centroids());
   sample.sampling = {sample.Keep(std::move(weights_)), sample.Keep(std::move(own_lists)),
                      sample.Keep(std::vector(centroids.begin(), centroids.end()))};
+  CutIntoRuns(sample);
   return sample;
+}
+
+void WeightedSample::CutIntoRuns(Items& sample) const {
+  std::vector<Part> parts = partition_.Of(chosen_);
+  std::vector<size_t> counts(partition_.lists.size());
+  for (const Part part : parts) ++counts[part];
+  for (size_t& count : counts) count /= kSampleListItems;
+  const MatrixView rows = ViewOf(sample.rows.float32(), sample.dim);
+  const Lists own(rows, parts, counts);
+  sample.CutIntoRuns(own.centroids(), own.AssignAll(rows, parts));
 }
 
 }  // namespace genpin

@@ -1,4 +1,4 @@
-// Draws the gateways' sample, in which items that are often among the best are more likely to be. That only
+// Draws the gateways' sample, in which items that are often among the best are more likely to be, and so are recent ones. That only
 // changes how tight thresholds are: each item has its weight. See journal/thresholds.md.
 #pragma once
 
@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "search/build/lists.h"
 #include "search/format/items.h"
-#include "search/math/kmeans.h"
 
 namespace genpin {
 
@@ -16,15 +16,16 @@ namespace genpin {
 // classify or collect at once.
 class WeightedSample {
  public:
-  // `even` is a sample of the catalog's `items`, with one chance for all.
-  WeightedSample(MatrixView even, const Centroids& lists, size_t items);
+  // `even` has the rows of `even_items`, a sample with one chance for all. The last two must outlive this.
+  WeightedSample(MatrixView even, std::span<const uint32_t> even_items, const Partition& partition,
+                 const Lists& lists);
 
   void Classify(size_t first, MatrixView rows, std::span<const Nearest> nearest);
   void Draw(size_t count, uint64_t seed);
   void Collect(size_t first, MatrixView rows);
 
-  // The arguments are of the whole catalog.
-  Items Finish(const Centroids& lists, std::span<const int64_t> ids, const Attributes& attributes) &&;
+  // The arguments are of the whole catalog. The sample has lists of its own, in which no parts mix.
+  Items Finish(std::span<const int64_t> ids, const Attributes& attributes) &&;
 
  private:
   // An item's kind goes by its length, and by its length along its list's centroid.
@@ -33,7 +34,10 @@ class WeightedSample {
 
   Lengths LengthsOf(std::span<const float> row, const Nearest& nearest) const;
   uint8_t KindOf(const Lengths& lengths) const;
+  void CutIntoRuns(Items& sample) const;
 
+  const Partition& partition_;
+  const Lists& lists_;
   Matrix directions_;  // of the lists
   std::array<std::array<float, kGrades - 1>, 2> edges_{};
   std::array<float, kGrades * kGrades> rates_{};  // in proportion to each kind's chance of being drawn

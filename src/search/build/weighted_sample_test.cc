@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
 
 namespace genpin {
 namespace {
@@ -10,18 +11,23 @@ namespace {
 constexpr size_t kItems = 64'000;
 constexpr size_t kDrawn = kItems / 16;
 
-// Ids are row numbers.
-Items Drawn(const Matrix& catalog, size_t count) {
+// Ids are row numbers. Those that `recent_step` divides are recent.
+Items Drawn(const Matrix& catalog, size_t count, size_t recent_step = 0) {
   const MatrixView rows = ViewOf(Flat(catalog), catalog.cols());
   const MatrixView even = ViewOf(Flat(catalog).first(count * catalog.cols()), catalog.cols());
-  const Centroids lists = Centroids::Train(even, 8);
-  WeightedSample sample(even, lists, catalog.rows());
-  sample.Classify(0, rows, lists.AssignAll(rows));
+  std::vector<uint32_t> even_items(count);
+  std::iota(even_items.begin(), even_items.end(), 0);
+  Partition partition{.of_item = std::vector<Part>(catalog.rows()), .lists = {8, 1}, .first_recent = 1};
+  for (size_t row = 0; recent_step > 0 && row < partition.of_item.size(); row += recent_step)
+    partition.of_item[row] = 1;
+  const Lists lists(even, partition.Of(even_items), partition.lists);
+  WeightedSample sample(even, even_items, partition, lists);
+  sample.Classify(0, rows, lists.AssignAll(rows, partition.of_item));
   sample.Draw(count, 1);
   sample.Collect(0, rows);
   std::vector<int64_t> ids(catalog.rows());
   std::iota(ids.begin(), ids.end(), 0);
-  return std::move(sample).Finish(lists, ids, {});
+  return std::move(sample).Finish(ids, {});
 }
 
 TEST(WeightedSample, FavoursLongItemsAndItsWeightsStillAddUp) {
@@ -48,6 +54,24 @@ TEST(WeightedSample, IsEvenIfItemsAreAlike) {
   const Items sample = Drawn(Matrix::Zero(kItems, 4), kDrawn);
   ASSERT_EQ(sample.size(), kDrawn);
   for (const float weight : sample.sampling.weights) EXPECT_NEAR(weight, 16, 1);
+}
+
+TEST(WeightedSample, HasMoreOfTheRecentItemsInRunsOfTheirOwn) {
+  constexpr size_t kStep = 32;
+  const Items sample = Drawn(Gaussians(kItems, 16, 1), kDrawn, kStep);
+  std::array<std::set<uint32_t>, 2> runs;
+  double drawn = 0;
+  double weight = 0;
+  for (size_t i = 0; i < sample.size(); ++i) {
+    const bool recent = sample.ids[i] % kStep == 0;
+    runs[recent ? 1 : 0].insert(sample.runs[i]);
+    EXPECT_EQ(sample.sampling.lists[i] == 8, recent);
+    drawn += recent ? 1 : 0;
+    weight += recent ? sample.sampling.weights[i] : 0;
+  }
+  EXPECT_GT(drawn, 1.6 * kDrawn / kStep);
+  EXPECT_NEAR(weight * kStep / kItems, 1, 0.2);
+  for (const uint32_t run : runs[1]) EXPECT_FALSE(runs[0].contains(run));
 }
 
 TEST(WeightedSample, TakesACatalogOfOne) {

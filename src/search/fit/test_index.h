@@ -29,6 +29,8 @@ class TestIndex final : public ItemSource {
     float scanned_share = 0;  // in place of the fitted one
     Attributes attributes;
     Dealing dealing = Dealing::kByRuns;
+    PartitionRules partition;
+    size_t list_items = kListItems;
   };
   struct Result {
     std::vector<int64_t> ids;
@@ -51,7 +53,9 @@ class TestIndex final : public ItemSource {
                            .attributes = options.attributes,
                            .seed = options.seed,
                            .sample_seed = options.sample_seed,
-                           .dealing = options.dealing},
+                           .dealing = options.dealing,
+                           .partition = options.partition,
+                           .list_items = options.list_items},
                           directory, quiet)
                    .value();
     if (options.users.rows() > 0)

@@ -72,13 +72,17 @@ Items Items::Regrouped(size_t list_items) const {
   std::vector<float> room;
   const MatrixView all = ViewOf(rows.In(room), dim);
   const Centroids lists = Centroids::Train(all, size() / list_items);
-  Runs cut(lists.AssignAll(all), kRunItems);
+  grouped.CutIntoRuns(lists.rows(), lists.AssignAll(all));
+  return grouped;
+}
+
+void Items::CutIntoRuns(const Matrix& lists, std::span<const Nearest> nearest) {
+  Runs cut(nearest, kRunItems);
   std::vector<float> of_runs;
   for (const Runs::Run& run : cut.all)
-    std::ranges::copy(RowOf(lists.rows(), run.centroid), std::back_inserter(of_runs));
-  grouped.centroids = grouped.Keep(std::move(of_runs));
-  grouped.runs = grouped.Keep(std::move(cut.of_item));
-  return grouped;
+    std::ranges::copy(RowOf(lists, run.centroid), std::back_inserter(of_runs));
+  centroids = Keep(std::move(of_runs));
+  runs = Keep(std::move(cut.of_item));
 }
 
 absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard, size_t items,

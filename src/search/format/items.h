@@ -11,7 +11,7 @@
 #include "absl/status/statusor.h"
 #include "search/filter/attributes.h"
 #include "search/format/section_file.h"
-#include "search/math/matrix.h"
+#include "search/math/kmeans.h"
 
 namespace genpin {
 
@@ -32,6 +32,8 @@ struct Items {
 
   // These items, in runs of new lists of about `list_items`. Uses all cores.
   Items Regrouped(size_t list_items) const;
+  // Puts them in runs of the lists that have those centroids. `nearest` is by item.
+  void CutIntoRuns(const Matrix& lists, std::span<const Nearest> nearest);
 
   // These items, with rows of float32.
   Items Widened() const;
