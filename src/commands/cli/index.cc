@@ -90,10 +90,13 @@ absl::StatusOr<PartitionRules> RulesOf(const Arguments& arguments, const Attribu
 void Report(const Partition& partition, const Arguments& arguments, const BuildOptions& options,
             ProgressBar& bar) {
   if (arguments.partition_by && partition.first_recent > 1) {
-    bar.Print(absl::StrFormat("The items lie in %d parts by %s.", partition.first_recent, *arguments.partition_by));
+    bar.Print(
+        absl::StrFormat("The items lie in %d parts by %s.", partition.first_recent, *arguments.partition_by));
   } else if (arguments.partition_by) {
-    bar.Print(absl::StrFormat("Note: --partition-by changes nothing, since %s does not split the items into "
-                              "parts that are large enough.", *arguments.partition_by));
+    bar.Print(
+        absl::StrFormat("Note: --partition-by changes nothing, since %s does not split the items into "
+                        "parts that are large enough.",
+                        *arguments.partition_by));
   }
   if (!options.partition.by_time) return;
   const std::string& time = options.attributes.schema[static_cast<int>(*options.partition.by_time)].name();
@@ -102,7 +105,8 @@ void Report(const Partition& partition, const Arguments& arguments, const BuildO
   if (recent > 0) {
     bar.Print(absl::StrFormat("The %d most recent items by %s lie apart.", recent, time));
   } else if (arguments.recent_by) {
-    bar.Print(absl::StrFormat("Note: --recent-by changes nothing, since too few items are recent by %s.", time));
+    bar.Print(
+        absl::StrFormat("Note: --recent-by changes nothing, since too few items are recent by %s.", time));
   }
 }
 
@@ -239,8 +243,8 @@ const Command kIndex(20, [](CLI::App& app) {
           [arguments](const std::string& name) { arguments->build.dealing = kDealings.at(name); },
           "How items go to shards; by default, as is cheaper for first pages with guaranteed recall")
       ->check(CLI::IsMember(kDealings));
-  // At 40M items, a feed's request then costs a quarter less. It is off because requests without such a filter
-  // cost more. Turn it on if most filter by that attribute. See journal/parts-of-the-catalog.md.
+  // At 40M items, a feed's request then costs a quarter less. It is off because requests without such a
+  // filter cost more. Turn it on if most filter by that attribute. See journal/parts-of-the-catalog.md.
   build
       .add_option_function<std::string>(
           "--partition-by", [arguments](const std::string& name) { arguments->partition_by = name; },

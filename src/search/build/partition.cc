@@ -25,8 +25,8 @@ absl::StatusOr<uint32_t> Named(const Schema& schema, std::string_view name) {
   if (const std::optional<uint32_t> found = FindAttribute(schema, name)) return *found;
   if (schema.empty()) return absl::InvalidArgumentError("the items have no attributes; give --attributes");
   const auto append_name = [](std::string* out, const pb::Attribute& one) { *out += one.name(); };
-  return absl::InvalidArgumentError(absl::StrFormat("there is no attribute %s, only %s", name,
-                                                    absl::StrJoin(schema, ", ", append_name)));
+  return absl::InvalidArgumentError(
+      absl::StrFormat("there is no attribute %s, only %s", name, absl::StrJoin(schema, ", ", append_name)));
 }
 
 // Of those items that have one, ascending.
@@ -63,8 +63,8 @@ Value LatestOld(const Column& times, std::span<const uint32_t> sample) {
   return first > values.begin() && edge - first + 1 < end - edge - 1 ? first[-1] : *edge;
 }
 
-// The parts of the old items, or of the recent ones. Each common value has one, and all others share the last.
-// An item's whole list counts as one value, and so does having none.
+// The parts of the old items, or of the recent ones. Each common value has one, and all others share the
+// last. An item's whole list counts as one value, and so does having none.
 class PartsByValue {
  public:
   // `column` may be null. Appends each part's share of `lists` to `lists_by_part`.
@@ -113,7 +113,8 @@ class PartsByValue {
   static std::vector<size_t> ShareOut(size_t lists, std::span<const size_t> sizes) {
     std::vector<size_t> shares(sizes.size());
     const auto length = [&](size_t part) {
-      return shares[part] == 0 ? INFINITY : static_cast<double>(sizes[part]) / static_cast<double>(shares[part]);
+      return shares[part] == 0 ? INFINITY
+                               : static_cast<double>(sizes[part]) / static_cast<double>(shares[part]);
     };
     for (; lists >= kBlock; lists -= kBlock)
       shares[std::ranges::max(std::views::iota(size_t{0}, sizes.size()), {}, length)] += kBlock;

@@ -1,5 +1,5 @@
-// Which items may share a list. A filter that wants few of the parts then hides most tiles wholly, and the scan
-// passes those over. See journal/parts-of-the-catalog.md.
+// Which items may share a list. A filter that wants few of the parts then hides most tiles wholly, and the
+// scan passes those over. See journal/parts-of-the-catalog.md.
 //
 // Parts change only what a search costs. No file records them, and no scan relies on them: masks go by the
 // values that items have now, wherever they lie.

@@ -52,8 +52,8 @@ size_t RecentBy(const std::function<Values(Value)>& of_item, size_t lists = kLis
 }
 
 TEST(Partition, GivesCommonValuesTheirShareOfTheListsAndPoolsTheRest) {
-  const Partition partition =
-      ByValue([](Value item) { return item % 10 < 5 ? Values{7} : (item % 10 < 8 ? Values() : Values{-item}); });
+  const Partition partition = ByValue(
+      [](Value item) { return item % 10 < 5 ? Values{7} : (item % 10 < 8 ? Values() : Values{-item}); });
   EXPECT_THAT(partition.lists, ElementsAre(40, 24, 19));
   EXPECT_EQ(partition.first_recent, 3);
   for (size_t item = 0; item < kItems; ++item)
@@ -62,7 +62,8 @@ TEST(Partition, GivesCommonValuesTheirShareOfTheListsAndPoolsTheRest) {
 
 TEST(Partition, HasOnePartIfNoSplitIsWorthIt) {
   EXPECT_THAT(ByValue([](Value item) { return Values{item}; }).lists, ElementsAre(kLists));
-  EXPECT_THAT(ByValue([](Value item) { return Values{item % 1000 == 0 ? 1 : 0}; }).lists, ElementsAre(kLists));
+  EXPECT_THAT(ByValue([](Value item) { return Values{item % 1000 == 0 ? 1 : 0}; }).lists,
+              ElementsAre(kLists));
   EXPECT_THAT(ByValue([](Value) { return Values(); }).lists, ElementsAre(kLists));
 }
 

@@ -160,16 +160,15 @@ void WeightedSample::Collect(size_t first, MatrixView rows) {
     std::ranges::copy(RowOf(rows, *item - first), &rows_[(item - chosen_.begin()) * rows.cols()]);
 }
 
-Items WeightedSample::Finish(std::span<const int64_t> ids,
-                             const Attributes& attributes) && {
+Items WeightedSample::Finish(std::span<const int64_t> ids, const Attributes& attributes) && {
   std::vector<int64_t> own(chosen_.size());
   std::ranges::transform(chosen_, own.begin(), [&](uint32_t item) { return ids[item]; });
   Items sample{.dim = static_cast<size_t>(directions_.cols()), .attributes = attributes.Select(chosen_)};
   sample.rows = sample.Keep(std::move(rows_));
   sample.ids = sample.Keep(std::move(own));
   std::vector<uint32_t> own_lists;
-  std::ranges::transform(lists_.AssignAll(ViewOf(sample.rows.float32(), sample.dim), partition_.Of(chosen_)), std::back_inserter(own_lists),
-                         &Nearest::centroid);
+  std::ranges::transform(lists_.AssignAll(ViewOf(sample.rows.float32(), sample.dim), partition_.Of(chosen_)),
+                         std::back_inserter(own_lists), &Nearest::centroid);
   const std::span centroids = Flat(lists_.centroids());
   sample.sampling = {sample.Keep(std::move(weights_)), sample.Keep(std::move(own_lists)),
                      sample.Keep(std::vector(centroids.begin(), centroids.end()))};

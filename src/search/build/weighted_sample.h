@@ -1,5 +1,6 @@
-// Draws the gateways' sample, in which items that are often among the best are more likely to be, and so are recent ones. That only
-// changes how tight thresholds are: each item has its weight. See journal/thresholds.md.
+// Draws the gateways' sample, in which items that are often among the best are more likely to be, and so are
+// recent ones. That only changes how tight thresholds are: each item has its weight. See
+// journal/thresholds.md.
 #pragma once
 
 #include <array>

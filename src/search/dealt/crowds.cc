@@ -19,9 +19,11 @@ void Grow(Vector& vector, size_t size) {
 
 }  // namespace
 
-void Crowds::Gather(const DealtShard& shard, std::span<const ScanReader> readers, size_t skipped) {
+void Crowds::Gather(const DealtShard& shard, std::span<const ScanReader> readers, Choice choice,
+                    size_t skipped) {
   shard_ = &shard;
   readers_ = readers;
+  choice_ = choice;
   kernels_ = &DealtKernelsHere();
   size = crowd_count_ = 0;
   derived_.clear();
@@ -38,7 +40,7 @@ void Crowds::Gather(const DealtShard& shard, std::span<const ScanReader> readers
       for (uint32_t query = 0, alike = 0; query < readers[reader].job->size(); ++query) {
         if (RulesOf(reader, query) != rules) continue;
         const Member member{reader, query, alike++, &(*derived_[reader])[query]};
-        if (met++ >= skipped && size < kMostQueries) Add(member, rules);
+        if (choice.Has(reader, query) && met++ >= skipped && size < kMostQueries) Add(member, rules);
       }
     }
   }
@@ -127,21 +129,21 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
     for (size_t query = 0, loose_ones = 0, strict_ones = 0; query < job.size(); ++query) {
       const bool loose = RulesOf(reader, query) == &shard_->rules().loose();
       if (!loose && RulesOf(reader, query) != &shard_->rules().strict()) continue;
+      const size_t alike = loose ? loose_ones++ : strict_ones++;
+      if (!kept && !choice_.Has(reader, query)) continue;
       if (waiting() == kRotatedAtOnce) flush();
+      ++count;
       const DealtQueries::Query& own = (*derived_[reader])[query];
       if (loose) {
         loose_.emplace_back(job.vector(query), own.inverse_length, own.length);
-        loose_places_.emplace_back(&rotated->loose.terms(loose_ones), rotated->loose.weights(loose_ones));
-        ++loose_ones;
+        loose_places_.emplace_back(&rotated->loose.terms(alike), rotated->loose.weights(alike));
         continue;
       }
       std::transform(job.vector(query), job.vector(query) + dim, &units_[strict_places_.size() * dim],
                      [scale = own.inverse_length](float value) { return value * scale; });
-      strict_places_.emplace_back(&rotated->strict.terms(strict_ones), rotated->strict.weights(strict_ones));
-      ++strict_ones;
+      strict_places_.emplace_back(&rotated->strict.terms(alike), rotated->strict.weights(alike));
     }
     rotated_[reader] = kept ? std::move(rotated) : rotated;
-    count += job.size();
     if (kept) unkept.push_back(reader);
     if (kept && waiting() >= kRotatedAtOnce / 2) flush();
   };

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "search/dealt/dealt_shard.h"
+#include "search/dealt/narrow_queries.h"
 #include "search/scan/itinerary.h"
 
 namespace genpin {
@@ -23,8 +24,16 @@ struct Crowds {
     size_t first;  // among the members
   };
 
-  // Takes up to kMostQueries of their queries, after the `skipped` ones that earlier passes took.
-  void Gather(const DealtShard& shard, std::span<const ScanReader> readers, size_t skipped);
+  // Some of the readers' queries: the narrow ones, or the others.
+  struct Choice {
+    bool Has(size_t reader, size_t query) const { return narrow->Has(reader, query) == of_narrow; }
+
+    const NarrowQueries* narrow = nullptr;
+    bool of_narrow = false;
+  };
+
+  // Takes up to kMostQueries of the chosen queries, after the `skipped` ones that earlier passes took.
+  void Gather(const DealtShard& shard, std::span<const ScanReader> readers, Choice choice, size_t skipped);
   // Gets the crowds ready for the tiles of a group. If others will scan more of it, the work is `kept`.
   // Returns how many queries it had to rotate.
   size_t Rotate(uint32_t group, bool kept);
@@ -77,6 +86,7 @@ struct Crowds {
 
   const DealtShard* shard_ = nullptr;
   std::span<const ScanReader> readers_;
+  Choice choice_;
   const DealtKernels* kernels_ = nullptr;
   // By reader.
   std::vector<const DealtQueries*> derived_;

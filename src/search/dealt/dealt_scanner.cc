@@ -27,21 +27,35 @@ constexpr size_t kTouchedTiles = 8;
 
 class DealtScanner::Pass {
  public:
-  // For the queries that Crowds::Gather takes.
+  // The readers have so many `queries`.
   ScanStats Scan(const DealtShard& shard, size_t first_run, size_t end_run,
-                 std::span<const ScanReader> readers, size_t skipped) {
+                 std::span<const ScanReader> readers, size_t queries) {
     shard_ = &shard;
     tiles_ = &shard.tiles();
     readers_ = readers;
     kernels_ = &DealtKernelsHere();
     stats_ = {};
     attributes_ = shard.attributes().Current();
-    crowds_.Gather(shard, readers, skipped);
+    narrow_.Find(*attributes_, readers, shard.Run(first_run).first, shard.Run(end_run - 1).end);
+    for (size_t done = 0; done < queries - narrow_.count(); done += kMostQueries)
+      ScanRuns(first_run, end_run, /*of_narrow=*/false, done);
+    for (size_t done = 0; done < narrow_.count() && !narrow_.tiles().empty(); done += kMostQueries)
+      ScanRuns(first_run, end_run, /*of_narrow=*/true, done);
+    attributes_ = nullptr;
+    return stats_;
+  }
+
+ private:
+  // For the queries that Crowds::Gather takes.
+  void ScanRuns(size_t first_run, size_t end_run, bool of_narrow, size_t skipped) {
+    const DealtShard& shard = *shard_;
+    of_narrow_ = of_narrow;
+    crowds_.Gather(shard, readers_, {&narrow_, of_narrow}, skipped);
     usual_lines_ = std::min(tile_lines(), 32 * crowds_.in_crowds());
     usual_work_ = kUsualWork * crowds_.in_crowds();
     plans_.resize(crowds_.all().size());
     singles_.Start(*tiles_);
-    sure_.Start(shard, readers, attributes_->attributes());
+    sure_.Start(shard, readers_, attributes_->attributes());
     for (size_t run = first_run; run < end_run;) {
       DealtShard::Stretch stretch = shard.Run(run);
       for (; run < end_run && shard.Run(run).group == stretch.group; ++run) stretch.end = shard.Run(run).end;
@@ -49,18 +63,22 @@ class DealtScanner::Pass {
     }
     sure_.Finish();
     crowds_.Release();
-    attributes_ = nullptr;
-    return stats_;
   }
 
- private:
+  // The first tile from `tile` on that the present queries visit, or else `end`.
+  size_t NextVisited(size_t tile, size_t end) const {
+    if (!of_narrow_) return tile;
+    const auto next = std::ranges::lower_bound(narrow_.tiles(), tile);
+    return next == narrow_.tiles().end() ? end : std::min<size_t>(*next, end);
+  }
+
   void ScanStretch(const DealtShard::Stretch& stretch) {
     const auto& [group, first, end] = stretch;
     if (crowds_.in_crowds() < crowds_.size) prober_.Scan(*shard_, first, end, readers_);
     if (crowds_.in_crowds() == 0) return;
     const bool whole = first == tiles_->FirstOf(group) && end == tiles_->FirstOf(group + 1);
     stats_.rotations += crowds_.Rotate(group, !whole || shard_->rules().lossy());
-    for (size_t tile = first; tile < end; tile += DealtShard::kSliceTiles)
+    for (size_t tile = first; (tile = NextVisited(tile, end)) < end; tile += DealtShard::kSliceTiles)
       ScanTiles(tile, std::min(end, tile + DealtShard::kSliceTiles));
   }
 
@@ -73,6 +91,11 @@ class DealtScanner::Pass {
     }
     Fetching fetching{{tiles_->Address(first), tiles_->Address(first)}};
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
+      if (const size_t next = NextVisited(tile, end); next > tile) {
+        if (next == end) break;
+        tile = next;
+        fetching.stream = {tiles_->Address(tile), tiles_->Address(tile)};
+      }
       FetchAhead(tile, end, fetching.stream);
       if (window != tiles_->At(tile).first_list) crowds_.MoveWindows(window = tiles_->At(tile).first_list);
       const uint64_t before = stats_.lines;
@@ -206,6 +229,8 @@ class DealtScanner::Pass {
   size_t usual_lines_ = 0;  // that the last few tiles have had read
 
   std::shared_ptr<const AttributeIndex> attributes_;
+  NarrowQueries narrow_;
+  bool of_narrow_ = false;  // whether the crowds are of those, or of the others
   Crowds crowds_;
   PassMasks masks_;
   StrictLooks strict_{crowds_, stats_};
@@ -226,15 +251,13 @@ DealtScanner::~DealtScanner() = default;
 ScanStats DealtScanner::Scan(const LoadedShard& shard, size_t first_run, size_t runs,
                              std::span<const ScanReader> readers) {
   ScanStats stats;
-  while (!readers.empty()) {
+  while (runs > 0 && !readers.empty()) {
     size_t count = 1;
     size_t queries = readers[0].job->size();
     while (count < readers.size() && queries + readers[count].job->size() <= kMostQueries)
       queries += readers[count++].job->size();
-    for (size_t done = 0; done < queries; done += kMostQueries) {
-      stats += pass_->Scan(static_cast<const DealtShard&>(shard), first_run, first_run + runs,
-                           readers.first(count), done);
-    }
+    stats += pass_->Scan(static_cast<const DealtShard&>(shard), first_run, first_run + runs,
+                         readers.first(count), queries);
     readers = readers.subspan(count);
   }
   return stats;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/filter/tiled/column_index.h"
+#include "search/filter/tiled/tile_peaks.h"
 
 namespace genpin {
 namespace {
@@ -17,6 +18,12 @@ uint64_t BytesToSettle(const Column& column) {
   return (8 * column.size()) + (64 * values);
 }
 
+std::shared_ptr<const TilePeaks> Raised(TilePeaks peaks, const Column& values,
+                                        std::span<const uint32_t> places) {
+  peaks.Raise(values, places);
+  return std::make_shared<const TilePeaks>(std::move(peaks));
+}
+
 }  // namespace
 
 AttributeIndex::AttributeIndex(Attributes attributes, std::span<const uint32_t> items,
@@ -24,7 +31,8 @@ AttributeIndex::AttributeIndex(Attributes attributes, std::span<const uint32_t> 
     : attributes_(std::move(attributes)),
       tiles_(items.size() / kTileItems),
       columns_(attributes_.columns.size()),
-      changed_(columns_.size()) {
+      changed_(columns_.size()),
+      peaks_(columns_.size()) {
   if (columns_.empty()) return;
   std::vector<uint32_t> places(attributes_.columns[0].size());
   for (size_t place = 0; place < items.size(); ++place) {
@@ -34,8 +42,18 @@ AttributeIndex::AttributeIndex(Attributes attributes, std::span<const uint32_t> 
   for (size_t number = 0; const pb::Attribute& attribute : attributes_.schema) {
     columns_[number] =
         std::make_shared<const ColumnIndex>(attribute, attributes_.columns[number], *places_, tiles_);
+    if (TakesRanges(attribute))
+      peaks_[number] = Raised(TilePeaks(tiles_), attributes_.columns[number], *places_);
     ++number;
   }
+}
+
+size_t AttributeIndex::NextPossible(const Filter& filter, size_t tile, size_t end) const {
+  for (const Condition& condition : filter) {
+    if (condition.min > INT64_MIN && !condition.allow_missing && peaks_[condition.attribute] != nullptr)
+      tile = peaks_[condition.attribute]->Next(condition.min, tile, end);
+  }
+  return tile;
 }
 
 void AttributeIndex::Compile(const Condition& condition, MaskProgram& program) const {
@@ -60,6 +78,7 @@ AttributeIndex AttributeIndex::With(std::span<const uint32_t> items, const Attri
     next.columns_[*own] = std::make_shared<const ColumnIndex>(columns_[*own]->Without(places));
     next.changed_[*own] =
         std::make_shared<const ColumnIndex>(attribute, column.Select(column.changed()), places, tiles_);
+    if (TakesRanges(attribute)) next.peaks_[*own] = Raised(*next.peaks_[*own], values, PlacesOf(items));
   }
   return next;
 }

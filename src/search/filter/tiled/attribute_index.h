@@ -14,6 +14,7 @@
 namespace genpin {
 
 class ColumnIndex;
+class TilePeaks;
 
 // Immutable and thread-safe. A copy shares the memory.
 class AttributeIndex {
@@ -26,6 +27,10 @@ class AttributeIndex {
 
   // Adds steps that hide the items which fail `condition`. They point into this.
   void Compile(const Condition& condition, MaskProgram& program) const;
+
+  // No item passes `filter` in the tiles from `tile` up to the result, which is at most `end`. It goes only
+  // by the conditions' `min` (tile_peaks.h).
+  size_t NextPossible(const Filter& filter, size_t tile, size_t end) const;
 
   // As Column::With, for the columns that both have, by name and type. Changed values get an index of their
   // own, so the time and the memory go by their number, and not by the size of their columns.
@@ -45,6 +50,7 @@ class AttributeIndex {
   // By attribute. Each item is in one of the two.
   std::vector<std::shared_ptr<const ColumnIndex>> columns_;
   std::vector<std::shared_ptr<const ColumnIndex>> changed_;  // null if none is
+  std::vector<std::shared_ptr<const TilePeaks>> peaks_;      // null unless it takes ranges
 };
 
 // A shard's attributes, which may change while it is scanned. Thread-safe.

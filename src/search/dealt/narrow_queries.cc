@@ -1,0 +1,32 @@
+#include "search/dealt/narrow_queries.h"
+
+namespace genpin {
+
+void NarrowQueries::Find(const AttributeIndex& attributes, std::span<const ScanReader> readers,
+                         size_t first_tile, size_t end_tile) {
+  count_ = 0;
+  firsts_.clear();
+  narrow_.clear();
+  wanted_.assign(end_tile - first_tile, 0);
+  const auto is_narrow = [&](const Filter& filter) {
+    size_t tile = attributes.NextPossible(filter, first_tile, end_tile);
+    // A wide filter nearly always ends here. To take a narrow one for wide only costs time.
+    if (tile == first_tile) return false;
+    for (own_.clear(); tile < end_tile; tile = attributes.NextPossible(filter, tile + 1, end_tile))
+      own_.push_back(tile);
+    if (2 * own_.size() > wanted_.size()) return false;
+    for (const uint32_t own : own_) wanted_[own - first_tile] = 1;
+    return true;
+  };
+  for (const ScanReader& reader : readers) {
+    firsts_.push_back(narrow_.size());
+    for (size_t query = 0; query < reader.job->size(); ++query)
+      count_ += narrow_.emplace_back(is_narrow(reader.job->masked(query)) ? 1 : 0);
+  }
+  tiles_.clear();
+  for (size_t tile = first_tile; count_ > 0 && tile < end_tile; ++tile) {
+    if (wanted_[tile - first_tile] != 0) tiles_.push_back(tile);
+  }
+}
+
+}  // namespace genpin
