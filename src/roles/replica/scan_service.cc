@@ -168,15 +168,14 @@ uint64_t ScanService::AddAddedItems(const Frame& request, const Takedowns& taked
     asked[target.shard->added.get()].push_back(target.shard->data().number());
   if (asked.contains(nullptr)) return 0;
   uint64_t position = UINT64_MAX;
-  for (const auto& [added, shards] : asked) {
+  for (auto& [added, shards] : asked) {
+    std::ranges::sort(shards);
     const std::shared_ptr<const AddedShards::View> view = added->view();
     position = std::min(position, view->position);
     for (const std::shared_ptr<const AddedPart>& part : view->parts) {
       const std::shared_ptr<const ServedShard>& shard = part->served();
       if (shard->ClaimHiding(takedowns)) hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
-      // The gateway drops what is taken down, if the mask does not.
-      scan.targets.push_back(
-          {shard, shards == part->shards() ? MaskFor(*shard, request.terms) : part->Only(shards)});
+      scan.targets.push_back({shard, part->Only(shards, MaskFor(*shard, request.terms))});
     }
   }
   return position;

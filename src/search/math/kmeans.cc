@@ -34,7 +34,8 @@ Centroids Centroids::Train(MatrixView points, size_t count) {
   const auto any_point = [&] { return points.row(static_cast<Eigen::Index>(random() % points.rows())); };
   Matrix rows(std::clamp<size_t>(count, 1, points.rows()), points.cols());
   for (auto row : rows.rowwise()) row = any_point();
-  for (size_t round = 0; round < kRounds; ++round) {
+  // A single centroid is the mean at once.
+  for (size_t round = 0; round < (rows.rows() == 1 ? 1 : kRounds); ++round) {
     RowMajor<double> sums = RowMajor<double>::Zero(rows.rows(), rows.cols());
     std::vector<double> sizes(rows.rows());
     for (Eigen::Index i = 0; const Nearest& nearest : Centroids(rows).AssignAll(points)) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "search/filter/tiled/value_places.h"
 #include "search/format/homes.h"
 #include "search/fresh/prices.h"
 
@@ -14,6 +15,18 @@ namespace {
 constexpr size_t kMasksKept = 16;
 
 bool IsTail(const std::shared_ptr<const AddedPart>& part) { return part->items().size() < kTailItems; }
+
+std::vector<std::vector<uint32_t>> PlacesByShard(const Shard& part, const std::vector<uint32_t>& shards, uint32_t shard_count) {
+  std::vector<std::vector<uint32_t>> places(shards.size());
+  const std::span items = part.places().items();
+  for (uint32_t place = 0; place < items.size(); ++place) {
+    if (!part.places().every_item().Admits(place / kTileItems, place % kTileItems)) continue;
+    const uint32_t home = HomeShard(part.ids()[items[place]], shard_count);
+    places[std::ranges::lower_bound(shards, home) - shards.begin()].push_back(place);
+  }
+  for (std::vector<uint32_t>& own : places) own.shrink_to_fit();
+  return places;
+}
 
 // The last row of parts that pays and has at most so many bytes. Empty if there is none.
 AddedParts WorthMerging(AddedParts parts, uint64_t most_bytes) {
@@ -47,21 +60,25 @@ AddedPart::AddedPart(std::shared_ptr<const Shard> data, std::vector<uint32_t> sh
     : data_(std::move(data)),
       served_(std::make_shared<ServedShard>(data_)),
       shards_(std::move(shards)),
-      shard_count_(shard_count),
+      places_(PlacesByShard(*data_, shards_, shard_count)),
       bytes_(AddedBytes(items().dim, items().size(), items().attributes)) {
   served_->Hide(takedowns);
 }
 
-ServedShard::Mask AddedPart::Only(const std::vector<uint32_t>& shards) const {
+ServedShard::Mask AddedPart::Only(const std::vector<uint32_t>& shards, const ServedShard::Mask& base) const {
+  if (std::ranges::includes(shards, shards_)) return base;
   const absl::MutexLock lock(mutex_);
-  for (const auto& [wanted, mask] : masks_) {
-    if (wanted == shards) return mask;
+  for (const Narrowed& kept : masks_) {
+    if (kept.base == base && kept.shards == shards) return kept.mask;
   }
-  std::vector<bool> hidden(shard_count_, true);
-  for (const uint32_t shard : shards) hidden[shard] = false;
+  const std::span before = (base ? *base : data_->places().every_item()).hidden();
+  std::vector<Bits> hidden(before.begin(), before.end());
+  for (size_t own = 0; own < shards_.size(); ++own) {
+    if (std::ranges::binary_search(shards, shards_[own])) continue;
+    for (const uint32_t place : places_[own]) Mark(hidden[place / kTileItems], place);
+  }
   if (masks_.size() == kMasksKept) masks_.pop_back();
-  const auto hide = [&](int64_t id) -> bool { return hidden[HomeShard(id, shard_count_)]; };
-  return masks_.emplace_front(shards, std::make_shared<const Eligibility>(data_->Hide(hide))).second;
+  return masks_.emplace_front(shards, base, std::make_shared<const Eligibility>(std::move(hidden))).mask;
 }
 
 AddedParts TailOf(AddedParts parts) { return parts.last(!parts.empty() && IsTail(parts.back()) ? 1 : 0); }

@@ -28,17 +28,23 @@ class AddedPart {
   const Items& items() const { return data_->items(); }
   const std::shared_ptr<const ServedShard>& served() const { return served_; }
   uint64_t bytes() const { return bytes_; }
-  // Hides the items of all other shards. The first call for a list walks all items.
-  ServedShard::Mask Only(const std::vector<uint32_t>& shards) const;
+  // `base`, and besides that it hides the items of all other shards. Both lists ascend. A null mask hides nothing.
+  ServedShard::Mask Only(const std::vector<uint32_t>& shards, const ServedShard::Mask& base) const;
 
  private:
+  struct Narrowed {
+    std::vector<uint32_t> shards;
+    ServedShard::Mask base;
+    ServedShard::Mask mask;
+  };
+
   const std::shared_ptr<const Shard> data_;
   const std::shared_ptr<const ServedShard> served_;
   const std::vector<uint32_t> shards_;
-  const uint32_t shard_count_;
+  const std::vector<std::vector<uint32_t>> places_;  // of the items of each of those
   const uint64_t bytes_;
   mutable absl::Mutex mutex_;
-  mutable std::deque<std::pair<std::vector<uint32_t>, ServedShard::Mask>> masks_ ABSL_GUARDED_BY(mutex_);
+  mutable std::deque<Narrowed> masks_ ABSL_GUARDED_BY(mutex_);
 };
 
 using AddedParts = std::span<const std::shared_ptr<const AddedPart>>;

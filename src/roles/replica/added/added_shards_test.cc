@@ -203,6 +203,22 @@ TEST_F(AddedShardsTest, HoldsEachNewIdOfItsRunAndItsShardsOnceInFewParts) {
   EXPECT_LE(added.view()->parts.size(), 4);
 }
 
+TEST_F(AddedShardsTest, AFrameSeesOnlyTheItemsOfItsShardsThatAreNotTakenDown) {
+  AddedShards added(reader, manifest, {0, 1, 3});
+  Write("run", Ids(200, 3000), 1);
+  CHECK_OK(Advance(added));
+  const std::shared_ptr<const AddedPart> part = added.view()->parts.at(0);
+  for (const int64_t taken_down : {0, 700, 0, 900}) {
+    const ServedShard::Mask base = taken_down == 0 ? nullptr : std::make_shared<const Eligibility>(part->data().Hide([&](int64_t id) { return id < taken_down; }));
+    for (const std::vector<uint32_t>& asked : {own, {0}, {2}, {0, 1, 2}}) {
+      EXPECT_EQ(*part->Only(asked, base), part->data().Hide([&](int64_t id) {
+        return id < taken_down || std::ranges::count(asked, HomeShard(id, kShards)) == 0;
+      }));
+    }
+    EXPECT_EQ(part->Only({0, 1, 3}, base), base);
+  }
+}
+
 TEST_F(AddedShardsTest, AShardThatLeavesTakesItsItemsAlong) {
   const auto open = [&](int number) {
     const pb::IndexDescription& index = manifest->index();
