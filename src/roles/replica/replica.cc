@@ -47,7 +47,8 @@ class RunningReplica final : public Replica {
           if (started_) node_->ReportItemLog(position, problem);
         },
         std::bind_front(&RunningReplica::Spare, this),
-        [this](uint32_t count, uint32_t shard) { return !started_ || node_->IsAssigned(count, shard); });
+        [this](uint32_t count, uint32_t shard) { return !started_ || node_->IsAssigned(count, shard); },
+        options.loader_rest);
     options.may_return = [this] { return follower_->CheckHasHeardEtcd(); };
     repeats_.emplace(*follower_);
     options.peer_methods[kFindRepeatsMethod] = [this] { return repeats_->NewCall(); };

@@ -11,6 +11,7 @@ namespace {
 constexpr std::chrono::seconds kPatienceWithReplicas{20};
 // Each look reads every node's status.
 constexpr std::chrono::milliseconds kLookInterval{250};
+constexpr std::chrono::seconds kPatienceWithWatch{2};
 
 // Empty if there is none.
 std::string ShardBehind(const ClusterState& state, uint64_t position) {
@@ -33,10 +34,15 @@ std::string ShardBehind(const ClusterState& state, uint64_t position) {
 }
 
 // Otherwise the fence would have every filtered request refused.
-absl::Status AwaitReplicas(Operator& cluster, uint64_t position, const WaitCallback& on_wait) {
+absl::Status AwaitReplicas(Operator& cluster, uint64_t position, const WaitCallback& on_wait,
+                           const LastState& watched) {
   Environment& environment = cluster.environment();
   for (const Instant began = environment.Now();;) {
     environment.Sleep(kLookInterval);
+    if (const auto known = watched ? watched() : nullptr; known && known->record.ok()) {
+      if (ShardBehind(*known, position).empty()) return absl::OkStatus();
+      if (environment.Now() - began < kPatienceWithWatch) continue;
+    }
     ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
     RETURN_IF_ERROR(state.record.status());
     const std::string behind = ShardBehind(state, position);
@@ -55,8 +61,9 @@ absl::Status RaiseFence(Operator& cluster, uint64_t position, const WaitCallback
 
 }  // namespace
 
-absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait) {
-  absl::Status status = AwaitReplicas(cluster, position, on_wait);
+absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait,
+                             const LastState& watched) {
+  absl::Status status = AwaitReplicas(cluster, position, on_wait, watched);
   if (status.ok())
     status =
         Annotate(RaiseFence(cluster, position, on_wait), "they bind through the takedown list, of which");

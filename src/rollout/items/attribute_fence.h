@@ -5,13 +5,20 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 
 #include "rollout/operator/operator.h"
 
 namespace genpin {
 
+// What a watch has last shown, or null. It may be out of date.
+using LastState = std::function<std::shared_ptr<const ClusterState>()>;
+
 // Returns once no response can go by a value that the log has replaced up to `position`. Fails, and leaves
-// the fence as it is, unless a replica of each shard has soon read that far.
-absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait = nullptr);
+// the fence as it is, unless a replica of each shard has soon read that far. If `watched` shows that in time,
+// etcd is not asked for every node's status.
+absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait = nullptr,
+                             const LastState& watched = nullptr);
 
 }  // namespace genpin

@@ -9,7 +9,6 @@
 #include "io/grpc/server.h"
 #include "io/store/deadline.h"
 #include "roles/controller/items/item_requests.h"
-#include "rollout/items/attribute_fence.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/stored_schema.h"
@@ -279,7 +278,7 @@ void ItemService::Fence(const Calls& calls) {
   const uint64_t position = std::ranges::max(calls | std::views::transform(&QueuedCall::mark));
   ImpatientEnvironment environment;
   Operator cluster = NewOperator(environment);
-  if (const absl::Status fenced = FenceAttributes(cluster, position); !fenced.ok())
+  if (const absl::Status fenced = FenceAttributes(cluster, position, nullptr, last_state_); !fenced.ok())
     return EndAll(calls, AsOutage(fenced));
   std::vector<v1::ItemLogState> replies;
   for (const auto& call : calls) replies.emplace_back().ParseFromString(call->request());

@@ -16,6 +16,7 @@
 #include "io/net/listener.h"
 #include "roles/controller/items/joined_calls.h"
 #include "roles/controller/items/repeat_finder.h"
+#include "rollout/items/attribute_fence.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/kept_runs.h"
 #include "rollout/operator/operator.h"
@@ -25,9 +26,6 @@ namespace genpin {
 // What it is given must outlive it.
 class ItemService {
  public:
-  // The last that etcd showed, or null.
-  using LastState = std::function<std::shared_ptr<const ClusterState>()>;
-
   ItemService(Etcd& etcd, Store& store, LastState last_state);
   ~ItemService();
 

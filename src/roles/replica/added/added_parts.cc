@@ -16,7 +16,8 @@ constexpr size_t kMasksKept = 16;
 
 bool IsTail(const std::shared_ptr<const AddedPart>& part) { return part->items().size() < kTailItems; }
 
-std::vector<std::vector<uint32_t>> PlacesByShard(const Shard& part, const std::vector<uint32_t>& shards, uint32_t shard_count) {
+std::vector<std::vector<uint32_t>> PlacesByShard(const Shard& part, const std::vector<uint32_t>& shards,
+                                                 uint32_t shard_count) {
   std::vector<std::vector<uint32_t>> places(shards.size());
   const std::span items = part.places().items();
   for (uint32_t place = 0; place < items.size(); ++place) {

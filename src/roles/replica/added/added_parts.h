@@ -28,7 +28,8 @@ class AddedPart {
   const Items& items() const { return data_->items(); }
   const std::shared_ptr<const ServedShard>& served() const { return served_; }
   uint64_t bytes() const { return bytes_; }
-  // `base`, and besides that it hides the items of all other shards. Both lists ascend. A null mask hides nothing.
+  // `base`, and besides that it hides the items of all other shards. Both lists ascend. A null mask hides
+  // nothing.
   ServedShard::Mask Only(const std::vector<uint32_t>& shards, const ServedShard::Mask& base) const;
 
  private:

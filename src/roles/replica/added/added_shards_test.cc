@@ -209,7 +209,9 @@ TEST_F(AddedShardsTest, AFrameSeesOnlyTheItemsOfItsShardsThatAreNotTakenDown) {
   CHECK_OK(Advance(added));
   const std::shared_ptr<const AddedPart> part = added.view()->parts.at(0);
   for (const int64_t taken_down : {0, 700, 0, 900}) {
-    const ServedShard::Mask base = taken_down == 0 ? nullptr : std::make_shared<const Eligibility>(part->data().Hide([&](int64_t id) { return id < taken_down; }));
+    const ServedShard::Mask base = taken_down == 0 ? nullptr
+                                                   : std::make_shared<const Eligibility>(part->data().Hide(
+                                                         [&](int64_t id) { return id < taken_down; }));
     for (const std::vector<uint32_t>& asked : {own, {0}, {2}, {0, 1, 2}}) {
       EXPECT_EQ(*part->Only(asked, base), part->data().Hide([&](int64_t id) {
         return id < taken_down || std::ranges::count(asked, HomeShard(id, kShards)) == 0;

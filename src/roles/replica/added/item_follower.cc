@@ -33,7 +33,7 @@ constexpr int kSecondsBetweenWarnings = 10;
 
 ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
                            std::function<Takedowns()> takedowns, prometheus::Registry& registry,
-                           OnRead on_read, SpareMemory spare, Assigned assigned)
+                           OnRead on_read, SpareMemory spare, Assigned assigned, Rest rest)
     : etcd_(etcd),
       log_(catalog),
       data_dir_(std::move(data_dir)),
@@ -42,6 +42,7 @@ ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsCo
       on_read_(std::move(on_read)),
       spare_(std::move(spare)),
       assigned_(std::move(assigned)),
+      rest_(std::move(rest)),
       position_(
           Gauge(registry, "genpin_item_log_position", "The position that all its shards have reached.")),
       lag_(Gauge(registry, "genpin_item_log_lag_seconds",
@@ -321,7 +322,7 @@ uint64_t ItemFollower::ChangesRead() const {
 void ItemFollower::KeepMerging(const std::stop_token& stop) {
   // A merge holds its items twice. It may take a quarter of the spare memory, and ends if a load needs that.
   std::atomic<uint64_t> allowed = 0;
-  EnterBackground({.cancelled = [&] { return stop.stop_requested() || spare_() < allowed; }});
+  EnterBackground({.cancelled = [&] { return stop.stop_requested() || spare_() < allowed; }, .rest = rest_});
   for (Instant cleaned = BootClock::now(); !stop.stop_requested();) {
     if (BootClock::now() >= cleaned + kCleaningInterval) {
       std::set<Path> in_use;

@@ -25,11 +25,13 @@ class ItemFollower {
   using OnRead = std::function<void(uint64_t, const absl::Status&)>;
   // Whether the replica is to hold that shard.
   using Assigned = std::function<bool(uint32_t shard_count, uint32_t shard)>;
+  // As Background::rest, for merges.
+  using Rest = std::function<Duration(Duration)>;
   ItemFollower(
       Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls, std::function<Takedowns()> takedowns,
       prometheus::Registry& registry, OnRead on_read = [](uint64_t, const absl::Status&) {},
       SpareMemory spare = [] { return UINT64_MAX; },
-      Assigned assigned = [](uint32_t, uint32_t) { return true; });
+      Assigned assigned = [](uint32_t, uint32_t) { return true; }, Rest rest = nullptr);
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
   // as long as anyone holds them.
@@ -83,6 +85,7 @@ class ItemFollower {
   const OnRead on_read_;
   const SpareMemory spare_;
   const Assigned assigned_;
+  const Rest rest_;
   prometheus::Gauge& position_;
   prometheus::Gauge& lag_;
   prometheus::Gauge& items_;
