@@ -69,7 +69,7 @@ class ScanServiceTest : public testing::Test {
 
   // About 1% of the items reach its threshold, and its limit leaves none of them out.
   std::string RequestFor(size_t row) const {
-    const Query query{.vector = items_.Row(row).float32()};
+    const Query query{.vector = items_.Row(row)};
     std::string request = SearchBatch(*searcher_, {&query, 1}, nullptr).Plan();
     auto& header = *reinterpret_cast<QueryHeader*>(request.data());
     header.threshold = 2.3F;
