@@ -65,6 +65,7 @@ DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles t
       rules_(std::move(rules)),
       lists_(ViewOf(items_.centroids, items_.dim)),
       attributes_(AttributeIndex{items_.attributes, tiles_.places().items(), tiles_.places().every_item()}) {
+  items_.attributes = attributes_.Current()->attributes();  // which are compacted
   // Probes read so little that setting out on a slice would be a tenth of their time.
   const size_t slice = rules_->probed() ? 4 * kSliceTiles : kSliceTiles;
   for (uint32_t group = 0; group < rotations_.size(); ++group) {

@@ -262,9 +262,13 @@ Schema Attributes::Counted() const {
   for (size_t number = 0; pb::Attribute& attribute : counted) {
     const Column& column = columns[number++];
     uint64_t items = 0;
-    for (size_t item = 0; item < column.size(); ++item) items += column[item].empty() ? 0 : 1;
+    uint64_t values = 0;
+    for (size_t item = 0; item < column.size(); ++item) {
+      items += column[item].empty() ? 0 : 1;
+      values += column[item].size();
+    }
     attribute.set_items(items);
-    attribute.set_values(column.values().size());
+    attribute.set_values(values);
     std::vector<Value> sorted(column.values().begin(), column.values().end());
     hwy::VQSort(sorted.data(), sorted.size(), hwy::SortAscending());
     attribute.set_distinct(std::ranges::unique(sorted).begin() - sorted.begin());

@@ -11,6 +11,7 @@
 
 #include "absl/status/status.h"
 #include "genpin/internal/attributes.pb.h"
+#include "search/filter/packed_numbers.h"
 
 namespace genpin {
 
@@ -55,7 +56,10 @@ class Column {
   static std::optional<Column> Of(std::span<const uint32_t> starts, std::span<const Value> values,
                                   std::shared_ptr<const void> storage);
 
-  size_t size() const { return starts_.empty() ? values_.size() : starts_.size() - 1; }
+  size_t size() const {
+    if (!rows_.empty()) return rows_.size();
+    return starts_.empty() ? values_.size() : starts_.size() - 1;
+  }
   // Empty if the item has no value.
   std::span<const Value> operator[](size_t item) const {
     if (patch_ != nullptr) [[unlikely]]
@@ -64,12 +68,17 @@ class Column {
   }
   // What operator[] reads first.
   const void* AddressOf(size_t item) const {
+    if (!rows_.empty()) return rows_.AddressOf(item);
     return starts_.empty() ? static_cast<const void*>(&values_[item]) : &starts_[item];
   }
 
-  // These two do not show what With has changed.
+  // These two do not show what With has changed. In a compacted column they go by row, and not by item.
   std::span<const uint32_t> starts() const { return starts_; }
   std::span<const Value> values() const { return values_; }
+
+  // The same column in memory of its own, which holds each distinct value or list once, in a row. Each item has
+  // the number of its row. If no item has several values, values() ascend and starts() is empty.
+  Column Compacted() const;
 
   // As Attributes::Select.
   Column Select(std::span<const uint32_t> items) const;
@@ -85,11 +94,13 @@ class Column {
   struct Patch;
 
   std::span<const Value> Original(size_t item) const {
-    return starts_.empty() ? values_.subspan(item, 1)
-                           : values_.subspan(starts_[item], starts_[item + 1] - starts_[item]);
+    const size_t row = rows_.empty() ? item : rows_[item];
+    return starts_.empty() ? values_.subspan(row, row < values_.size() ? 1 : 0)
+                           : values_.subspan(starts_[row], starts_[row + 1] - starts_[row]);
   }
   std::span<const Value> Patched(size_t item) const;
 
+  PackedNumbers rows_;  // by item, if it is compacted; the row after the last has no value
   std::span<const uint32_t> starts_;
   std::span<const Value> values_;
   std::shared_ptr<const void> storage_;

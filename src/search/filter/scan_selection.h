@@ -31,12 +31,14 @@ struct ScanDuties {
   bool tests_seen = false;     // or else only the gateway does, and the Bloom filter does not travel
   uint64_t late = 0;           // a bit for each BlockList that is tested on hits, and not made into masks
 };
-static_assert(kMostConditions <= 64);
+// Only so many of a filter's first conditions can be that.
+inline constexpr size_t kMostLate = 64;
 
 // A condition that has only `none_of`.
 struct BlockList {
   bool Admits(std::span<const Value> own) const {
     if (own.empty()) return allow_missing;
+    if (own.size() == 1) return !values.contains(own[0]);
     return !IsUnreadable(own) &&
            std::ranges::none_of(own, [&](Value value) { return values.contains(value); });
   }
@@ -55,6 +57,7 @@ struct ScanSelection {
   // Takes the tiers' values out of `masked`, and returns for each tier the filter that has only its own.
   std::vector<Filter> SplitByTier();
 
+  bool Caps(uint32_t attribute) const { return cap && cap->attribute == attribute; }
   bool tests_hits() const { return !late.empty() || cap || !seen.empty(); }
 
   // An item must pass both.

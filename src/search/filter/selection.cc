@@ -28,6 +28,10 @@ absl::Status WrongType(const pb::Attribute& attribute, std::string_view remedy) 
       absl::StrFormat("the attribute \"%s\" is %s; %s", attribute.name(), TypeName(attribute), remedy));
 }
 
+size_t ValuesIn(const SelectionRequest::Condition& asked) {
+  return asked.any_of.size() + asked.none_of.size() + asked.any_of_ints.size() + asked.none_of_ints.size();
+}
+
 absl::Status CheckTests(const SelectionRequest::Condition& asked, const pb::Attribute& attribute) {
   const bool strings = !asked.any_of.empty() || !asked.none_of.empty();
   const bool ints = !asked.any_of_ints.empty() || !asked.none_of_ints.empty();
@@ -95,7 +99,7 @@ void SetRange(long double min, long double max, pb::Attribute::Type type, Condit
   if (max < HUGE_VALL) condition.max = FloatValue(high) - (high > max ? 1 : 0);
 }
 
-absl::StatusOr<Condition> CheckCondition(const SelectionRequest::Condition& asked, const Schema& schema) {
+absl::StatusOr<Condition> CheckTest(const SelectionRequest::Condition& asked, const Schema& schema) {
   ASSIGN_OR_RETURN(const uint32_t number, NumberOf(asked.attribute, schema));
   const pb::Attribute& attribute = schema[static_cast<int>(number)];
   RETURN_IF_ERROR(CheckTests(asked, attribute));
@@ -109,6 +113,53 @@ absl::StatusOr<Condition> CheckCondition(const SelectionRequest::Condition& aske
   return condition;
 }
 
+using AskedFilter = std::span<const SelectionRequest::Condition>;
+
+// NOLINTBEGIN(misc-no-recursion): CheckLimits stops at kMostNesting, and comes first.
+absl::StatusOr<Filter> CheckFilter(AskedFilter asked, const Schema& schema);
+
+absl::StatusOr<Condition> CheckEither(const SelectionRequest::Condition& asked, const Schema& schema) {
+  if (!asked.attribute.empty() || asked.allow_missing || ValuesIn(asked) > 0 || asked.min || asked.max ||
+      asked.min_int || asked.max_int) {
+    return absl::InvalidArgumentError(
+        "a condition with either may have no attribute or test beside it; make those a condition of their own");
+  }
+  Condition condition;
+  for (const AskedFilter branch : asked.either) {
+    absl::StatusOr<Filter> all = branch.empty() ? absl::InvalidArgumentError("a branch needs a condition at least")
+                                                : CheckFilter(branch, schema);
+    if (!all.ok()) return Annotate(all.status(), absl::StrFormat("either[%d]", condition.either.size()));
+    condition.either.push_back(*std::move(all));
+  }
+  return condition;
+}
+
+absl::StatusOr<Filter> CheckFilter(AskedFilter asked, const Schema& schema) {
+  Filter filter;
+  filter.reserve(asked.size());
+  for (const SelectionRequest::Condition& one : asked) {
+    ASSIGN_OR_RETURN(filter.emplace_back(), one.either.empty() ? CheckTest(one, schema) : CheckEither(one, schema));
+  }
+  return filter;
+}
+
+struct FilterSize {
+  void Add(AskedFilter filter, size_t depth) {
+    nesting = std::max(nesting, depth);
+    if (depth > kMostNesting) return;
+    conditions += filter.size();
+    for (const SelectionRequest::Condition& asked : filter) {
+      values += ValuesIn(asked);
+      for (const AskedFilter branch : asked.either) Add(branch, depth + 1);
+    }
+  }
+
+  size_t conditions = 0;
+  size_t values = 0;
+  size_t nesting = 0;
+};
+// NOLINTEND(misc-no-recursion)
+
 absl::StatusOr<Cap> CheckCap(const SelectionRequest::Cap& asked, const Schema& schema) {
   ASSIGN_OR_RETURN(const uint32_t number, NumberOf(asked.attribute, schema));
   const pb::Attribute& attribute = schema[static_cast<int>(number)];
@@ -119,17 +170,17 @@ absl::StatusOr<Cap> CheckCap(const SelectionRequest::Cap& asked, const Schema& s
 }
 
 absl::Status CheckLimits(const SelectionRequest& request) {
-  if (request.filter.size() > kMostConditions) {
-    return absl::InvalidArgumentError(absl::StrFormat("filter has %d conditions, and the most is %d",
-                                                      request.filter.size(), kMostConditions));
-  }
-  size_t values = 0;
-  for (const SelectionRequest::Condition& asked : request.filter)
-    values +=
-        asked.any_of.size() + asked.none_of.size() + asked.any_of_ints.size() + asked.none_of_ints.size();
-  if (values > kMostFilterValues) {
+  FilterSize size;
+  size.Add(request.filter, 0);
+  if (size.nesting > kMostNesting)
+    return absl::InvalidArgumentError(absl::StrFormat("filter nests either over %d deep", kMostNesting));
+  if (size.conditions > kMostConditions) {
     return absl::InvalidArgumentError(
-        absl::StrFormat("filter lists %d values, and the most is %d", values, kMostFilterValues));
+        absl::StrFormat("filter has %d conditions, and the most is %d", size.conditions, kMostConditions));
+  }
+  if (size.values > kMostFilterValues) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("filter lists %d values, and the most is %d", size.values, kMostFilterValues));
   }
   if (!BloomFilter::IsValidSize(request.exclude_bloom.size())) {
     return absl::InvalidArgumentError(
@@ -144,12 +195,9 @@ absl::Status CheckLimits(const SelectionRequest& request) {
 
 absl::StatusOr<Selection> Selection::Check(const SelectionRequest& request, const Schema& schema) {
   RETURN_IF_ERROR(CheckLimits(request));
-  Selection selection{.seen = BloomFilter(request.exclude_bloom)};
-  for (const SelectionRequest::Condition& asked : request.filter) {
-    absl::StatusOr<Condition> condition = CheckCondition(asked, schema);
-    if (!condition.ok()) return Annotate(condition.status(), "filter");
-    selection.filter.push_back(*std::move(condition));
-  }
+  absl::StatusOr<Filter> filter = CheckFilter(request.filter, schema);
+  if (!filter.ok()) return Annotate(filter.status(), "filter");
+  Selection selection{.filter = *std::move(filter), .seen = BloomFilter(request.exclude_bloom)};
   if (request.cap) {
     const absl::StatusOr<Cap> cap = CheckCap(*request.cap, schema);
     if (!cap.ok()) return Annotate(cap.status(), "cap");

@@ -30,6 +30,7 @@ struct SelectionRequest {
     bool allow_missing = false;
     std::optional<int64_t> min_int;
     std::optional<int64_t> max_int;
+    std::vector<std::vector<Condition>> either;
   };
   struct Cap {
     std::string_view attribute;

@@ -1,5 +1,6 @@
 #include "search/format/description.h"
 
+#include <bit>
 #include <charconv>
 
 #include "base/json.h"
@@ -23,6 +24,12 @@ Precision PrecisionOf(const pb::IndexDescription& index) {
 bool Fits(const Items& items, const pb::IndexDescription& index) {
   return items.dim == index.dim() && items.rows.precision() == PrecisionOf(index) &&
          std::ranges::equal(items.attributes.schema, index.attributes(), Alike);
+}
+
+// As in ValuePlaces: each of few values may have masks, and of many values only a common one.
+uint64_t MaskAndListBytes(uint64_t values, uint64_t distinct, uint64_t places) {
+  constexpr uint64_t kFewValues = 64;
+  return distinct <= kFewValues ? (distinct + 1) * places / 8 : 8 * values;
 }
 
 // Codes, a row of bytes and a few numbers for each item, and a part of a tile lost to each list.
@@ -81,16 +88,23 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
 
 uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
   const double share = static_cast<double>(items) / static_cast<double>(std::max<uint64_t>(1, index.items()));
-  uint64_t bytes = 0;
-  uint64_t most_values = 0;
+  const uint64_t places = items + (items / 4) + kTileItems;
+  const auto packed = [](uint64_t count, uint64_t largest) { return count * std::bit_width(largest) / 8; };
+  uint64_t bytes = index.attributes().empty() ? 0 : items * sizeof(uint32_t);  // for their places
+  uint64_t scratch = 0;
   for (const pb::Attribute& attribute : index.attributes()) {
     const auto values = static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
     const uint64_t distinct = std::min(values, attribute.distinct());
-    const uint64_t for_lists = std::min(16 * values, distinct * items / 8) + (32 * distinct);
-    bytes += (4 * items) + (16 * distinct) + (attribute.type() == pb::Attribute::FLOAT ? 0 : for_lists);
-    most_values = std::max(most_values, values);
+    // The compacted column, whose lists may all differ, and the masks of which items have a value.
+    const uint64_t lists = attribute.list() ? std::min(items, values) : 0;
+    bytes += packed(items, std::max(lists, distinct)) + (distinct * sizeof(Value)) + (places / 4);
+    if (attribute.list()) bytes += (lists * sizeof(uint32_t)) + (values * sizeof(Value));
+    if (TakesRanges(attribute)) bytes += packed(places, distinct);
+    if (TakesLists(attribute)) bytes += (2 * distinct) + packed(distinct, values) + MaskAndListBytes(values, distinct, places);
+    // Columns are indexed one at a time.
+    scratch = std::max(scratch, (4 * items) + (16 * values) + (48 * lists));
   }
-  return bytes + (16 * most_values);
+  return bytes + scratch;
 }
 
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {

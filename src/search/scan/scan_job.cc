@@ -18,6 +18,8 @@ ScanJob::ScanJob(Selections selections, std::vector<Part> parts, size_t dim)
       selections_(std::move(selections)),
       judges_(std::ranges::any_of(selections_,
                                   [](const auto& own) { return own != nullptr && own->tests_hits(); })),
+      has_long_block_list_(std::ranges::any_of(
+          selections_, [](const auto& own) { return own != nullptr && HasLongBlockList(*own); })),
       parts_(std::move(parts)),
       headers_(asked_ + parts_.size()),
       most_bytes_(size() * (sizeof(QueryHeader) + (dim * sizeof(float)) + PreparedQueries::Bytes(dim))),
@@ -103,31 +105,56 @@ void ScanJob::Prepare(const Codebook& codebook) {
   });
 }
 
-void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Floats rows) {
-  constexpr size_t kUsualHits = 32;
-  for (int step = 0; judges_ && step < kFetchSteps; ++step) {
+void ScanJob::FetchToJudge(std::span<const Found> found, const Attributes& attributes) const {
+  const auto take = [&]<JudgeFetch kStep> {
     for (const auto& [query, hit, item] : found) {
       if (const auto& selection = selections_[WholeOf(query)])
-        FetchToJudge(*selection, attributes, item, hit.id, step);
+        genpin::FetchToJudge<kStep>(*selection, attributes, item, hit.id);
     }
+  };
+  take.operator()<JudgeFetch::kItem>();
+  take.operator()<JudgeFetch::kValues>();
+  if (!has_long_block_list_) return;
+  take.operator()<JudgeFetch::kBuckets>();
+  take.operator()<JudgeFetch::kListed>();
+}
+
+// Hits are judged before the lock is taken, since that waits for memory.
+void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Floats rows) {
+  thread_local std::vector<Found> judged;
+  if (!judges_ && !siblings_.any()) return Keep(found, rows);
+  if (judges_) FetchToJudge(found, attributes);
+  judged.resize(std::max(judged.size(), found.size()));
+  const auto drops = [&](Found& one) {
+    const uint32_t query = WholeOf(one.query);
+    if (one.hit.score < threshold(query)) return true;
+    if (siblings_.Has(query) && !siblings_.Keeps(query, vector(0), rows.subspan(one.item * dim_, dim_), one.hit))
+      return true;
+    if (selections_[query] == nullptr) return false;
+    const HitVerdict verdict = Judge(*selections_[query], attributes, one.item, one.hit);
+    if (verdict == HitVerdict::kSeen) PassOver(query, 1);
+    return verdict != HitVerdict::kKept;
+  };
+  size_t kept = 0;
+  for (const Found& one : found) {
+    Found& next = judged[kept] = one;
+    kept += drops(next) ? 0 : 1;
   }
+  Keep(std::span(judged).first(kept), rows);
+}
+
+void ScanJob::Keep(std::span<const Found> found, Floats rows) {
+  constexpr size_t kUsualHits = 32;
   const absl::MutexLock lock(mutex_);
-  // Another core may have written the last hit, and a judged one would wait for all earlier writes.
+  // Another core may have written the last hit.
   for (size_t query = 0; judges_ && query < asked_; ++query) {
     const std::vector<Hit>& all = hits_[query];
     const size_t coming = std::min(2 + (2 * found.size() / asked_), all.capacity() - all.size());
     FetchSoon(std::to_address(all.end()), static_cast<ptrdiff_t>(coming * sizeof(Hit)));
   }
-  for (auto [query, hit, item] : found) {
-    query = WholeOf(query);
+  for (const auto& [part, hit, item] : found) {
+    const uint32_t query = WholeOf(part);
     if (hit.score < threshold(query)) continue;
-    if (siblings_.Has(query) && !siblings_.Keeps(query, vector(0), rows.subspan(item * dim_, dim_), hit))
-      continue;
-    if (judges_ && selections_[query] != nullptr) {
-      const HitVerdict verdict = Judge(*selections_[query], attributes, item, hit);
-      if (verdict == HitVerdict::kSeen) PassOver(query, 1);
-      if (verdict != HitVerdict::kKept) continue;
-    }
     if (counters_.Has(query)) {
       if (!counters_.Count(query, hit.id, ToCommonUnit(hit.score, siblings_.ScaleOf(query))))
         thresholds_[query].store(std::numeric_limits<float>::max(), std::memory_order_relaxed);

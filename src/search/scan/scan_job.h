@@ -98,12 +98,15 @@ class ScanJob {
   static std::vector<Part> Split(const Selections& selections);
   ScanJob(Selections selections, std::vector<Part> parts, size_t dim);
   uint32_t WholeOf(uint32_t query) const { return query < asked_ ? query : parts_[query - asked_].query; }
+  void FetchToJudge(std::span<const Found> found, const Attributes& attributes) const;
+  void Keep(std::span<const Found> found, Floats rows);
   void Trim(size_t query) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t dim_;
   const size_t asked_;
   const Selections selections_;  // null if a query has none
   const bool judges_;            // whether any of those tests hits
+  const bool has_long_block_list_;
   const std::vector<Part> parts_;
   SiblingQueries siblings_;
   std::vector<QueryHeader> headers_;

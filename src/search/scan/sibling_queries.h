@@ -20,6 +20,7 @@ class SiblingQueries {
   // Null if the section is malformed.
   static std::optional<SiblingQueries> Parse(const Sections& sections, size_t queries);
 
+  bool any() const { return !members_.empty(); }
   bool Has(size_t query) const { return !members_.empty() && members_[query].size > 1; }
   // The query itself included.
   size_t CountOf(size_t query) const { return Has(query) ? members_[query].size : 1; }

@@ -40,10 +40,10 @@ AttributeIndex::AttributeIndex(Attributes attributes, std::span<const uint32_t> 
   }
   places_ = std::make_shared<const std::vector<uint32_t>>(std::move(places));
   for (size_t number = 0; const pb::Attribute& attribute : attributes_.schema) {
-    columns_[number] =
-        std::make_shared<const ColumnIndex>(attribute, attributes_.columns[number], *places_, tiles_);
-    if (TakesRanges(attribute))
-      peaks_[number] = Raised(TilePeaks(tiles_), attributes_.columns[number], *places_);
+    Column& column = attributes_.columns[number];
+    column = column.Compacted();
+    columns_[number] = std::make_shared<const ColumnIndex>(attribute, column, *places_, tiles_);
+    if (TakesRanges(attribute)) peaks_[number] = Raised(TilePeaks(tiles_), column, *places_);
     ++number;
   }
 }
@@ -56,7 +56,16 @@ size_t AttributeIndex::NextPossible(const Filter& filter, size_t tile, size_t en
   return tile;
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): branches are at most kMostNesting deep.
 void AttributeIndex::Compile(const Condition& condition, MaskProgram& program) const {
+  if (!condition.either.empty()) {
+    using Kind = MaskProgram::Step::Kind;
+    for (const Filter& branch : condition.either) {
+      program.Branch(&branch == condition.either.data() ? Kind::kFirstBranch : Kind::kNextBranch);
+      for (const Condition& inner : branch) Compile(inner, program);
+    }
+    return program.Branch(Kind::kEndBranches);
+  }
   columns_[condition.attribute]->Compile(condition, program);
   if (const auto& changed = changed_[condition.attribute]) changed->Compile(condition, program);
 }

@@ -66,12 +66,25 @@ class Masks : public testing::Test {
     return condition;
   }
 
+  // NOLINTNEXTLINE(misc-no-recursion)
+  Filter DrawFilter(size_t nesting) {
+    Filter filter(1 + Below(2));
+    for (Condition& condition : filter) {
+      if (nesting == 0 || Below(2) == 0) {
+        condition = DrawCondition();
+        continue;
+      }
+      condition.either.resize(1 + Below(3));
+      for (Filter& branch : condition.either) branch = DrawFilter(nesting - 1);
+    }
+    return filter;
+  }
+
   void ExpectTheDefinition(const AttributeIndex& index, const Attributes& attributes) {
     PassMasks masks;
     size_t admitted = 0;
     for (int trial = 0; trial < 200; ++trial) {
-      Filter filter(1 + Below(2));
-      for (Condition& condition : filter) condition = DrawCondition();
+      const Filter filter = DrawFilter(trial % 4 == 0 ? kMostNesting : 0);
       const size_t first = Below(2) * Below(kTiles);
       const size_t tiles = kTiles - first - (Below(2) * Below(kTiles - first));
       masks.Start(every_item_, index, first, tiles);
@@ -120,6 +133,7 @@ TEST_F(Masks, FollowAChangeWhileEarlierScansKeepTheirs) {
 
 TEST_F(Masks, FollowChangeAfterChangeAndCopyNoColumn) {
   AttributeIndex index(attributes_, items_, every_item_);
+  const Attributes first = index.attributes();
   Attributes expected = attributes_;
   for (const size_t count : {1, 40, 6000, 300}) {
     std::vector<uint32_t> changed(count);
@@ -134,7 +148,7 @@ TEST_F(Masks, FollowChangeAfterChangeAndCopyNoColumn) {
     ExpectTheDefinition(index, expected);
     for (size_t number = 0; number < expected.columns.size(); ++number) {
       const Column& column = index.attributes().columns[number];
-      ASSERT_EQ(column.values().data(), attributes_.columns[number].values().data());
+      ASSERT_EQ(column.values().data(), first.columns[number].values().data());
       for (size_t item = 0; item < kItems; ++item)
         ASSERT_TRUE(std::ranges::equal(column[item], expected.columns[number][item]));
     }

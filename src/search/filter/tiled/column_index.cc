@@ -11,63 +11,81 @@ namespace genpin {
 namespace {
 
 constexpr size_t kSpare = MaskProgram::kTogether;
-// Flipping it orders Values as unsigned numbers.
-constexpr uint64_t kSign = uint64_t{1} << 63;
 
 using Kind = MaskProgram::Step::Kind;
+
+// A compacted column, and the ranks of its values among the distinct ones.
+class RankedColumn {
+ public:
+  explicit RankedColumn(const Column& column) : column_(column.Compacted()) {
+    if (column_.starts().empty()) return;
+    // Its rows are lists, so it does not have its values in order.
+    std::vector<Value> all;
+    all.reserve(column_.values().size());
+    for (size_t row = 0; row + 1 < column_.starts().size(); ++row) {
+      const uint32_t start = column_.starts()[row];
+      const std::span own = column_.values().subspan(start, column_.starts()[row + 1] - start);
+      if (!IsUnreadable(own)) all.insert(all.end(), own.begin(), own.end());
+    }
+    hwy::VQSort(all.data(), all.size(), hwy::SortAscending());
+    members_ = std::make_shared<const SortedValues>(std::vector(all.begin(), std::ranges::unique(all).begin()));
+  }
+
+  // They ascend, and `storage` keeps them.
+  std::span<const Value> values() const { return members_ ? members_->values() : column_.values(); }
+  std::shared_ptr<const void> storage() const {
+    return members_ ? std::shared_ptr<const void>(members_) : std::make_shared<const Column>(column_);
+  }
+
+  std::span<const Value> operator[](size_t item) const { return column_[item]; }
+  // `value` lies in a result of that.
+  size_t RankOf(const Value& value) const {
+    return members_ ? members_->RankOf(value) : &value - column_.values().data();
+  }
+  size_t CountValues() const {
+    size_t count = 0;
+    for (size_t item = 0; item < column_.size(); ++item) count += column_[item].size();
+    return count;
+  }
+
+ private:
+  Column column_;
+  std::shared_ptr<const SortedValues> members_;  // of its lists, if it has any
+};
 
 }  // namespace
 
 ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
                          std::span<const uint32_t> places, size_t tiles)
     : present_(tiles + kSpare) {
-  std::vector<hwy::uint128_t> held;  // by value, and then by place
-  held.reserve(column.values().size());
-  for (size_t item = 0; const uint32_t place : places) {
-    const std::span values = column[item++];
-    if (IsUnreadable(values)) {
-      unreadable_.resize(tiles + kSpare);
-      Mark(unreadable_[place / kTileItems], place);
-      continue;
-    }
-    if (values.empty()) absent_.resize(tiles + kSpare);
-    Mark((values.empty() ? absent_ : present_)[place / kTileItems], place);
-    for (const Value value : values)
-      held.push_back({.lo = place, .hi = static_cast<uint64_t>(value) ^ kSign});
-  }
-  hwy::VQSort(held.data(), held.size(), hwy::SortAscending());
-  size_t distinct = 0;
-  for (size_t i = 0; i < held.size(); ++i) distinct += i == 0 || held[i].hi != held[i - 1].hi ? 1 : 0;
-
-  const bool ranked = TakesRanges(attribute);
-  const bool listed = TakesLists(attribute);
-  ByValue by_value;
-  std::vector<uint32_t> own_places;
-  if (listed) by_value.places = ValuePlaces(distinct, tiles);
-  if (ranked) {
-    by_value.values.reserve(distinct);
-    digits_ = std::bit_width(std::max<size_t>(2, distinct) - 1);
+  const RankedColumn ranked(column);
+  ByValue by_value{.values = ranked.values(), .storage = ranked.storage()};
+  if (TakesRanges(attribute)) {
+    digits_ = std::bit_width(std::max<size_t>(2, by_value.values.size()) - 1);
     // An odd number of blocks, or the digits of one would share their sets of the cache.
     stride_ = (((tiles + (2 * kSpare) - 1) / kSpare) | 1U) * kSpare;
     by_value.ranks.resize(size_t{stride_} * digits_);
   }
-  for (auto first = held.begin(), end = first; first != held.end(); first = end) {
-    end = std::find_if(first, held.end(), [&](const hwy::uint128_t& next) { return next.hi != first->hi; });
-    const std::span own(first, end);
-    const auto value = static_cast<Value>(first->hi ^ kSign);
-    if (ranked) {
-      for (const auto [place, unused] : own) {
-        for (size_t rest = by_value.values.size(); rest != 0; rest &= rest - 1)
-          Mark(by_value.ranks[(size_t{stride_} * std::countr_zero(rest)) + (place / kTileItems)], place);
+  const bool listed = TakesLists(attribute);
+  std::vector<uint64_t> entries;
+  if (listed) entries.reserve(ranked.CountValues());
+  for (size_t item = 0; item < places.size(); ++item) {
+    const uint32_t place = places[item];
+    const std::span values = ranked[item];
+    std::vector<Bits>& masks = values.empty() ? absent_ : IsUnreadable(values) ? unreadable_ : present_;
+    if (masks.empty()) masks.resize(tiles + kSpare);
+    Mark(masks[place / kTileItems], place);
+    if (&masks != &present_) continue;
+    for (const Value& value : values) {
+      const size_t rank = ranked.RankOf(value);
+      if (listed) entries.push_back(ValuePlaces::Entry(rank, place));
+      for (size_t digit = 0; digit < digits_; ++digit) {
+        Bits& tile = by_value.ranks[(stride_ * digit) + (place / kTileItems)];
+        tile.words[place % kTileItems / 64] |= ((rank >> digit) & 1U) << (place % 64);
       }
-      by_value.values.push_back(value);
     }
-    if (!listed) continue;
-    own_places.resize(own.size());
-    std::ranges::transform(own, own_places.begin(), [](const hwy::uint128_t& one) { return one.lo; });
-    by_value.places.Add(value, own_places);
   }
-  by_value.places.Finish();
+  if (listed) by_value.places = ValuePlaces({by_value.values, by_value.storage}, std::move(entries), tiles);
   by_value_ = std::make_shared<const ByValue>(std::move(by_value));
 }
 

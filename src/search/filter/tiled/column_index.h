@@ -16,7 +16,7 @@ namespace genpin {
 // Numbers also have their rank among the distinct ones, bit-sliced, which answers any range exactly.
 class ColumnIndex {
  public:
-  // `places` is by item.
+  // `places` is by item. It shares the values of a column that is compacted.
   ColumnIndex(const pb::Attribute& attribute, const Column& column, std::span<const uint32_t> places,
               size_t tiles);
 
@@ -29,9 +29,10 @@ class ColumnIndex {
 
  private:
   struct ByValue {
-    ValuePlaces places{0, 0};   // for lists
-    std::vector<Value> values;  // for ranges; distinct and ascending
-    std::vector<Bits> ranks;    // [digits, stride]
+    std::span<const Value> values;  // distinct and ascending
+    std::shared_ptr<const void> storage;
+    ValuePlaces places;       // for lists
+    std::vector<Bits> ranks;  // for ranges: [digits, stride]
   };
 
   std::vector<Bits> present_;

@@ -20,6 +20,8 @@ constexpr hn::ScalableTag<uint64_t> kWords;
 constexpr size_t kLanes = hn::MaxLanes(kWords);
 constexpr size_t kTileWords = kTileItems / 64;
 constexpr size_t kTogether = MaskProgram::kTogether;
+// Comparing so many takes no longer than finding out whether it is needed.
+constexpr size_t kFewDigits = 6;
 using Words = hn::Vec<decltype(kWords)>;
 using Step = MaskProgram::Step;
 
@@ -61,6 +63,44 @@ HWY_INLINE void Compare(const Step& step, std::array<uint32_t, kBounds> bounds, 
   ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Xor(marked[i], other[i]); });
 }
 
+// Where lists or times lie apart, one condition often leaves nothing of these tiles.
+HWY_INLINE bool HidesAll(const Words* hidden) {
+  Words all = hidden[0];
+  ForEachTile([&](size_t i) HWY_ATTR { all = hn::And(all, hidden[i]); });
+  return hn::AllTrue(kWords, hn::Eq(all, hn::Set(kWords, UINT64_MAX)));
+}
+
+// The open sets of branches, with the innermost last.
+class Branches {
+ public:
+  HWY_INLINE void Take(Step::Kind kind, Words* hidden) {
+    if (kind == Step::Kind::kFirstBranch) {
+      Open& open = open_[depth_++];
+      return ForEachTile([&](size_t i) HWY_ATTR {
+        open.before[i] = hidden[i];
+        open.by_all[i] = hn::Set(kWords, UINT64_MAX);
+      });
+    }
+    Open& open = open_[depth_ - 1];
+    const bool ends = kind == Step::Kind::kEndBranches;
+    const Words* const next = ends ? open.by_all : open.before;
+    ForEachTile([&](size_t i) HWY_ATTR {
+      open.by_all[i] = hn::And(open.by_all[i], hidden[i]);
+      hidden[i] = next[i];
+    });
+    depth_ -= ends ? 1 : 0;
+  }
+
+ private:
+  struct Open {
+    Words before[kTogether];  // what was hidden when it began
+    Words by_all[kTogether];  // and by each of its branches that has ended
+  };
+
+  size_t depth_ = 0;
+  Open open_[kMostNesting];
+};
+
 // For one vector's width of kTogether tiles, which stay in registers.
 HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidden, Words* listed) {
   const uint64_t* first = &step.items[tile].words[word];
@@ -71,6 +111,7 @@ HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidd
   if (step.kind == Step::Kind::kList)
     return ForEachTile([&](size_t i) HWY_ATTR { listed[i] = hn::Or(listed[i], items(i)); });
 
+  if (step.digits > kFewDigits && HidesAll(hidden)) return;
   if (step.first != 0 && step.end != 0) {
     Compare<2>(step, {step.first, step.end}, &step.ranks[tile].words[word], listed);
   } else if (step.first != 0 || step.end != 0) {
@@ -85,18 +126,18 @@ HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidd
 }
 
 // Other queries run, and the tiles are scanned, before the next ones are wanted.
-HWY_INLINE void FetchNext(const Step& step, size_t tile, size_t digit) {
+HWY_INLINE void FetchNext(const Step& step, size_t tile, MaskProgram::Turn turn) {
   const auto fetch = [](const Bits* first) HWY_ATTR {
     asm volatile("" : "+r"(first));
 #pragma GCC unroll 8
     for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(first + kTogether + i);
   };
   fetch(&step.items[tile]);
-  if (digit < step.digits) fetch(&step.ranks[(digit * step.stride) + tile]);
+  for (size_t digit = turn.own; digit < step.digits; digit += turn.of) fetch(&step.ranks[(digit * step.stride) + tile]);
 }
 
 HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
-                            const MaskProgram::Output& out, size_t turn) {
+                            const MaskProgram::Output& out, MaskProgram::Turn turn) {
   const size_t tiles = base.size();
   // Each tile's count of hidden items has 16 bits of these.
   Words counts[kTogether / 4] = {hn::Zero(kWords), hn::Zero(kWords)};
@@ -107,8 +148,13 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<
       hidden[i] = hn::Load(kWords, &base[std::min(i, tiles - 1)].words[word]);
       listed[i] = hn::Zero(kWords);
     });
+    Branches branches;
     for (const Step& step : steps) {
-      if (word == 0) FetchNext(step, tile, turn % 32);
+      if (step.items == nullptr) [[unlikely]] {
+        branches.Take(step.kind, hidden);
+        continue;
+      }
+      if (word == 0) FetchNext(step, tile, turn);
       TakeStep(step, tile, word, hidden, listed);
     }
     ForEachTile([&](size_t i) HWY_ATTR {
@@ -124,7 +170,7 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<
 }
 
 void RunSteps(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
-              const MaskProgram::Output& out, size_t turn) {
+              const MaskProgram::Output& out, MaskProgram::Turn turn) {
   for (size_t done = 0; done < base.size(); done += kTogether) {
     const MaskProgram::Output own{out.hidden + (done * out.stride), out.shown + (done * out.stride),
                                   out.stride};
@@ -156,6 +202,17 @@ Bits* MaskProgram::NewMasks() {
   if (masks_used_ == masks_.size()) masks_.emplace_back();
   masks_[masks_used_].assign(tiles_ + kTogether, {});
   return masks_[masks_used_++].data();
+}
+
+void MaskProgram::Shrink() {
+  constexpr size_t kMostMasks = 4;
+  if (masks_used_ <= kMostMasks) return;
+  std::vector<Bits> hidden(tiles_ + kTogether);
+  std::vector<uint16_t> shown(tiles_);
+  Run(first_tile_, std::span(hidden).first(tiles_), {hidden.data(), shown.data(), 1});
+  Start(first_tile_, tiles_);
+  masks_[masks_used_++] = std::move(hidden);
+  Add({.kind = Step::Kind::kHide, .items = masks_[0].data()});
 }
 
 void MaskProgram::AddRange(const Step& step, const Condition& condition, std::span<const Value> values) {
@@ -200,7 +257,7 @@ void MaskProgram::FindBounds(std::span<MaskProgram> programs) {
   for (MaskProgram& program : programs) program.SetBounds();
 }
 
-void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out, size_t turn) {
+void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out, Turn turn) {
   if (!bounds_.empty()) FindBounds({this, 1});
   HWY_DYNAMIC_DISPATCH(RunSteps)(steps_, tile - first_tile_, base, out, turn);
 }

@@ -23,6 +23,10 @@ class MaskProgram {
       kHideUnlisted,  // of `items`, and empties the list
       kHideListed,    // likewise
       kHideOutside,   // those of `items` whose rank is under `first`, or from `end` on
+      // These three have no items. They hide those that every branch hides.
+      kFirstBranch,
+      kNextBranch,
+      kEndBranches,
     };
     Kind kind;
     uint8_t digits = 0;
@@ -31,7 +35,7 @@ class MaskProgram {
     uint32_t end = 0;
     uint32_t stride = 0;  // from one digit's masks to the next one's
     // Both begin at the program's first tile.
-    const Bits* items;
+    const Bits* items = nullptr;
     const Bits* ranks = nullptr;  // bit-sliced, from the lowest digit up
   };
 
@@ -44,10 +48,14 @@ class MaskProgram {
     for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(step.items + i);
     steps_.push_back(step);
   }
+  // Branches nest at most kMostNesting deep.
+  void Branch(Step::Kind kind) { steps_.push_back({.kind = kind}); }
   // Adds a step of kHideOutside whose bounds are the condition's. The ranks are among `values`, which ascend.
   void AddRange(const Step& step, const Condition& condition, std::span<const Value> values);
   // Empty masks for its tiles and the spare ones, which a step may point to.
   Bits* NewMasks();
+  // If it has more than a few of those, it runs now, and keeps only the result.
+  void Shrink();
 
   // Looks up the bounds of all their ranges side by side, so that the trips to memory overlap. Run does it
   // for one program if nobody has.
@@ -59,9 +67,13 @@ class MaskProgram {
     uint16_t* shown;  // how many items are not hidden
     size_t stride;
   };
-  // Adds to `base` the items that fail, for as many of its tiles from `tile` on. `base` may be the output.
   // Programs that run in turns share the fetching of the next tiles' ranks.
-  void Run(size_t tile, std::span<const Bits> base, const Output& out, size_t turn = 0);
+  struct Turn {
+    uint32_t own;
+    uint32_t of;
+  };
+  // Adds to `base` the items that fail, for as many of its tiles from `tile` on. `base` may be the output.
+  void Run(size_t tile, std::span<const Bits> base, const Output& out, Turn turn = {0, 1});
 
  private:
   // A binary search for how many of `all` are less than `value`.

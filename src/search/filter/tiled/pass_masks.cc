@@ -26,10 +26,12 @@ void PassMasks::Add(const Eligibility* base, const Filter& filter) {
   MaskProgram& program = programs_[filtered_++];
   program.Start(first_tile_, tiles_);
   for (const Condition& condition : filter) index_->Compile(condition, program);
+  program.Shrink();
 }
 
 void PassMasks::Make(size_t tile) {
   constexpr size_t kSpare = 128;
+  constexpr size_t kMostTurns = 32;  // since not every query has a range on the same attribute
   stride_ = size_ | 1U;  // or a query's masks would share a set of the cache
   hidden_.resize(std::max(hidden_.size(), 2 * kTogether * stride_));
   shown_.resize(hidden_.size() + kSpare);
@@ -38,12 +40,13 @@ void PassMasks::Make(size_t tile) {
   made_[newer_] = static_cast<ptrdiff_t>(tile);
   const size_t row = RowOf(tile);
   const size_t tiles = std::min(kTogether, first_tile_ + tiles_ - tile);
-  for (size_t query = 0, turn = 0; query < size_; ++query) {
+  MaskProgram::Turn turn{0, static_cast<uint32_t>(std::min<size_t>(filtered_, kMostTurns))};
+  for (size_t query = 0, program = 0; query < size_; ++query) {
     const Query& own = queries_[query];
     const std::span base = own.base->hidden().subspan(tile, tiles);
     if (own.filtered) {
-      programs_[turn].Run(tile, base, {&hidden_[row + query], &shown_[row + query], stride_}, turn);
-      ++turn;
+      programs_[program++].Run(tile, base, {&hidden_[row + query], &shown_[row + query], stride_}, turn);
+      turn.own = turn.own + 1 == turn.of ? 0 : turn.own + 1;
       continue;
     }
     for (size_t i = 0; i < tiles; ++i) {

@@ -5,28 +5,43 @@
 #include <span>
 #include <vector>
 
-#include "search/filter/attributes.h"
+#include "search/filter/packed_numbers.h"
+#include "search/filter/sorted_values.h"
 #include "search/filter/tiled/mask_program.h"
-#include "search/filter/tiled/value_table.h"
 
 namespace genpin {
 
-// Thread-safe once all values are added.
+// Immutable and thread-safe. A common value has a mask for each tile, and a rare one a list of its places.
 class ValuePlaces {
  public:
-  ValuePlaces(size_t distinct, size_t tiles);
-  // At most `distinct` times. `places` ascend, and there is one at least.
-  void Add(Value value, std::span<const uint32_t> places);
-  void Finish();
+  // An item's place, and the rank of one of its values.
+  static uint64_t Entry(uint64_t rank, uint32_t place) { return (rank << 32U) | place; }
+
+  ValuePlaces() = default;
+  // Each of `values` is in one of `entries` at least, which may come in any order.
+  ValuePlaces(SortedValues values, std::vector<uint64_t> entries, size_t tiles);
 
   // Adds steps of that kind for the items that have one of `values`. They point into this.
   void Compile(std::span<const Value> values, MaskProgram::Step::Kind kind, MaskProgram& program) const;
 
  private:
-  size_t tiles_;
-  ValueTable table_;
-  std::vector<uint32_t> places_;  // a common value has kCommon and the number of its masks
-  std::vector<Bits> masks_;       // [common values, tiles]
+  // Some of `places_`.
+  struct List {
+    uint32_t first;
+    uint32_t end;
+  };
+
+  uint32_t end_place() const { return tiles_ * kTileItems; }
+  // Writes the lists of those that any item has, and returns how many.
+  size_t Find(std::span<const Value> values, List* lists) const;
+  List Within(List list, uint32_t first_place, uint32_t end_place) const;
+
+  size_t tiles_ = 0;
+  SortedValues values_;
+  PackedNumbers starts_;  // of each value's list, by rank, and the end of the last
+  // Each list ascends. That of a common value has only end_place() plus the number of its masks.
+  PackedNumbers places_;
+  std::vector<Bits> masks_;  // [common values, tiles]
 };
 
 // Adds that place to the mask of its tile.
