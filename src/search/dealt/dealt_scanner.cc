@@ -17,6 +17,8 @@ constexpr size_t kLine = 64;
 constexpr size_t kLeastSievedUnfetched = 48;
 // Likewise for the strict sieve, which turns the tile first.
 constexpr size_t kLeastSifted = 32;
+// A pair that is sieved singly reads as much memory as so many lines of codes.
+constexpr size_t kLinesForAPair = 4;
 // For each query and tile. A pass begins with this guess.
 constexpr size_t kUsualWork = 36;
 constexpr size_t kPage = 4096;
@@ -87,7 +89,7 @@ class DealtScanner::Pass {
     masks_.Start(tiles_->places().every_item(), *attributes_, first, end - first);
     for (size_t i = 0; i < crowds_.in_crowds(); ++i) {
       const ScanReader& reader = readers_[crowds_.members[i].reader];
-      masks_.Add(reader.eligible, reader.job->masked(crowds_.members[i].query));
+      masks_.Add(reader.eligible, reader.job->masked(crowds_.members[i].query), reader.job->found_lists());
     }
     Fetching fetching{{tiles_->Address(first), tiles_->Address(first)}};
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
@@ -98,15 +100,17 @@ class DealtScanner::Pass {
       }
       FetchAhead(tile, end, fetching.stream);
       if (window != tiles_->At(tile).first_list) crowds_.MoveWindows(window = tiles_->At(tile).first_list);
-      const uint64_t before = stats_.lines;
+      const uint64_t before = lines_wanted();
       Visit(tile, fetching);
-      const size_t lines = std::min(stats_.lines - before, tile_lines());
+      const size_t lines = std::min(lines_wanted() - before, tile_lines());
       usual_lines_ = (lines + (3 * usual_lines_)) / 4;
     }
     singles_.Finish();
   }
 
   size_t tile_lines() const { return tiles_->stride() / kLine; }
+  // Under a narrow filter, items skip the look, and it is the sieve that reads the tile.
+  uint64_t lines_wanted() const { return stats_.lines + (kLinesForAPair * stats_.sieved); }
   // Where looks read few lines of each tile, it is cheaper to wait for those than to fetch all.
   bool Streams() const { return usual_lines_ * 4 >= tile_lines(); }
 

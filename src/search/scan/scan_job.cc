@@ -8,6 +8,8 @@
 namespace genpin {
 namespace {
 
+constexpr uint32_t kDropped = UINT32_MAX;  // in place of a hit's query
+
 size_t MostHits(size_t limit) { return limit + (limit / 2); }
 
 }  // namespace
@@ -57,7 +59,8 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
   siblings->Spread(selections);
   std::vector<Part> parts = Split(selections);
   std::unique_ptr<ScanJob> job(new ScanJob(std::move(selections), std::move(parts), dim));
-  job->most_bytes_ += selection_bytes;
+  for (size_t i = 0; i < job->size(); ++i) job->found_lists_.MakeRoomFor(job->masked(i));
+  job->most_bytes_ += selection_bytes + job->found_lists_.most_bytes();
   job->siblings_ = *std::move(siblings);
   for (size_t i = 0; QueryHeader& header : std::span(job->headers_).first(job->asked_)) {
     float* vector = &job->vectors_[i * dim];
@@ -135,12 +138,11 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Fl
     if (verdict == HitVerdict::kSeen) PassOver(query, 1);
     return verdict != HitVerdict::kKept;
   };
-  size_t kept = 0;
-  for (const Found& one : found) {
-    Found& next = judged[kept] = one;
-    kept += drops(next) ? 0 : 1;
+  // Closing the gaps here would make each hit's loads wait for the verdict on the last.
+  for (size_t i = 0; i < found.size(); ++i) {
+    if (drops(judged[i] = found[i])) judged[i].query = kDropped;
   }
-  Keep(std::span(judged).first(kept), rows);
+  Keep(std::span(judged).first(found.size()), rows);
 }
 
 void ScanJob::Keep(std::span<const Found> found, Floats rows) {
@@ -153,6 +155,7 @@ void ScanJob::Keep(std::span<const Found> found, Floats rows) {
     FetchSoon(std::to_address(all.end()), static_cast<ptrdiff_t>(coming * sizeof(Hit)));
   }
   for (const auto& [part, hit, item] : found) {
+    if (part == kDropped) continue;
     const uint32_t query = WholeOf(part);
     if (hit.score < threshold(query)) continue;
     if (counters_.Has(query)) {

@@ -16,6 +16,7 @@
 #include "search/codes/messages.h"
 #include "search/codes/prepared_queries.h"
 #include "search/filter/scan_selection.h"
+#include "search/filter/tiled/found_lists.h"
 #include "search/scan/codebook.h"
 #include "search/scan/kept_rows.h"
 #include "search/scan/rank_counters.h"
@@ -63,6 +64,8 @@ class ScanJob {
     if (i >= asked_) return parts_[i - asked_].masked;
     return selections_[i] == nullptr ? no_filter_ : selections_[i]->masked;
   }
+  // For the long lists of those.
+  FoundLists* found_lists() { return &found_lists_; }
   // Add tests this too. A back end may spare itself the scores of those items, if it passes them over.
   BloomFilter seen(size_t i) const {
     const ScanSelection* const own = selections_[WholeOf(i)].get();
@@ -113,6 +116,7 @@ class ScanJob {
   size_t most_bytes_;
   hwy::AlignedVector<float> vectors_;
   const Filter no_filter_;
+  FoundLists found_lists_;
   struct Preparation {
     std::once_flag once;
     PreparedQueries queries;

@@ -56,6 +56,10 @@ size_t AttributeIndex::NextPossible(const Filter& filter, size_t tile, size_t en
   return tile;
 }
 
+void AttributeIndex::LookUp(const Filter& filter, FoundLists& found) const {
+  ForEachTest(filter, [&](const Condition& test) { columns_[test.attribute]->LookUp(test, found); });
+}
+
 // NOLINTNEXTLINE(misc-no-recursion): branches are at most kMostNesting deep.
 void AttributeIndex::Compile(const Condition& condition, MaskProgram& program) const {
   if (!condition.either.empty()) {

@@ -26,6 +26,9 @@ class AttributeIndex {
 
   const Attributes& attributes() const { return attributes_; }
 
+  // Looks its long lists up for all tiles at once, which spares Compile that.
+  void LookUp(const Filter& filter, FoundLists& found) const;
+  size_t tiles() const { return tiles_; }
   // Adds steps that hide the items which fail `condition`. They point into this.
   void Compile(const Condition& condition, MaskProgram& program) const;
 

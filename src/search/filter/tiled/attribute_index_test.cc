@@ -87,9 +87,11 @@ class Masks : public testing::Test {
       const Filter filter = DrawFilter(trial % 4 == 0 ? kMostNesting : 0);
       const size_t first = Below(2) * Below(kTiles);
       const size_t tiles = kTiles - first - (Below(2) * Below(kTiles - first));
+      FoundLists found;
+      found.MakeRoomFor(filter);
       masks.Start(every_item_, index, first, tiles);
       masks.Add(nullptr, {});
-      masks.Add(nullptr, filter);
+      masks.Add(nullptr, filter, &found);
       for (size_t tile = first; tile < first + tiles; ++tile) {
         masks.MoveTo(tile);
         masks.MoveTo(std::min(tile + 1, first + tiles - 1));
@@ -116,6 +118,32 @@ class Masks : public testing::Test {
 TEST_F(Masks, AgreeWithTheDefinitionOfAFilter) {
   const AttributeIndex index(attributes_, items_, every_item_);
   OnEveryTarget([&] { ExpectTheDefinition(index, attributes_); });
+}
+
+TEST_F(Masks, ALongListIsLookedUpOnceForEachIndexWhateverItsSlices) {
+  Attributes others;
+  AddColumn(others, "skewed", pb::Attribute::INT64, Draw(0, 1, 3000));
+  Filter filter(1);
+  for (Value value = -2; value < 600; value += 3) filter[0].any_of.push_back(value);
+  FoundLists found;
+  found.MakeRoomFor(filter);
+  const Filter asked = filter;
+  PassMasks masks;
+  for (const Attributes* const attributes : {&attributes_, &others}) {
+    const AttributeIndex index(*attributes, items_, every_item_);
+    std::ranges::copy(asked[0].any_of, filter[0].any_of.begin());
+    for (size_t tile = 0; tile < kTiles; ++tile) {
+      masks.Start(every_item_, index, tile, 1);
+      masks.Add(nullptr, filter, &found);
+      masks.MoveTo(tile);
+      for (size_t lane = 0; lane < kTileItems; ++lane) {
+        ASSERT_EQ(masks.Admits(0, tile, lane), every_item_.Admits(tile, lane) &&
+                                                   Admits(asked, *attributes, items_[(tile * kTileItems) + lane]));
+      }
+      // A slice that looked them up again would find nothing.
+      std::ranges::fill(filter[0].any_of, -9);
+    }
+  }
 }
 
 TEST_F(Masks, FollowAChangeWhileEarlierScansKeepTheirs) {

@@ -20,6 +20,11 @@ class ColumnIndex {
   ColumnIndex(const pb::Attribute& attribute, const Column& column, std::span<const uint32_t> places,
               size_t tiles);
 
+  // Looks its long lists up for all tiles at once.
+  void LookUp(const Condition& condition, FoundLists& found) const {
+    by_value_->places.LookUp(condition.any_of, found);
+    by_value_->places.LookUp(condition.none_of, found);
+  }
   // Adds steps that hide the items which fail `condition`. They point into this.
   void Compile(const Condition& condition, MaskProgram& program) const;
 

@@ -188,7 +188,8 @@ namespace genpin {
 
 HWY_EXPORT(RunSteps);
 
-void MaskProgram::Start(size_t first_tile, size_t tiles) {
+void MaskProgram::Start(size_t first_tile, size_t tiles, const FoundLists* found_lists) {
+  found_lists_ = found_lists;
   first_tile_ = first_tile;
   tiles_ = tiles;
   steps_.clear();

@@ -11,6 +11,8 @@
 
 namespace genpin {
 
+class FoundLists;
+
 class MaskProgram {
  public:
   // It runs on so many tiles at once. What a step points to must have that many to spare at its end.
@@ -39,8 +41,9 @@ class MaskProgram {
     const Bits* ranks = nullptr;  // bit-sliced, from the lowest digit up
   };
 
-  // Forgets its steps. The next are for these tiles.
-  void Start(size_t first_tile, size_t tiles);
+  // Forgets its steps. The next are for these tiles, and may be made from `found_lists`.
+  void Start(size_t first_tile, size_t tiles, const FoundLists* found_lists = nullptr);
+  const FoundLists* found_lists() const { return found_lists_; }
   size_t first_tile() const { return first_tile_; }
   size_t tiles() const { return tiles_; }
 
@@ -90,6 +93,7 @@ class MaskProgram {
 
   size_t first_tile_ = 0;
   size_t tiles_ = 0;
+  const FoundLists* found_lists_ = nullptr;
   std::vector<Step> steps_;
   std::vector<Bound> bounds_;  // that the steps still lack
   std::vector<std::vector<Bits>> masks_;

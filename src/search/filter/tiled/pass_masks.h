@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "search/filter/tiled/attribute_index.h"
+#include "search/filter/tiled/found_lists.h"
 #include "search/filter/tiled/mask_program.h"
 
 namespace genpin {
@@ -17,7 +18,8 @@ class PassMasks {
   // A filter's values are looked up once for all these tiles, and its rare ones take 64 bytes for each.
   void Start(const Eligibility& every_item, const AttributeIndex& index, size_t first_tile, size_t tiles);
   // For each query in turn. A null `base` means every item. All must outlive the pass.
-  void Add(const Eligibility* base, const Filter& filter);
+  // `found` has room for the filter, and is shared with the passes over the index's other tiles.
+  void Add(const Eligibility* base, const Filter& filter, FoundLists* found = nullptr);
   // Whether the queries need masks of their own.
   bool differ() const { return differ_; }
   const Bits& HiddenFromAll(size_t tile) const {
@@ -45,9 +47,11 @@ class PassMasks {
   static constexpr size_t kTogether = MaskProgram::kTogether;
   struct Query {
     const Eligibility* base = nullptr;
-    bool filtered = false;
+    const Filter* filter = nullptr;  // null if it is empty
+    const FoundLists* found = nullptr;
   };
 
+  void Compile();
   void Make(size_t tile);
   size_t RowOf(size_t tile) const {
     const size_t half = static_cast<ptrdiff_t>(tile) >= made_[newer_] ? newer_ : 1 - newer_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <ranges>
 
 #include "hwy/contrib/sort/vqsort.h"
@@ -14,14 +15,56 @@ constexpr size_t kCommonPerTile = 8;
 // Among so few values, so is one with an item for as many tiles. All their masks take at most 8 bytes a place.
 constexpr size_t kFewValues = 64;
 // So many values are looked up side by side, so that their trips to memory overlap.
-constexpr size_t kBurst = 64;
-// A longer list is searched for the places of a program's tiles.
-constexpr size_t kShortList = 32;
+constexpr size_t kBurst = 256;
+// So many places are copied at once, whatever a list's length, which is too uneven to predict.
+constexpr size_t kShortList = 16;
+
+std::atomic<uint64_t> next_serial = 1;
 
 }  // namespace
 
+// Gathers the items of a list's values, for one program.
+class ValuePlaces::Marker {
+ public:
+  Marker(MaskProgram::Step::Kind kind, MaskProgram& program) : kind_(kind), program_(program) {}
+
+  uint32_t first_place() const { return program_.first_tile() * kTileItems; }
+  uint32_t end_place() const { return (program_.first_tile() + program_.tiles()) * kTileItems; }
+
+  // `masks` are those of all tiles.
+  void AddMasks(const Bits* masks) { program_.Add({.kind = kind_, .items = masks + program_.first_tile()}); }
+  void AddPlaces(std::span<const uint32_t> places) {
+    if (places.empty()) return;
+    if (marked_ == nullptr) marked_ = program_.NewMasks();
+    // A place outside the program's tiles goes to the spare tile after them.
+    const auto mark = [words = reinterpret_cast<uint64_t*>(marked_), first = first_place(),
+                       size = end_place() - first_place()](uint32_t place) {
+      words[std::min(place - first, size) / 64] |= uint64_t{1} << (place % 64);
+    };
+    // A load may have to wait until the addresses of all earlier stores are known.
+    constexpr size_t kAtOnce = 8;
+    for (; places.size() >= kAtOnce; places = places.subspan(kAtOnce)) {
+      std::array<uint32_t, kAtOnce> some;
+#pragma GCC unroll 8
+      for (size_t i = 0; i < kAtOnce; ++i) some[i] = places[i];
+      asm volatile("" ::: "memory");
+#pragma GCC unroll 8
+      for (const uint32_t place : some) mark(place);
+    }
+    for (const uint32_t place : places) mark(place);
+  }
+  void Finish() {
+    if (marked_ != nullptr) program_.Add({.kind = kind_, .items = marked_});
+  }
+
+ private:
+  MaskProgram::Step::Kind kind_;
+  MaskProgram& program_;
+  Bits* marked_ = nullptr;
+};
+
 ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, size_t tiles)
-    : tiles_(tiles), values_(std::move(values)) {
+    : serial_(next_serial++), tiles_(tiles), values_(std::move(values)) {
   hwy::VQSort(entries.data(), entries.size(), hwy::SortAscending());
   std::vector<uint32_t> starts = {0};
   std::vector<uint32_t> places;
@@ -33,7 +76,7 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
     end = std::find_if(first, entries.end(), [&](uint64_t next) { return next >> 32U != *first >> 32U; });
     const std::span own(first, end);
     if (own.size() >= kCommonPerTile * tiles || (few && own.size() * kCommonPerTile >= tiles)) {
-      places.push_back(end_place() + common.size());
+      places.insert(places.end(), kShortList + 1, end_place() + common.size());
       common.push_back(own);
     } else {
       for (const uint64_t entry : own) places.push_back(static_cast<uint32_t>(entry));
@@ -51,20 +94,39 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
   }
 }
 
-size_t ValuePlaces::Find(std::span<const Value> values, List* lists) const {
-  if (values_.size() == 0) return 0;
-  if (values_.size() > kBurst) {
+void ValuePlaces::FindLists(std::span<const Value> values, List* __restrict lists) const {
+  const bool is_large = values_.size() > kFewValues;
+  if (is_large) {
     for (const Value value : values) values_.FetchBucket(value);
     for (const Value value : values) __builtin_prefetch(starts_.AddressOf(values_.FetchValues(value)));
   }
-  size_t count = 0;
-  for (const Value value : values) {
-    const size_t rank = std::min(values_.RankOf(value), values_.size() - 1);
-    lists[count] = {starts_[rank], starts_[rank + 1]};
-    __builtin_prefetch(places_.AddressOf(lists[count].first));
-    count += values_.values()[rank] == value ? 1 : 0;
+  for (size_t i = 0; i < values.size(); ++i) lists[i].first = std::min(values_.RankOf(values[i]), values_.size() - 1);
+  for (size_t i = 0; i < values.size(); ++i) {
+    const uint32_t rank = lists[i].first;
+    lists[i] = {starts_[rank], starts_[rank + static_cast<size_t>(values_.values()[rank] == values[i])]};
+    __builtin_prefetch(places_.AddressOf(lists[i].first));
   }
-  return count;
+}
+
+void ValuePlaces::Find(std::span<const Value> values, absl::FunctionRef<void(std::span<const uint32_t>)> on_places,
+                       absl::FunctionRef<void(List)> on_list) const {
+  for (size_t done = 0; done < values.size() && values_.size() > 0; done += kBurst) {
+    const std::span some = values.subspan(done, std::min(kBurst, values.size() - done));
+    std::array<List, kBurst> lists;
+    FindLists(some, lists.data());
+    std::array<uint32_t, kBurst * kShortList> gathered;  // first where they lie in `places_`
+    size_t count = 0;
+    for (const List list : std::span(lists).first(some.size())) {
+      if (list.end - list.first > kShortList) {
+        on_list(list);
+        continue;
+      }
+      for (uint32_t i = 0; i < kShortList; ++i) gathered[count + i] = list.first + i;
+      count += list.end - list.first;
+    }
+    for (uint32_t& place : std::span(gathered).first(count)) place = places_[place];
+    on_places(std::span(gathered).first(count));
+  }
 }
 
 ValuePlaces::List ValuePlaces::Within(List list, uint32_t first_place, uint32_t end_place) const {
@@ -76,30 +138,56 @@ ValuePlaces::List ValuePlaces::Within(List list, uint32_t first_place, uint32_t 
   return {first_from(first_place), first_from(end_place)};
 }
 
-void ValuePlaces::Compile(std::span<const Value> values, MaskProgram::Step::Kind kind,
-                          MaskProgram& program) const {
-  const auto first_place = static_cast<uint32_t>(program.first_tile() * kTileItems);
-  const auto size = static_cast<uint32_t>(program.tiles() * kTileItems);
-  Bits* marked = nullptr;
-  for (size_t done = 0; done < values.size(); done += kBurst) {
-    std::array<List, kBurst> lists;
-    const size_t count = Find(values.subspan(done, std::min(kBurst, values.size() - done)), lists.data());
-    for (List list : std::span(lists).first(count)) {
-      if (const uint32_t place = places_[list.first]; place >= end_place()) {
-        program.Add({.kind = kind, .items = &masks_[((place - end_place()) * tiles_) + program.first_tile()]});
+void ValuePlaces::AddList(List list, Marker& marker) const {
+  if (IsCommon(list)) return marker.AddMasks(&masks_[(places_[list.first] - end_place()) * tiles_]);
+  if (marker.end_place() - marker.first_place() < end_place())
+    list = Within(list, marker.first_place(), marker.end_place());
+  std::array<uint32_t, kBurst> some;
+  for (size_t count = 0; list.first < list.end; list.first += count) {
+    count = std::min<size_t>(kBurst, list.end - list.first);
+    for (size_t i = 0; i < count; ++i) some[i] = places_[list.first + i];
+    marker.AddPlaces(std::span(some).first(count));
+  }
+}
+
+void ValuePlaces::LookUp(std::span<const Value> values, FoundLists& found) const {
+  if (values.size() < FoundList::kLeastValues) return;
+  found.Ensure({values.data(), serial_}, [&] {
+    FoundList all;
+    std::vector<List> lists(values_.size() == 0 ? 0 : values.size());
+    for (size_t done = 0; done < lists.size(); done += kBurst)
+      FindLists(values.subspan(done, std::min(kBurst, values.size() - done)), &lists[done]);
+    const size_t most = std::min(FoundList::kMostPlacesForAValue * values.size(), FoundList::kMostPlaces);
+    for (const List list : lists) {
+      if (list.first == list.end) continue;
+      if (IsCommon(list) || all.places.size() + list.end - list.first > most) {
+        all.others.push_back(list);
         continue;
       }
-      if (list.end - list.first > kShortList && program.tiles() < tiles_)
-        list = Within(list, first_place, first_place + size);
-      if (marked == nullptr) marked = program.NewMasks();
-      // A place outside the program's tiles goes to the spare tile after them.
-      for (uint32_t i = list.first; i < list.end; ++i) {
-        const uint32_t place = std::min(places_[i] - first_place, size);
-        Mark(marked[place / kTileItems], place);
-      }
+      for (uint32_t i = list.first; i < list.end; ++i) all.places.push_back(places_[i]);
     }
+    hwy::VQSort(all.places.data(), all.places.size(), hwy::SortAscending());
+    all.places.shrink_to_fit();
+    all.others.shrink_to_fit();
+    return all;
+  });
+}
+
+void ValuePlaces::Compile(std::span<const Value> values, MaskProgram::Step::Kind kind,
+                          MaskProgram& program) const {
+  Marker marker(kind, program);
+  const auto add = [&](List list) { AddList(list, marker); };
+  std::shared_ptr<const FoundList> found;
+  if (program.found_lists() != nullptr && values.size() >= FoundList::kLeastValues)
+    found = program.found_lists()->Get({values.data(), serial_});
+  if (found == nullptr) {
+    Find(values, [&](std::span<const uint32_t> places) { marker.AddPlaces(places); }, add);
+  } else {
+    marker.AddPlaces({std::ranges::lower_bound(found->places, marker.first_place()),
+                      std::ranges::lower_bound(found->places, marker.end_place())});
+    std::ranges::for_each(found->others, add);
   }
-  if (marked != nullptr) program.Add({.kind = kind, .items = marked});
+  marker.Finish();
 }
 
 }  // namespace genpin

@@ -7,6 +7,7 @@
 
 #include "search/filter/packed_numbers.h"
 #include "search/filter/sorted_values.h"
+#include "search/filter/tiled/found_lists.h"
 #include "search/filter/tiled/mask_program.h"
 
 namespace genpin {
@@ -21,25 +22,32 @@ class ValuePlaces {
   // Each of `values` is in one of `entries` at least, which may come in any order.
   ValuePlaces(SortedValues values, std::vector<uint64_t> entries, size_t tiles);
 
+  // So that Compile need not look them up, for any program that has `found`.
+  void LookUp(std::span<const Value> values, FoundLists& found) const;
   // Adds steps of that kind for the items that have one of `values`. They point into this.
   void Compile(std::span<const Value> values, MaskProgram::Step::Kind kind, MaskProgram& program) const;
 
  private:
-  // Some of `places_`.
-  struct List {
-    uint32_t first;
-    uint32_t end;
-  };
+  using List = FoundList::Span;
+  class Marker;
 
   uint32_t end_place() const { return tiles_ * kTileItems; }
-  // Writes the lists of those that any item has, and returns how many.
-  size_t Find(std::span<const Value> values, List* lists) const;
+  bool IsCommon(List list) const { return places_[list.first] >= end_place(); }
+  // Hands out the places of the items that have one of `values`, in any order. It gives the lists of common
+  // values, and long ones, as they are.
+  void Find(std::span<const Value> values, absl::FunctionRef<void(std::span<const uint32_t>)> on_places,
+            absl::FunctionRef<void(List)> on_list) const;
+  // Writes one for each value. It is empty if no item has the value.
+  void FindLists(std::span<const Value> values, List* lists) const;
   List Within(List list, uint32_t first_place, uint32_t end_place) const;
+  void AddList(List list, Marker& marker) const;
 
+  uint64_t serial_ = 0;
   size_t tiles_ = 0;
   SortedValues values_;
   PackedNumbers starts_;  // of each value's list, by rank, and the end of the last
-  // Each list ascends. That of a common value has only end_place() plus the number of its masks.
+  // Each list ascends. That of a common value counts as long, and has only end_place() plus the number of its
+  // masks.
   PackedNumbers places_;
   std::vector<Bits> masks_;  // [common values, tiles]
 };
