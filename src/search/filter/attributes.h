@@ -76,8 +76,8 @@ class Column {
   std::span<const uint32_t> starts() const { return starts_; }
   std::span<const Value> values() const { return values_; }
 
-  // The same column in memory of its own, which holds each distinct value or list once, in a row. Each item has
-  // the number of its row. If no item has several values, values() ascend and starts() is empty.
+  // The same column in memory of its own, which holds each distinct value or list once, in a row. Each item
+  // has the number of its row. If no item has several values, values() ascend and starts() is empty.
   Column Compacted() const;
 
   // As Attributes::Select.

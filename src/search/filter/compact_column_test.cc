@@ -20,7 +20,8 @@ Column ColumnOf(const ByItem& by_item) {
 
 void ExpectValues(const Column& column, const ByItem& by_item) {
   ASSERT_EQ(column.size(), by_item.size());
-  for (size_t item = 0; item < by_item.size(); ++item) EXPECT_THAT(column[item], ElementsAreArray(by_item[item]));
+  for (size_t item = 0; item < by_item.size(); ++item)
+    EXPECT_THAT(column[item], ElementsAreArray(by_item[item]));
 }
 
 TEST(PackedNumbers, KeepsNumbersOfEveryWidth) {
@@ -35,8 +36,9 @@ TEST(PackedNumbers, KeepsNumbersOfEveryWidth) {
 
 TEST(CompactedColumn, GivesEachItemTheSameValues) {
   const std::vector<Value> unreadable(kUnreadable.begin(), kUnreadable.end());
-  for (const ByItem& by_item : {ByItem{}, ByItem{{}, {}}, ByItem{{7}}, ByItem{{INT64_MAX}, {}, {INT64_MIN}, {0}, {0}},
-                                ByItem{{2, 1}, {}, {1, 2}, {2, 1}, {1, 1}}, ByItem{{3}, unreadable, {}}}) {
+  for (const ByItem& by_item :
+       {ByItem{}, ByItem{{}, {}}, ByItem{{7}}, ByItem{{INT64_MAX}, {}, {INT64_MIN}, {0}, {0}},
+        ByItem{{2, 1}, {}, {1, 2}, {2, 1}, {1, 1}}, ByItem{{3}, unreadable, {}}}) {
     const Column compacted = ColumnOf(by_item).Compacted();
     ExpectValues(compacted, by_item);
     ExpectValues(compacted.Compacted(), by_item);

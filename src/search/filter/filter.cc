@@ -18,14 +18,16 @@ bool Condition::Admits(std::span<const Value> values) const {
 bool Admits(std::span<const Condition> filter, ItemValues values_of) {
   return std::ranges::all_of(filter, [&](const Condition& condition) {
     if (condition.either.empty()) return condition.Admits(values_of(condition.attribute));
-    return std::ranges::any_of(condition.either, [&](const Filter& branch) { return Admits(branch, values_of); });
+    return std::ranges::any_of(condition.either,
+                               [&](const Filter& branch) { return Admits(branch, values_of); });
   });
 }
 
 bool AlwaysTests(const Filter& filter, uint32_t attribute) {
   return std::ranges::any_of(filter, [&](const Condition& condition) {
     if (condition.either.empty()) return condition.attribute == attribute;
-    return std::ranges::all_of(condition.either, [&](const Filter& branch) { return AlwaysTests(branch, attribute); });
+    return std::ranges::all_of(condition.either,
+                               [&](const Filter& branch) { return AlwaysTests(branch, attribute); });
   });
 }
 

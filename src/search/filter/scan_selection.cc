@@ -81,8 +81,10 @@ class ConditionReader {
     ConditionHeader own{};
     if (++read_ > kMostConditions || !Consume(bytes_, &own)) return false;
     late = own.late != 0;
-    if (own.attribute == kEither) return depth < kMostNesting && ReadBranches(own.branches, condition, depth + 1);
-    condition = {.attribute = own.attribute, .allow_missing = own.allow_missing != 0, .min = own.min, .max = own.max};
+    if (own.attribute == kEither)
+      return depth < kMostNesting && ReadBranches(own.branches, condition, depth + 1);
+    condition = {
+        .attribute = own.attribute, .allow_missing = own.allow_missing != 0, .min = own.min, .max = own.max};
     return ConsumeList(bytes_, own.any_of, condition.any_of) &&
            ConsumeList(bytes_, own.none_of, condition.none_of) && Fits(condition, schema_);
   }

@@ -122,12 +122,14 @@ absl::StatusOr<Condition> CheckEither(const SelectionRequest::Condition& asked, 
   if (!asked.attribute.empty() || asked.allow_missing || ValuesIn(asked) > 0 || asked.min || asked.max ||
       asked.min_int || asked.max_int) {
     return absl::InvalidArgumentError(
-        "a condition with either may have no attribute or test beside it; make those a condition of their own");
+        "a condition with either may have no attribute or test beside it; make those a condition of their "
+        "own");
   }
   Condition condition;
   for (const AskedFilter branch : asked.either) {
-    absl::StatusOr<Filter> all = branch.empty() ? absl::InvalidArgumentError("a branch needs a condition at least")
-                                                : CheckFilter(branch, schema);
+    absl::StatusOr<Filter> all = branch.empty()
+                                     ? absl::InvalidArgumentError("a branch needs a condition at least")
+                                     : CheckFilter(branch, schema);
     if (!all.ok()) return Annotate(all.status(), absl::StrFormat("either[%d]", condition.either.size()));
     condition.either.push_back(*std::move(all));
   }
@@ -138,7 +140,8 @@ absl::StatusOr<Filter> CheckFilter(AskedFilter asked, const Schema& schema) {
   Filter filter;
   filter.reserve(asked.size());
   for (const SelectionRequest::Condition& one : asked) {
-    ASSIGN_OR_RETURN(filter.emplace_back(), one.either.empty() ? CheckTest(one, schema) : CheckEither(one, schema));
+    ASSIGN_OR_RETURN(filter.emplace_back(),
+                     one.either.empty() ? CheckTest(one, schema) : CheckEither(one, schema));
   }
   return filter;
 }

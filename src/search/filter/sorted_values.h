@@ -14,6 +14,9 @@ namespace genpin {
 // are, a search makes two trips to memory and has no branch to mispredict. It is immutable.
 class SortedValues {
  public:
+  // So many values are compared at once. A bucket seldom has more.
+  static constexpr size_t kNear = 8;
+
   // They ascend.
   explicit SortedValues(std::vector<Value> values = {});
   // Likewise, and `storage` keeps them.
@@ -21,7 +24,6 @@ class SortedValues {
 
   size_t size() const { return values_.size(); }
   std::span<const Value> values() const { return values_; }
-  size_t directory_bytes() const { return starts_.size() * sizeof(uint32_t); }
 
   // How many are less than `value`.
   size_t RankOf(Value value) const {
@@ -37,19 +39,18 @@ class SortedValues {
   }
   bool IsAt(Value value, size_t rank) const { return rank < size() && values_[rank] == value; }
   bool contains(Value value) const { return IsAt(value, RankOf(value)); }
+  // Writes the rank of each, or size() for one that it lacks. Their trips to memory overlap.
+  void Find(std::span<const Value> sought, uint32_t* ranks) const;
 
-  // Asks for what a search will read first, and second. The second returns about the rank.
+  // Asks for what a search will read first, and second.
   void FetchBucket(Value value) const { __builtin_prefetch(BucketOf(value)); }
-  size_t FetchValues(Value value) const {
+  void FetchValues(Value value) const {
     const size_t first = *BucketOf(value);
     __builtin_prefetch(values_.data() + first);
     __builtin_prefetch(values_.data() + std::min(size(), first + kNear - 1));
-    return first;
   }
 
  private:
-  static constexpr size_t kNear = 8;
-
   explicit SortedValues(const std::shared_ptr<const std::vector<Value>>& values)
       : SortedValues(*values, values) {}
 

@@ -100,7 +100,8 @@ uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
     bytes += packed(items, std::max(lists, distinct)) + (distinct * sizeof(Value)) + (places / 4);
     if (attribute.list()) bytes += (lists * sizeof(uint32_t)) + (values * sizeof(Value));
     if (TakesRanges(attribute)) bytes += packed(places, distinct);
-    if (TakesLists(attribute)) bytes += (2 * distinct) + packed(distinct, values) + MaskAndListBytes(values, distinct, places);
+    if (TakesLists(attribute))
+      bytes += (2 * distinct) + packed(distinct, values) + MaskAndListBytes(values, distinct, places);
     // Columns are indexed one at a time.
     scratch = std::max(scratch, (4 * items) + (16 * values) + (48 * lists));
   }

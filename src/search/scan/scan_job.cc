@@ -131,7 +131,8 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Fl
   const auto drops = [&](Found& one) {
     const uint32_t query = WholeOf(one.query);
     if (one.hit.score < threshold(query)) return true;
-    if (siblings_.Has(query) && !siblings_.Keeps(query, vector(0), rows.subspan(one.item * dim_, dim_), one.hit))
+    if (siblings_.Has(query) &&
+        !siblings_.Keeps(query, vector(0), rows.subspan(one.item * dim_, dim_), one.hit))
       return true;
     if (selections_[query] == nullptr) return false;
     const HitVerdict verdict = Judge(*selections_[query], attributes, one.item, one.hit);

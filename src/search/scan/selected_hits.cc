@@ -6,7 +6,8 @@ namespace genpin {
 
 bool HasLongBlockList(const ScanSelection& selection) {
   constexpr size_t kMostCached = 256;
-  return std::ranges::any_of(selection.late, [](const BlockList& list) { return list.values.size() > kMostCached; });
+  return std::ranges::any_of(selection.late,
+                             [](const BlockList& list) { return list.values.size() > kMostCached; });
 }
 
 size_t KeepBestOfEachValue(std::vector<Hit>& hits, uint32_t most) {

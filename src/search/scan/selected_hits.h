@@ -9,13 +9,14 @@
 
 namespace genpin {
 
-// What Judge will read, in order. Each step reads what the one before has asked for, so take it for many hits.
-// The last two pay only if HasLongBlockList: a short one is in the cache after its first hits.
+// What Judge will read, in order. Each step reads what the one before has asked for, so take it for many
+// hits. The last two pay only if HasLongBlockList: a short one is in the cache after its first hits.
 enum class JudgeFetch : uint8_t { kItem, kValues, kBuckets, kListed };
 bool HasLongBlockList(const ScanSelection& selection);
 
 template <JudgeFetch kStep>
-[[gnu::always_inline]] inline void FetchToJudge(const ScanSelection& selection, const Attributes& attributes, size_t item, int64_t id) {
+[[gnu::always_inline]] inline void FetchToJudge(const ScanSelection& selection, const Attributes& attributes,
+                                                size_t item, int64_t id) {
   const auto fetch = [&](uint32_t attribute) __attribute__((always_inline)) {
     const Column& column = attributes.columns[attribute];
     __builtin_prefetch(kStep == JudgeFetch::kItem ? column.AddressOf(item) : column[item].data());

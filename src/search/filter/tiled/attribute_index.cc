@@ -48,10 +48,16 @@ AttributeIndex::AttributeIndex(Attributes attributes, std::span<const uint32_t> 
   }
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): branches are at most kMostNesting deep.
 size_t AttributeIndex::NextPossible(const Filter& filter, size_t tile, size_t end) const {
   for (const Condition& condition : filter) {
     if (condition.min > INT64_MIN && !condition.allow_missing && peaks_[condition.attribute] != nullptr)
       tile = peaks_[condition.attribute]->Next(condition.min, tile, end);
+    if (condition.either.empty()) continue;
+    size_t earliest = end;
+    for (const Filter& branch : condition.either)
+      earliest = std::min(earliest, NextPossible(branch, tile, end));
+    tile = earliest;
   }
   return tile;
 }

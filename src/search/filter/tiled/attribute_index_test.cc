@@ -137,8 +137,9 @@ TEST_F(Masks, ALongListIsLookedUpOnceForEachIndexWhateverItsSlices) {
       masks.Add(nullptr, filter, &found);
       masks.MoveTo(tile);
       for (size_t lane = 0; lane < kTileItems; ++lane) {
-        ASSERT_EQ(masks.Admits(0, tile, lane), every_item_.Admits(tile, lane) &&
-                                                   Admits(asked, *attributes, items_[(tile * kTileItems) + lane]));
+        ASSERT_EQ(
+            masks.Admits(0, tile, lane),
+            every_item_.Admits(tile, lane) && Admits(asked, *attributes, items_[(tile * kTileItems) + lane]));
       }
       // A slice that looked them up again would find nothing.
       std::ranges::fill(filter[0].any_of, -9);

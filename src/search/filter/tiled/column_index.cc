@@ -28,7 +28,8 @@ class RankedColumn {
       if (!IsUnreadable(own)) all.insert(all.end(), own.begin(), own.end());
     }
     hwy::VQSort(all.data(), all.size(), hwy::SortAscending());
-    members_ = std::make_shared<const SortedValues>(std::vector(all.begin(), std::ranges::unique(all).begin()));
+    members_ =
+        std::make_shared<const SortedValues>(std::vector(all.begin(), std::ranges::unique(all).begin()));
   }
 
   // They ascend, and `storage` keeps them.

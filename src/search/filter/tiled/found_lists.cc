@@ -21,7 +21,8 @@ void FoundLists::MakeRoomFor(const Filter& filter) {
 void FoundLists::Ensure(Key key, absl::FunctionRef<FoundList()> find) {
   if (const absl::MutexLock lock(mutex_); !found_.try_emplace(key).second) return;
   auto found = std::make_shared<const FoundList>(find());
-  const size_t bytes = kBytesForAList + std::span(found->places).size_bytes() + std::span(found->others).size_bytes();
+  const size_t bytes =
+      kBytesForAList + std::span(found->places).size_bytes() + std::span(found->others).size_bytes();
   const absl::MutexLock lock(mutex_);
   // Scans go from shard to shard, so most of what it holds is of no more use.
   if (bytes_ + bytes > most_bytes_) {

@@ -133,7 +133,8 @@ HWY_INLINE void FetchNext(const Step& step, size_t tile, MaskProgram::Turn turn)
     for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(first + kTogether + i);
   };
   fetch(&step.items[tile]);
-  for (size_t digit = turn.own; digit < step.digits; digit += turn.of) fetch(&step.ranks[(digit * step.stride) + tile]);
+  for (size_t digit = turn.own; digit < step.digits; digit += turn.of)
+    fetch(&step.ranks[(digit * step.stride) + tile]);
 }
 
 HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<const Bits> base,

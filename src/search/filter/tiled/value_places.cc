@@ -12,7 +12,8 @@ namespace {
 
 // A value with so many items for each tile is common. Its masks then take at most 8 bytes for each.
 constexpr size_t kCommonPerTile = 8;
-// Among so few values, so is one with an item for as many tiles. All their masks take at most 8 bytes a place.
+// Among so few values, so is one with an item for as many tiles. All their masks take at most 8 bytes a
+// place.
 constexpr size_t kFewValues = 64;
 // So many values are looked up side by side, so that their trips to memory overlap.
 constexpr size_t kBurst = 256;
@@ -68,7 +69,7 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
   hwy::VQSort(entries.data(), entries.size(), hwy::SortAscending());
   std::vector<uint32_t> starts = {0};
   std::vector<uint32_t> places;
-  starts.reserve(values_.size() + 1);
+  starts.reserve(values_.size() + 2);
   places.reserve(entries.size());
   const bool few = values_.size() <= kFewValues;
   std::vector<std::span<const uint64_t>> common;
@@ -83,6 +84,7 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
     }
     starts.push_back(places.size());
   }
+  starts.push_back(places.size());
   starts_ = PackedNumbers(starts);
   places_ = PackedNumbers(places);
   masks_.resize((common.size() * tiles) + MaskProgram::kTogether);
@@ -95,22 +97,19 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
 }
 
 void ValuePlaces::FindLists(std::span<const Value> values, List* __restrict lists) const {
-  const bool is_large = values_.size() > kFewValues;
-  if (is_large) {
-    for (const Value value : values) values_.FetchBucket(value);
-    for (const Value value : values) __builtin_prefetch(starts_.AddressOf(values_.FetchValues(value)));
-  }
-  for (size_t i = 0; i < values.size(); ++i) lists[i].first = std::min(values_.RankOf(values[i]), values_.size() - 1);
+  std::array<uint32_t, kBurst> ranks;
+  values_.Find(values, ranks.data());
+  for (size_t i = 0; i < values.size(); ++i) __builtin_prefetch(starts_.AddressOf(ranks[i]));
   for (size_t i = 0; i < values.size(); ++i) {
-    const uint32_t rank = lists[i].first;
-    lists[i] = {starts_[rank], starts_[rank + static_cast<size_t>(values_.values()[rank] == values[i])]};
+    lists[i] = {starts_[ranks[i]], starts_[ranks[i] + 1]};
     __builtin_prefetch(places_.AddressOf(lists[i].first));
   }
 }
 
-void ValuePlaces::Find(std::span<const Value> values, absl::FunctionRef<void(std::span<const uint32_t>)> on_places,
+void ValuePlaces::Find(std::span<const Value> values,
+                       absl::FunctionRef<void(std::span<const uint32_t>)> on_places,
                        absl::FunctionRef<void(List)> on_list) const {
-  for (size_t done = 0; done < values.size() && values_.size() > 0; done += kBurst) {
+  for (size_t done = 0; done < values.size(); done += kBurst) {
     const std::span some = values.subspan(done, std::min(kBurst, values.size() - done));
     std::array<List, kBurst> lists;
     FindLists(some, lists.data());
@@ -154,7 +153,7 @@ void ValuePlaces::LookUp(std::span<const Value> values, FoundLists& found) const
   if (values.size() < FoundList::kLeastValues) return;
   found.Ensure({values.data(), serial_}, [&] {
     FoundList all;
-    std::vector<List> lists(values_.size() == 0 ? 0 : values.size());
+    std::vector<List> lists(values.size());
     for (size_t done = 0; done < lists.size(); done += kBurst)
       FindLists(values.subspan(done, std::min(kBurst, values.size() - done)), &lists[done]);
     const size_t most = std::min(FoundList::kMostPlacesForAValue * values.size(), FoundList::kMostPlaces);

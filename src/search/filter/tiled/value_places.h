@@ -45,7 +45,7 @@ class ValuePlaces {
   uint64_t serial_ = 0;
   size_t tiles_ = 0;
   SortedValues values_;
-  PackedNumbers starts_;  // of each value's list, by rank, and the end of the last
+  PackedNumbers starts_;  // of each value's list, by rank, and of an empty one after the last, and its end
   // Each list ascends. That of a common value counts as long, and has only end_place() plus the number of its
   // masks.
   PackedNumbers places_;
