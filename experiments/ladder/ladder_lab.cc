@@ -51,7 +51,7 @@ Heads Dump(const pb::IndexDescription& index, const Path& directory, const pb::S
   Heads heads(queries.size());
   for (int shard = 0; shard < index.shards_size(); ++shard) {
     if (!std::filesystem::exists(directory / index.shards(shard).name())) break;
-    const Items items = LoadShardItems(index, shard, directory / index.shards(shard).name()).value();
+    const Items items = LoadShardItems(index, shard, directory / index.shards(shard).name()).value().Widened();
     const MatrixView centroids = ViewOf(items.centroids, dim);
     std::vector<float> radii(items.size());
     ParallelFor(queries.size() / kAtOnce, [&](size_t block) {
@@ -60,7 +60,7 @@ Heads Dump(const pb::IndexDescription& index, const Path& directory, const pb::S
       RowMajor<float> scores(kRows, kAtOnce);
       for (size_t item = 0; item < items.size(); ++item) {
         if (item % kRows == 0)
-          packed.Multiply(items.Row(item).data(), std::min(kRows, items.size() - item), scores.data());
+          packed.Multiply(items.Row(item).float32().data(), std::min(kRows, items.size() - item), scores.data());
         const Eigen::Map<const Eigen::Array<float, 1, kAtOnce>> own(RowOf(scores, item % kRows).data());
         if (!((own - own_least).maxCoeff() > 0)) continue;
         for (size_t k = 0, i = block * kAtOnce; k < kAtOnce; ++k, ++i) {
@@ -68,7 +68,7 @@ Heads Dump(const pb::IndexDescription& index, const Path& directory, const pb::S
           if (own[k] <= least[i] || !Admits(selection.filter, items.attributes, item)) continue;
           if (radii[item] == 0) {
             const RowMajor<double> residual =
-                (ViewOf(items.Row(item), dim) - centroids.row(items.runs[item])).cast<double>();
+                (ViewOf(items.Row(item).float32(), dim) - centroids.row(items.runs[item])).cast<double>();
             radii[item] = rotation.Map(residual).norm();
           }
           const std::span values = items.attributes.columns[selection.cap->attribute][item];
@@ -87,7 +87,7 @@ ChanceCode ChanceOf(const Best& best, const QueryHeader& header, const LossTable
   if (header.caution != Caution::kLoose) return kNoChance;
   const auto depth = [](double value) { return -kLevelsPerE * std::log(std::max(value, 1e-30)); };
   const double need = std::ceil(depth(header.threshold - best.given)) + std::ceil(-depth(best.reach));
-  const double has = 1 + depth((best.score - best.given) / best.reach);
+  const double has = 1 + depth((best.score - best.given) / std::max(best.reach, 1e-30F));
   return table.Code(std::clamp<double>(need + header.extra_depth, 0, kDepths - 1),
                     std::clamp<double>(has, 0, kDepths - 1));
 }
