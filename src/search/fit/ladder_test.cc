@@ -129,6 +129,21 @@ TEST_F(LadderTest, SeenListsAndBloomFiltersTakeOneLooseRoundUnderACap) {
   }
 }
 
+// More of one creator's items are excluded than a value has spares.
+TEST_F(LadderTest, AShortAnswerRanksAllThatALightCapSkips) {
+  const Selection selection{.cap = kCap};
+  for (size_t user = 0; std::cmp_less(user, users_.rows()); ++user) {
+    std::vector<int64_t> seen = Ranking(user);
+    std::erase_if(seen, [](int64_t id) { return CreatorOf(TestIndex::RowOfId(id)) != 0; });
+    const Query query{RowOf(users_, user), 200, std::span(seen).first(SpareOfAValue(kCap.most) + 2),
+                      &selection};
+    EXPECT_EQ(FirstRoundOf(Index(), query).header.caution, Caution::kLoose);
+    Index().cost = {};
+    Index().Search({&query, 1});
+    EXPECT_EQ(Index().cost.queries, 1);
+  }
+}
+
 // The mean recall of a short answer allows for one loose round only.
 TEST_F(LadderTest, ShortCountsHaveNone) {
   const std::vector<int64_t> ranking = Ranking(0);

@@ -110,6 +110,13 @@ TEST_F(RoundsTest, EachRoundOfAnyKindHalvesTheDepthOfTheNext) {
       ElementsAre(0, 0, 0, 1));
 }
 
+// The replies to a source are dropped if an earlier one's further round covers other shards.
+TEST_F(RoundsTest, SoDoesOneThatWasNeverSettled) {
+  batch_.Plan();
+  const auto deep = [](std::vector<Hit>&, Extent& extent) { extent.passed_over = kMostHead / 2; };
+  EXPECT_THAT(Play(batch_, deep).setbacks, ElementsAre(0, 0, 0, 1));
+}
+
 // Exclusions may come from earlier answers, and so know of the seed.
 TEST_F(RoundsTest, ALooseRoundAsksTheSameWhateverItExcludes) {
   int loose_rounds = 0;

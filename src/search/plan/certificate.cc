@@ -17,14 +17,14 @@ Certificate::Certificate(const RoundTerms& terms, uint32_t count, uint32_t cap)
 
 void Certificate::Take(const Hit& hit) {
   ++head_;
-  if (cap_ > 0 && hit.has_value && terms_.exclusions && !terms_.on_ladder) ++values_[hit.value].taken;
+  if (cap_ > 0 && hit.has_value && terms_.exclusions && !terms_.ranks_capped) ++values_[hit.value].taken;
   Tally(hit);
   if (taken_++ == tallied_) --counts_[hit.chance];
   if (taken_ < kLeastAnswer && mean_loss_ > taken_ * mean_loss_each_) heads_hold_ = false;
 }
 
 void Certificate::PassOver(const Hit& hit) {
-  if (cap_ > 0 && hit.has_value && terms_.caution == Caution::kLoose && !terms_.on_ladder) {
+  if (cap_ > 0 && hit.has_value && terms_.caution == Caution::kLoose && !terms_.ranks_capped) {
     OfAValue& own = values_[hit.value];
     // The places of a value that earlier sources have taken are further spares.
     const uint32_t earlier = terms_.earlier.WithValue(hit.value);

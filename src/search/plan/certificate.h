@@ -61,11 +61,12 @@ struct RoundTerms {
   // In a loose round: the groups that were covered, and the greatest chance of any item.
   uint32_t groups = 0;
   ChanceCode worst = 0;
-  bool on_ladder = false;  // such a round ranks all that a cap skips
+  bool on_ladder = false;
+  bool ranks_capped = false;  // all that a cap skips, as a rung must, and not only some spares
 };
 
 // Under a cap, a query with exclusions tallies so many hits of each value besides those that the cap allows.
-// A loose round that is not on the ladder bears as many exclusions for each value.
+// A loose round bears as many exclusions for each value, unless it ranks all that the cap skips.
 constexpr uint32_t SpareOfAValue(uint32_t cap) { return 3 + (cap / 4); }
 
 // Takes one query's hits best first, up to the last of its answer. Those that a takedown or a filter removes

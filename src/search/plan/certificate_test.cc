@@ -122,8 +122,12 @@ TEST(Certificate, ALongerAnswerBearsMore) {
 }
 
 TEST(Certificate, ARungTalliesAllThatIsExcludedOrCappedAgainstItsOwnShare) {
-  constexpr RoundTerms kRung{
-      .caution = Caution::kLoose, .exclusions = true, .groups = 64, .worst = kWorst, .on_ladder = true};
+  constexpr RoundTerms kRung{.caution = Caution::kLoose,
+                             .exclusions = true,
+                             .groups = 64,
+                             .worst = kWorst,
+                             .on_ladder = true,
+                             .ranks_capped = true};
   const auto most_borne = [](const RoundTerms& terms, std::optional<int64_t> value) {
     uint32_t hits = 0;
     while (hits < 1000 &&
@@ -136,6 +140,8 @@ TEST(Certificate, ARungTalliesAllThatIsExcludedOrCappedAgainstItsOwnShare) {
   EXPECT_GT(most_borne(kRung, {}), 100);
   EXPECT_LT(most_borne(kRung, {}), most_borne(plain, {}));
   EXPECT_EQ(most_borne(kRung, 7), most_borne(kRung, {}));
+  EXPECT_EQ(most_borne(plain, 7), most_borne(plain, {}));
+  plain.ranks_capped = false;
   EXPECT_EQ(most_borne(plain, 7), 1000);
 
   const auto room = static_cast<uint32_t>(MostRungHead(1000) - 1051);

@@ -29,8 +29,8 @@ constexpr double kWithoutErrors = 0.7;
 
 // A rung's forecast takes this share of its finds, each so many times. Both were fitted, in
 // journal/ladder.md.
-constexpr double kHeadOfRung = 0.9;
-constexpr double kMarginOfRung = 1.1;
+constexpr double kHeadOfRung = 0.8;
+constexpr double kMarginOfRung = 1.25;
 
 struct Forecast {
   int need;

@@ -23,7 +23,11 @@ constexpr double kUsualDepthOfACap = 1.5;
 // Without this share of its best items, a query still has the recall that --mean-recall was fitted to.
 constexpr double kMostIneligibleOfFitted = 0.1;
 
-// The spare hits of a cap's values make a tally about so much longer.
+// A plain loose round with a cap and exclusions asks for so many times its count. It ranks all that the cap
+// skips if that makes it at most so many times deeper.
+constexpr double kRoomForExclusions = 1.3;
+constexpr double kMostDepthRanked = 2.2;
+// Or else the spare hits of a cap's values make a tally about so much longer.
 constexpr double kCrowdingOfSpares = 1.25;
 
 }  // namespace
@@ -69,21 +73,12 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
   return directions_.CutAt(sample, goal, 1, check, catalog_.in_sample.get());
 }
 
-std::optional<Sample::Cut> QuerySearch::RungFor(Sample::Goal goal) {
-  const Sample& sample = catalog_.searcher.sample();
+std::optional<size_t> QuerySearch::FindsNeeded(std::span<const Sample::Find> finds, Sample::Goal goal) const {
+  const auto eligible = [&](int64_t id) { return !Excludes(id); };
+  goal.deviations = kDeviationsAfterExclusions;
   const std::optional<Cap> cap = selection_ ? selection_->whole_cap() : std::nullopt;
-  const auto search = [&](Sample::Goal deeper) { return CutAt(deeper, Counted::kAll); };
-  const auto finds_needed = [&](std::span<const Sample::Find> finds) {
-    const auto eligible = [&](int64_t id) { return !Excludes(id); };
-    const HeadCount::Goal own{goal.items, kDeviationsAfterExclusions};
-    return cap ? FindsUnderCap(finds, own, *cap, sample.attributes().attributes(), eligible)
-               : FindsFor(own, finds, eligible);
-  };
-  const double likely_depth =
-      (cap ? kUsualDepthOfACap : 1) + (static_cast<double>(excluded_ids()) / wanted());
-  const std::optional<Sample::Cut> rung = FindRung({goal, search, likely_depth, finds_needed});
-  if (rung && selection_) selection_->Adopt(sample, *rung);
-  return rung;
+  if (!cap) return FindsFor(goal, finds, eligible);
+  return FindsUnderCap(finds, goal, *cap, catalog_.searcher.sample().attributes().attributes(), eligible);
 }
 
 // The share of the tiles was fitted to the tower's vectors, and to their kLeastAnswer best items of the whole
@@ -102,7 +97,7 @@ std::optional<Sample::Cut> QuerySearch::FittedCut(Sample::Goal goal) {
   return ineligible <= kMostIneligibleOfFitted * all ? std::optional(cut) : std::nullopt;
 }
 
-bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
+bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal, bool ranks_capped) const {
   if (!excludes_any()) return true;
   HeadCount all;
   HeadCount left;
@@ -110,73 +105,90 @@ bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
     all.Add(find.weight);
     if (!Excludes(find.id)) left.Add(find.weight);
   }
-  // A cap leaves only a share of the finds.
-  const bool capped = selection_ && selection_->capped();
-  // Of what it skips, a loose round ranks only a few spares.
-  const double head = capped && caution_ != Caution::kLoose ? all.estimate() + selection_->tier_hits()
-                                                            : wanted() + all.estimate() - left.estimate();
+  const double head = capped() && ranks_capped ? all.estimate() + selection_->tier_hits()
+                                               : wanted() + all.estimate() - left.estimate();
   if (head + FatalFor(wanted()) > kMostFirstHead) return false;
-  const double needed = capped ? all.AtLeast(goal.deviations) : goal.items;
-  return left.estimate() == all.estimate() || left.AtLeast(kDeviationsAfterExclusions) >= needed;
+  if (left.estimate() == all.estimate()) return true;
+  // The finds are then only those of no tier, and the cap leaves only a share of them.
+  if (tiered()) return left.AtLeast(kDeviationsAfterExclusions) >= all.AtLeast(goal.deviations);
+  // Where a cap skips much and the sample meets exclusions, some value is likely to run out of spares.
+  return (ranks_capped || !capped()) && FindsNeeded(cut.best, goal);
 }
 
-std::optional<uint8_t> QuerySearch::ExtraDepth(const Sample::Cut& cut, uint32_t shards) const {
-  const double crowding = selection_ && selection_->capped() && excludes_any() ? kCrowdingOfSpares : 1;
+// Exclusions may hold earlier answers, which know something of the seed. So they only decide whether this
+// round is taken. The proof does allow it to know whether a query with a cap has any.
+std::optional<QuerySearch::Round> QuerySearch::PlainRound(Sample::Goal goal, uint32_t shards) {
   const Searcher& searcher = catalog_.searcher;
-  return ExtraDepthFor(searcher.loss_table(), cut, wanted(), searcher.GroupsIn(shards), crowding);
+  const bool crowded = caution_ == Caution::kLoose && capped() && excludes_any();
+  Sample::Goal own = goal;
+  if (crowded) own.items *= kRoomForExclusions;
+  Round round{.cut = CutAt(own, Counted::kCapped), .caution = caution_};
+  if (caution_ == Caution::kFirstRound)
+    return Bears(round.cut, goal, true) ? std::optional(round) : std::nullopt;
+
+  HeadCount all;
+  for (const Sample::Find& find : round.cut.best) all.Add(find.weight);
+  const double depth = all.AtLeast(goal.deviations) / own.items;
+  round.ranks_capped = crowded && !tiered() && depth <= kMostDepthRanked;
+  if (!Bears(round.cut, goal, round.ranks_capped) || (selection_ && selection_->replicas_test_seen()))
+    return std::nullopt;
+  const double crowding = !crowded ? 1 : round.ranks_capped ? std::max(1., depth) : kCrowdingOfSpares;
+  const std::optional<uint8_t> extra =
+      ExtraDepthFor(searcher.loss_table(), round.cut, wanted(), searcher.GroupsIn(shards), crowding);
+  if (!extra) return excludes_any() ? std::nullopt : std::optional(Round{round.cut});
+  round.extra_depth = *extra;
+  return round;
 }
 
-// Exclusions may hold earlier answers, which know something of the seed. So neither the threshold of a first
-// round nor its extra depth takes any notice of them, except to choose a rung of the ladder. Where that will
-// not do, the query takes the bars for any look.
-QueryHeader QuerySearch::Plan(uint32_t shards) {
+std::optional<QuerySearch::Round> QuerySearch::RoundOnLadder(Sample::Goal goal, uint32_t shards) {
   const Searcher& searcher = catalog_.searcher;
-  const auto header = [&](const Sample::Cut& cut, uint8_t extra_depth) {
-    // A tier leaves items out uncounted, so with exclusions a strict round would not know its depth.
-    if (caution_ == Caution::kAnyLook && excludes_any() && selection_ && selection_->tiered())
-      caution_ = Caution::kExact;
-    finds_ = cut.best;
-    sent_ = {cut.threshold, selection_ ? selection_->Limit(limit_) : limit_,
-             searcher.EndLevelFor(cut.end_level), cut.threshold == kNoThreshold ? Caution::kExact : caution_,
-             extra_depth};
-    if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
-    return sent_;
-  };
-  on_ladder_ = false;
+  const auto search = [&](Sample::Goal deeper) { return CutAt(deeper, Counted::kAll); };
+  const auto finds_needed = [&](std::span<const Sample::Find> finds) { return FindsNeeded(finds, goal); };
+  const double likely_depth =
+      (capped() ? kUsualDepthOfACap : 1) + (static_cast<double>(excluded_ids()) / wanted());
+  const std::optional<Sample::Cut> rung = FindRung({goal, search, likely_depth, finds_needed});
+  if (!rung) return std::nullopt;
+  if (selection_) selection_->Adopt(searcher.sample(), *rung);
+  const std::optional<uint8_t> extra =
+      ExtraDepthOfRung(searcher.loss_table(), *rung, wanted(), searcher.GroupsIn(shards),
+                       static_cast<double>(shards) / searcher.shards());
+  if (!extra) return Round{*rung};
+  return Round{*rung, Caution::kLoose, *extra, /*on_ladder=*/true, /*ranks_capped=*/true};
+}
+
+// The cheapest kind that is likely to do. In the end that is one with the bars for any look.
+QuerySearch::Round QuerySearch::NextRound(uint32_t shards) {
+  const Searcher& searcher = catalog_.searcher;
+  const Caution strict = caution_ == Caution::kExact ? Caution::kExact : Caution::kAnyLook;
   if (reached_ && selection_ && excludes_any()) selection_->DropTiers();
-  if (reached_) return header({.threshold = *std::exchange(reached_, {})}, 0);
+  if (reached_) return {{.threshold = *std::exchange(reached_, {})}, strict};
 
   const Sample::Goal goal = searcher.GoalFor(surplus_ * wanted() * searcher.shards() / shards);
+  std::optional<Round> round;
   if (searcher.lossy() && !selection_ && caution_ == Caution::kFirstRound) {
-    if (const std::optional<Sample::Cut> cut = FittedCut(goal)) return header(*cut, 0);
-    caution_ = Caution::kAnyLook;
+    if (const std::optional<Sample::Cut> cut = FittedCut(goal)) round = {*cut, caution_};
+  } else if (caution_ != strict) {
+    const bool may_climb = caution_ == Caution::kLoose && wanted() >= kLeastOnLadder && excludes_any();
+    const bool climbs_first = capped() || static_cast<double>(excluded_ids()) > kUsuallyBorne * wanted();
+    if (may_climb && climbs_first) round = RoundOnLadder(goal, shards);
+    if (!round) round = PlainRound(goal, shards);
+    if (!round && may_climb && !climbs_first) round = RoundOnLadder(goal, shards);
   }
-  const auto climb = [&]() -> std::optional<QueryHeader> {
-    const std::optional<Sample::Cut> rung = RungFor(goal);
-    if (!rung) return std::nullopt;
-    const std::optional<uint8_t> extra =
-        ExtraDepthOfRung(searcher.loss_table(), *rung, wanted(), searcher.GroupsIn(shards),
-                         static_cast<double>(shards) / searcher.shards());
-    on_ladder_ = extra.has_value();
-    caution_ = on_ladder_ ? Caution::kLoose : Caution::kAnyLook;
-    return header(*rung, extra.value_or(0));
-  };
-  const bool may_climb = caution_ == Caution::kLoose && wanted() >= kLeastOnLadder && excludes_any();
-  const bool climbs_first = may_climb && ((selection_ && selection_->capped()) ||
-                                          static_cast<double>(excluded_ids()) > kUsuallyBorne * wanted());
-  if (const auto climbed = climbs_first ? climb() : std::nullopt) return *climbed;
-  if (caution_ == Caution::kFirstRound || caution_ == Caution::kLoose) {
-    const Sample::Cut cut = CutAt(goal, Counted::kCapped);
-    const bool bears = Bears(cut, goal);
-    if (bears && caution_ == Caution::kFirstRound) return header(cut, 0);
-    if (bears && !(selection_ && selection_->replicas_test_seen())) {
-      if (const auto extra = ExtraDepth(cut, shards)) return header(cut, *extra);
-    }
-    caution_ = Caution::kAnyLook;
-    if (!excludes_any()) return header(cut, 0);
-  }
-  if (const auto climbed = may_climb && !climbs_first ? climb() : std::nullopt) return *climbed;
-  return header(CutAt(goal, Counted::kEligible), 0);
+  return round ? *round : Round{CutAt(goal, Counted::kEligible), strict};
+}
+
+QueryHeader QuerySearch::Plan(uint32_t shards) {
+  round_ = NextRound(shards);
+  const Sample::Cut& cut = round_.cut;
+  // A tier leaves items out uncounted, so with exclusions a strict round would not know its depth.
+  if (round_.caution == Caution::kAnyLook && excludes_any() && tiered()) round_.caution = Caution::kExact;
+  caution_ = round_.caution == Caution::kExact ? Caution::kExact : Caution::kAnyLook;
+  // Whether or not the last round was settled, it has had its share of the risk.
+  most_head_ = most_head_ ? *most_head_ / 2 : kMostHead;
+  sent_ = {cut.threshold, selection_ ? selection_->Limit(limit_) : limit_,
+           catalog_.searcher.EndLevelFor(cut.end_level),
+           cut.threshold == kNoThreshold ? Caution::kExact : round_.caution, round_.extra_depth};
+  return sent_;
 }
 
 bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
@@ -220,14 +232,14 @@ std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent
                                             const OwnBest* own_best) {
   RoundTerms terms{.caution = sent_.caution,
                    .exclusions = excludes_any(),
-                   .most_head = most_head_,
+                   .most_head = most_head_.value_or(0),
                    .passed_over = extent.passed_over,
                    .earlier = earlier_};
-  most_head_ /= 2;
   if (sent_.caution == Caution::kLoose) {
     terms.groups = catalog_.searcher.GroupsIn(shards);
     terms.worst = catalog_.searcher.loss_table().Worst(sent_.extra_depth);
-    terms.on_ladder = on_ladder_;
+    terms.on_ladder = round_.on_ladder;
+    terms.ranks_capped = round_.ranks_capped;
   }
   Certificate certificate(terms, count_, selection_ ? selection_->cap() : 0);
   std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= extent.threshold); });

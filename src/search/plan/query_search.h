@@ -52,7 +52,7 @@ class QuerySearch {
 
   Directions& directions() { return directions_; }
   // Of the sample, those that the last Plan expects in the answer. They hold until this thread's next Plan.
-  std::span<const Sample::Find> finds() const { return finds_; }
+  std::span<const Sample::Find> finds() const { return round_.cut.best; }
 
   // So many shards are expected to answer.
   QueryHeader Plan(uint32_t shards);
@@ -79,6 +79,9 @@ class QuerySearch {
   bool Excludes(int64_t id) const { return Lists(id) || (selection_ && selection_->Seen(id)); }
   bool excludes_any() const { return listed() > 0 || (selection_ && selection_->any_seen()); }
 
+  bool capped() const { return selection_ && selection_->capped(); }
+  bool tiered() const { return selection_ && selection_->tiered(); }
+
   // Roughly. A Bloom filter has a little over a byte for each.
   size_t excluded_ids() const { return listed() + (selection_ ? selection_->seen_bytes() : 0); }
 
@@ -89,13 +92,26 @@ class QuerySearch {
     kEligible,  // likewise, of those that are not excluded
   };
   Sample::Cut CutAt(Sample::Goal goal, Counted counted);
-  // The highest rung of the ladder that nearly always leaves the goal, if any does.
-  std::optional<Sample::Cut> RungFor(Sample::Goal goal);
+  // How many of the finds, best first, nearly always leave the goal after the exclusions and the cap.
+  std::optional<size_t> FindsNeeded(std::span<const Sample::Find> finds, Sample::Goal goal) const;
   // Under --mean-recall, if the query is like those that it was fitted to.
   std::optional<Sample::Cut> FittedCut(Sample::Goal goal);
-  std::optional<uint8_t> ExtraDepth(const Sample::Cut& cut, uint32_t shards) const;
   // Whether the cut, which took no notice of the exclusions, will do in spite of them.
-  bool Bears(const Sample::Cut& cut, Sample::Goal goal) const;
+  bool Bears(const Sample::Cut& cut, Sample::Goal goal, bool ranks_capped) const;
+
+  struct Round {
+    Sample::Cut cut;
+    Caution caution = Caution::kAnyLook;
+    uint8_t extra_depth = 0;
+    // As in RoundTerms.
+    bool on_ladder = false;
+    bool ranks_capped = false;
+  };
+  Round NextRound(uint32_t shards);
+  // Two kinds of first round. Each gives nothing if exclusions are likely to be too many for it.
+  std::optional<Round> PlainRound(Sample::Goal goal, uint32_t shards);
+  std::optional<Round> RoundOnLadder(Sample::Goal goal, uint32_t shards);
+
   // Leaves the answer, and gives the certificate all that ranks above its last. False if that cannot be
   // known.
   bool Choose(std::vector<Hit>& hits, Certificate& certificate);
@@ -109,15 +125,15 @@ class QuerySearch {
   uint32_t min_per_vector_;  // 0 with one vector
   ChainedIds excluded_;
   Earlier earlier_;
-  std::span<const Sample::Find> finds_;
   std::optional<SelectionPlan> selection_;
   double surplus_ = 1;  // ask for this many times the wanted items
   uint32_t limit_;
   Caution caution_;               // of the next round
   std::optional<float> reached_;  // by a whole answer of the last round, which could not be certified
-  uint64_t most_head_ = kMostHead;
+  // These are of the last Plan.
+  std::optional<uint64_t> most_head_;
+  Round round_;
   QueryHeader sent_;
-  bool on_ladder_ = false;  // whether that is a loose round on a rung
 };
 
 }  // namespace genpin
