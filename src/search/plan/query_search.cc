@@ -28,6 +28,10 @@ constexpr double kMostIneligibleOfFitted = 0.1;
 constexpr double kRoomForExclusions = 1.3;
 constexpr double kMostDepthRanked = 2.2;
 // Or else the spare hits of a cap's values make a tally about so much longer.
+
+// The sample cannot show which values earlier sources will fill. Without this margin, a tenth of a feed's pages
+// took a second round. See journal/sources.md.
+constexpr double kSurplusUnderAUsedCap = 1.3;
 constexpr double kCrowdingOfSpares = 1.25;
 
 }  // namespace
@@ -46,6 +50,7 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
   if (query.selection != nullptr && !query.selection->empty())
     selection_.emplace(*query.selection, wanted(), listed(), catalog.takedowns() > 0, earlier_);
+  if (earlier_.most > 0 && selection_ && selection_->capped()) surplus_ = kSurplusUnderAUsedCap;
   if (min_per_vector_ == 0) return;
   directions_.SeekOwnBest(static_cast<double>(min_per_vector_) / wanted());
   if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
