@@ -32,6 +32,14 @@ class ChainedIds {
     while (next != 0 && links_[next - 1].id != id) next = links_[next - 1].next;
     return next != 0;
   }
+  // Asks for all of its memory. After a trip to the replicas it has left the cache, and each `contains` would
+  // wait for two or three lines in turn.
+  void Fetch() const {
+    for (const std::span bytes : {std::as_bytes(std::span(chains_)), std::as_bytes(std::span(links_))}) {
+      for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
+    }
+    asm volatile("");  // Or GCC drops the loop.
+  }
   bool empty() const { return links_.empty(); }
   // With repeats.
   size_t size() const { return links_.size(); }

@@ -142,11 +142,12 @@ class Sources : public testing::TestWithParam<Dealing> {
     const std::string reply = index().search.Scan(request, stats, batch.sections());
     std::ranges::move(out_of_reach, std::back_inserter(loaded));
     size_t answers = 0;
-    batch.Merge({{ScanReply{covered, reply}}}, [&](size_t query, const Answer& answer) {
+    const auto judge = [&](size_t query, const Answer& answer) {
       EXPECT_EQ(answer.missing_shards.size(), kShards - shards);
       if (!queries_[query].sources.empty()) Judge(queries_[query], answer);
       ++answers;
-    });
+    };
+    too_deep_ += batch.Merge({{ScanReply{covered, reply}}}, judge)[static_cast<size_t>(Setback::kDepth)];
     return answers;
   }
 
@@ -167,6 +168,7 @@ class Sources : public testing::TestWithParam<Dealing> {
   }
 
   mutable std::map<const float*, std::vector<int64_t>> rankings_;
+  size_t too_deep_ = 0;  // setbacks
   std::vector<Query> queries_;
   std::deque<std::vector<Source>> sources_;
   std::deque<Selection> selections_;
@@ -210,6 +212,15 @@ TEST_P(Sources, AllAreScannedAgainIfAShardIsLostBetweenRounds) {
   SearchBatch batch(*index().search.searcher, queries_, nullptr);
   EXPECT_EQ(Round(batch, kShards, Starving(1)), 0);
   EXPECT_EQ(Finish(batch, kShards - 1), 1);
+}
+
+TEST_P(Sources, RoundsThatASourceSatOutCountAgainstItsLaterOnes) {
+  Ask({{0, 200}, {1, 200}});
+  SearchBatch batch(*index().search.searcher, queries_, nullptr);
+  for (int round = 0; round < 10; ++round) EXPECT_EQ(Round(batch, kShards, Starving(0)), 0);
+  EXPECT_EQ(Finish(batch, kShards - 1), 1);
+  // So late, no strict round may reach as deep as an answer does.
+  EXPECT_EQ(too_deep_, 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Dealings, Sources, testing::Values(Dealing::kByRuns, Dealing::kAtRandom));

@@ -28,7 +28,10 @@ void Page::Plan(absl::FunctionRef<void(QuerySearch&)> plan) {
   planned_vectors_ = 0;
   for (size_t i = 0; Part& part : parts_) {
     part.planned = i++ >= settled_ && !part.replies;
-    if (!part.planned) continue;
+    if (!part.planned) {
+      part.search.SitOut();
+      continue;
+    }
     plan(part.search);
     planned_vectors_ += part.search.directions().sent().size();
     if (i == parts_.size()) break;

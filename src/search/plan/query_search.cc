@@ -28,11 +28,11 @@ constexpr double kMostIneligibleOfFitted = 0.1;
 constexpr double kRoomForExclusions = 1.3;
 constexpr double kMostDepthRanked = 2.2;
 // Or else the spare hits of a cap's values make a tally about so much longer.
-
-// The sample cannot show which values earlier sources will fill. Without this margin, a tenth of a feed's pages
-// took a second round. See journal/sources.md.
-constexpr double kSurplusUnderAUsedCap = 1.3;
 constexpr double kCrowdingOfSpares = 1.25;
+
+// The sample cannot show which values earlier sources will fill. Without this margin, a tenth of a feed's
+// pages took a second round. See journal/sources.md.
+constexpr double kSurplusUnderAUsedCap = 1.3;
 
 }  // namespace
 
@@ -189,7 +189,8 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
   if (round_.caution == Caution::kAnyLook && excludes_any() && tiered()) round_.caution = Caution::kExact;
   caution_ = round_.caution == Caution::kExact ? Caution::kExact : Caution::kAnyLook;
   // Whether or not the last round was settled, it has had its share of the risk.
-  most_head_ = most_head_ ? *most_head_ / 2 : kMostHead;
+  most_head_ = next_most_head_;
+  next_most_head_ /= 2;
   sent_ = {cut.threshold, selection_ ? selection_->Limit(limit_) : limit_,
            catalog_.searcher.EndLevelFor(cut.end_level),
            cut.threshold == kNoThreshold ? Caution::kExact : round_.caution, round_.extra_depth};
@@ -198,6 +199,7 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
 
 bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
   if (selection_) selection_->FetchSeen();
+  excluded_.Fetch();
   KeepBest(hits, hits.size());
   std::optional<SelectionPlan::Capping> capping;
   if (selection_ && selection_->capped()) capping.emplace(*selection_);
@@ -237,7 +239,7 @@ std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent
                                             const OwnBest* own_best) {
   RoundTerms terms{.caution = sent_.caution,
                    .exclusions = excludes_any(),
-                   .most_head = most_head_.value_or(0),
+                   .most_head = most_head_,
                    .passed_over = extent.passed_over,
                    .earlier = earlier_};
   if (sent_.caution == Caution::kLoose) {

@@ -56,6 +56,10 @@ class QuerySearch {
 
   // So many shards are expected to answer.
   QueryHeader Plan(uint32_t shards);
+  // In place of Plan, in a round that is only for other sources. The seed decides how many such rounds there
+  // are, and so which shards and copies this query's next one meets. Each therefore has its share of the
+  // risk.
+  void SitOut() { next_most_head_ /= 2; }
   // The query's entry in SectionId::kSelection for that round, if it has one.
   std::string ForReplicas() const { return selection_ ? selection_->ForReplicas() : ""; }
   bool selects() const { return selection_.has_value(); }
@@ -130,8 +134,9 @@ class QuerySearch {
   uint32_t limit_;
   Caution caution_;               // of the next round
   std::optional<float> reached_;  // by a whole answer of the last round, which could not be certified
+  uint64_t next_most_head_ = kMostHead;
   // These are of the last Plan.
-  std::optional<uint64_t> most_head_;
+  uint64_t most_head_ = 0;
   Round round_;
   QueryHeader sent_;
 };
