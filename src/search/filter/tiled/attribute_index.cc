@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/threads.h"
 #include "search/filter/tiled/column_index.h"
 #include "search/filter/tiled/tile_peaks.h"
 
@@ -45,6 +46,7 @@ AttributeIndex::AttributeIndex(Attributes attributes, std::span<const uint32_t> 
     columns_[number] = std::make_shared<const ColumnIndex>(attribute, column, *places_, tiles_);
     if (TakesRanges(attribute)) peaks_[number] = Raised(TilePeaks(tiles_), column, *places_);
     ++number;
+    RestInBackground();
   }
 }
 
@@ -86,18 +88,31 @@ std::vector<uint32_t> AttributeIndex::PlacesOf(std::span<const uint32_t> items) 
   return places;
 }
 
+void AttributeIndex::IndexChanges(size_t number, std::span<const uint32_t> items, const Column& before) {
+  const pb::Attribute& attribute = attributes_.schema[static_cast<int>(number)];
+  const Column& column = attributes_.columns[number];
+  std::vector<ColumnIndex::Edit> edits;
+  edits.reserve(items.size());
+  for (const uint32_t item : items) edits.push_back({(*places_)[item], before[item], column[item]});
+  if (std::optional<ColumnIndex> edited = columns_[number]->Edited(attribute, edits)) {
+    columns_[number] = std::make_shared<const ColumnIndex>(*std::move(edited));
+    return;
+  }
+  const std::vector<uint32_t> places = PlacesOf(column.changed());
+  columns_[number] = std::make_shared<const ColumnIndex>(columns_[number]->Without(places));
+  changed_[number] =
+      std::make_shared<const ColumnIndex>(attribute, column.Select(column.changed()), places, tiles_);
+}
+
 AttributeIndex AttributeIndex::With(std::span<const uint32_t> items, const Attributes& changes) const {
   AttributeIndex next = *this;
   for (size_t number = 0; const pb::Attribute& attribute : changes.schema) {
     const Column& values = changes.columns[number++];
     const std::optional<uint32_t> own = FindAttribute(attributes_.schema, attribute.name());
     if (!own || !Alike(attributes_.schema[static_cast<int>(*own)], attribute)) continue;
-    const Column& column = next.attributes_.columns[*own] = attributes_.columns[*own].With(items, values);
-    const std::vector<uint32_t> places = PlacesOf(column.changed());
-    next.columns_[*own] = std::make_shared<const ColumnIndex>(columns_[*own]->Without(places));
-    next.changed_[*own] =
-        std::make_shared<const ColumnIndex>(attribute, column.Select(column.changed()), places, tiles_);
+    next.attributes_.columns[*own] = attributes_.columns[*own].With(items, values);
     if (TakesRanges(attribute)) next.peaks_[*own] = Raised(*next.peaks_[*own], values, PlacesOf(items));
+    next.IndexChanges(*own, items, attributes_.columns[*own]);
   }
   return next;
 }
@@ -105,6 +120,7 @@ AttributeIndex AttributeIndex::With(std::span<const uint32_t> items, const Attri
 AttributeIndex AttributeIndex::Settled(size_t attribute) const {
   AttributeIndex next = *this;
   const Column& column = next.attributes_.columns[attribute] = attributes_.columns[attribute].Settled();
+  if (changed_[attribute] == nullptr) return next;
   next.columns_[attribute] = std::make_shared<const ColumnIndex>(
       attributes_.schema[static_cast<int>(attribute)], column, *places_, tiles_);
   next.changed_[attribute] = nullptr;

@@ -36,8 +36,8 @@ class AttributeIndex {
   // by the conditions' `min` (tile_peaks.h).
   size_t NextPossible(const Filter& filter, size_t tile, size_t end) const;
 
-  // As Column::With, for the columns that both have, by name and type. Changed values get an index of their
-  // own, so the time and the memory go by their number, and not by the size of their columns.
+  // As Column::With, for the columns that both have, by name and type. It sorts no column. One of few values
+  // gets a copy of its masks with some bits turned, and elsewhere changed values get an index of their own.
   AttributeIndex With(std::span<const uint32_t> items, const Attributes& changes) const;
   // The same values, with one index again for that attribute. It takes as long as indexing the column does.
   AttributeIndex Settled(size_t attribute) const;
@@ -47,6 +47,8 @@ class AttributeIndex {
 
  private:
   std::vector<uint32_t> PlacesOf(std::span<const uint32_t> items) const;
+  // For `items`, whose values in that attribute's column have just been changed from those of `before`.
+  void IndexChanges(size_t number, std::span<const uint32_t> items, const Column& before);
 
   Attributes attributes_;
   size_t tiles_ = 0;

@@ -10,6 +10,7 @@
 #include "search/codes/test_targets.h"
 #include "search/filter/scan_selection.h"
 #include "search/filter/test_attributes.h"
+#include "search/filter/tiled/column_index.h"
 #include "search/filter/tiled/pass_masks.h"
 
 namespace genpin {
@@ -181,6 +182,33 @@ TEST_F(Masks, FollowChangeAfterChangeAndCopyNoColumn) {
       for (size_t item = 0; item < kItems; ++item)
         ASSERT_TRUE(std::ranges::equal(column[item], expected.columns[number][item]));
     }
+  }
+}
+
+TEST_F(Masks, OfFewValuesAreEditedUntilAChangeHasAnother) {
+  Attributes lists;
+  AddColumn(lists, "list", pb::Attribute::STRING, Draw(0, 3, 4), /*list=*/true);
+  attributes_.columns[4] = lists.columns[0];
+  AttributeIndex index(attributes_, items_, every_item_);
+  Attributes expected = attributes_;
+  for (const size_t values : {4, 4, 4, 50, 4}) {
+    std::vector<uint32_t> changed(1500);
+    for (uint32_t& item : changed) item = Below(kItems);
+    Attributes changes;
+    AddColumn(changes, "few", pb::Attribute::INT64, Draw(0, 1, values, changed.size()));
+    AddColumn(changes, "same", pb::Attribute::INT64, Draw(0, 1, 1, changed.size()));
+    AddColumn(changes, "list", pb::Attribute::STRING, Draw(0, 3, values, changed.size()), /*list=*/true);
+    const AttributeIndex before = std::exchange(index, index.With(changed, changes));
+    ExpectTheDefinition(before, expected);
+    expected = Changed(expected, changed, changes);
+    ExpectTheDefinition(index, expected);
+  }
+  std::vector<uint32_t> places(kItems);
+  std::iota(places.begin(), places.end(), 0);
+  const ColumnIndex few(attributes_.schema[1], attributes_.columns[1], places, kTiles);
+  for (const Value value : {-1, 77}) {
+    const ColumnIndex::Edit edit{0, attributes_.columns[1][0], {&value, 1}};
+    EXPECT_EQ(few.Edited(attributes_.schema[1], {&edit, 1}).has_value(), value == -1);
   }
 }
 

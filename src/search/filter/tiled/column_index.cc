@@ -11,6 +11,8 @@ namespace genpin {
 namespace {
 
 constexpr size_t kSpare = MaskProgram::kTogether;
+// A column with more has an index too large to copy for each change.
+constexpr size_t kMostValuesToEdit = 64;
 
 using Kind = MaskProgram::Step::Kind;
 
@@ -56,6 +58,14 @@ class RankedColumn {
 
 }  // namespace
 
+inline void ColumnIndex::SetRank(ByValue& by_value, uint32_t place, size_t rank) const {
+  const size_t bit = place % 64;
+  for (size_t digit = 0; digit < digits_; ++digit) {
+    uint64_t& word = by_value.ranks[(stride_ * digit) + (place / kTileItems)].words[place % kTileItems / 64];
+    word = (word & ~(uint64_t{1} << bit)) | (((rank >> digit) & 1U) << bit);
+  }
+}
+
 ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
                          std::span<const uint32_t> places, size_t tiles)
     : present_(tiles + kSpare) {
@@ -80,10 +90,7 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
     for (const Value& value : values) {
       const size_t rank = ranked.RankOf(value);
       if (listed) entries.push_back(ValuePlaces::Entry(rank, place));
-      for (size_t digit = 0; digit < digits_; ++digit) {
-        Bits& tile = by_value.ranks[(stride_ * digit) + (place / kTileItems)];
-        tile.words[place % kTileItems / 64] |= ((rank >> digit) & 1U) << (place % 64);
-      }
+      SetRank(by_value, place, rank);
     }
   }
   if (listed) by_value.places = ValuePlaces({by_value.values, by_value.storage}, std::move(entries), tiles);
@@ -98,6 +105,31 @@ ColumnIndex ColumnIndex::Without(std::span<const uint32_t> places) const {
     for (const uint32_t place : places) Unmark((*masks)[place / kTileItems], place);
   }
   return rest;
+}
+
+std::optional<ColumnIndex> ColumnIndex::Edited(const pb::Attribute& attribute,
+                                               std::span<const Edit> edits) const {
+  if (!whole_ || by_value_->values.size() > kMostValuesToEdit) return std::nullopt;
+  ColumnIndex edited = *this;
+  ByValue by_value = *by_value_;
+  const auto set = [&](uint32_t place, std::span<const Value> values, bool has) {
+    if (IsUnreadable(values)) return false;
+    std::vector<Bits>& masks = values.empty() ? edited.absent_ : edited.present_;
+    masks.resize(present_.size());
+    has ? Mark(masks[place / kTileItems], place) : Unmark(masks[place / kTileItems], place);
+    for (const Value value : values) {
+      const size_t rank = std::ranges::lower_bound(by_value.values, value) - by_value.values.begin();
+      if (rank == by_value.values.size() || by_value.values[rank] != value) return false;
+      if (TakesLists(attribute) && !by_value.places.Set(rank, place, has)) return false;
+      SetRank(by_value, place, rank);
+    }
+    return true;
+  };
+  for (const Edit& edit : edits) {
+    if (!set(edit.place, edit.before, false) || !set(edit.place, edit.after, true)) return std::nullopt;
+  }
+  edited.by_value_ = std::make_shared<const ByValue>(std::move(by_value));
+  return edited;
 }
 
 void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,16 @@ class ColumnIndex {
   // value.
   ColumnIndex Without(std::span<const uint32_t> places) const;
 
+  // What the item at a place had, and what it has now.
+  struct Edit {
+    uint32_t place;
+    std::span<const Value> before;
+    std::span<const Value> after;
+  };
+  // A copy with some bits turned, which costs a request no more than this does. Null unless the column has
+  // few values, and all of these are common ones of it.
+  std::optional<ColumnIndex> Edited(const pb::Attribute& attribute, std::span<const Edit> edits) const;
+
  private:
   struct ByValue {
     std::span<const Value> values;  // distinct and ascending
@@ -39,6 +50,8 @@ class ColumnIndex {
     ValuePlaces places;       // for lists
     std::vector<Bits> ranks;  // for ranges: [digits, stride]
   };
+
+  void SetRank(ByValue& by_value, uint32_t place, size_t rank) const;
 
   std::vector<Bits> present_;
   std::vector<Bits> absent_;      // empty if every item has a value

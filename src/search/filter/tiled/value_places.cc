@@ -96,6 +96,14 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
   }
 }
 
+bool ValuePlaces::Set(size_t rank, uint32_t place, bool has) {
+  const List list{starts_[rank], starts_[rank + 1]};
+  if (list.first == list.end || !IsCommon(list)) return false;
+  Bits& tile = masks_[((places_[list.first] - end_place()) * tiles_) + (place / kTileItems)];
+  has ? Mark(tile, place) : Unmark(tile, place);
+  return true;
+}
+
 void ValuePlaces::FindLists(std::span<const Value> values, List* __restrict lists) const {
   std::array<uint32_t, kBurst> ranks;
   values_.Find(values, ranks.data());

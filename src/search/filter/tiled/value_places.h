@@ -22,6 +22,10 @@ class ValuePlaces {
   // Each of `values` is in one of `entries` at least, which may come in any order.
   ValuePlaces(SortedValues values, std::vector<uint64_t> entries, size_t tiles);
 
+  // Says whether the item at `place` has the value of that rank. False, and no change, unless it is a common
+  // value. Call only on a copy that nobody reads yet.
+  bool Set(size_t rank, uint32_t place, bool has);
+
   // So that Compile need not look them up, for any program that has `found`.
   void LookUp(std::span<const Value> values, FoundLists& found) const;
   // Adds steps of that kind for the items that have one of `values`. They point into this.
