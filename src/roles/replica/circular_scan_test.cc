@@ -1,6 +1,8 @@
 #include "roles/replica/circular_scan.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/resource.h>
 
 #include <future>
 #include <map>
@@ -8,6 +10,7 @@
 #include <random>
 #include <set>
 
+#include "base/threads.h"
 #include "roles/replica/scan_queue.h"
 #include "search/cpu/cpu_back_end.h"
 #include "search/scan/shard.h"
@@ -264,6 +267,42 @@ TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
   for (const Priority priority : {Priority::kCostly, Priority::kAudit})
     EXPECT_EQ(Add(queue, shards, priority, hours(1)).wait_for(std::chrono::minutes(1)),
               std::future_status::ready);
+}
+
+// By CPU time, so whatever else runs on that core changes nothing.
+TEST_F(ScanQueueTest, ANeighbourOfTheLowestPriorityDoesNotGetMostOfItsCore) {
+  if (getpriority(PRIO_PROCESS, 0) > 5) GTEST_SKIP() << "no priority is much lower than this test's";
+  const Shards shards = {ShardOf(200)};
+  double scanning = 0;
+  double beside = 0;
+  const Instant limit = BootClock::now() + std::chrono::seconds(20);
+  std::jthread([&] {
+    cpu_set_t one;
+    CPU_ZERO(&one);
+    CPU_SET(sched_getcpu(), &one);
+    ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
+    const std::jthread neighbour([&](const std::stop_token& stop) {
+      setpriority(PRIO_PROCESS, 0, 19);
+      while (!stop.stop_requested()) continue;
+      beside = ThreadCpuSeconds();
+    });
+    std::promise<void> ended;
+    std::function<void(QueuedScan&)> add_another;
+    ScanQueue queue(CpuBackEnd(), 1, [] { return SIZE_MAX; }, metrics_);
+    const auto add = [&] {
+      QueuedScan scan = ScanOf(shards);
+      scan.targets[0].eligible = nullptr;
+      scan.done = add_another;
+      queue.Add(std::move(scan));
+    };
+    add_another = [&](QueuedScan&) {
+      scanning = ThreadCpuSeconds();
+      scanning < 0.3 && BootClock::now() < limit ? add() : ended.set_value();
+    };
+    add();
+    ended.get_future().wait();
+  }).join();
+  EXPECT_LT(beside, scanning);
 }
 
 TEST_F(ScanQueueTest, PassesForOneQueryKeepItBusyButAreLittleLoad) {

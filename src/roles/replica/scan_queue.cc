@@ -8,11 +8,16 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/threads.h"
+#include "roles/replica/yield_credit.h"
 
 namespace genpin {
 namespace {
 
 constexpr size_t kLeastScanners = 4;
+
+Duration ThreadCpu() {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(ThreadCpuSeconds()));
+}
 
 ScanStats ScanSlice(const CircularScan::Slice& slice, ScanWorker& scanner) {
   thread_local std::vector<ScanReader> readers;
@@ -119,6 +124,7 @@ void ScanQueue::Work() {
   std::unique_ptr<ScanWorker> scanner;
   uint64_t taken_at = 0;  // of the freeings
   Duration before_yield{};
+  YieldCredit credit;
   CircularScan::Slice slice;
   CircularScan::Members ended;
   const absl::MutexLock lock(mutex_);
@@ -148,8 +154,10 @@ void ScanQueue::Work() {
     // Each thread that finds more to do wakes one other.
     if (NextPriority()) idle_.Signal();
     mutex_.unlock();
+    const Duration cpu_before = ThreadCpu();
     const ScanStats stats = ScanSlice(slice, *scanner);
     const Instant now = BootClock::now();
+    credit.Scanned(now - began, ThreadCpu() - cpu_before);
     mutex_.lock();
     scan.Finish(slice, began, now, ended);
     if (&scan == &scans_.front() && !ended.empty()) {
@@ -170,13 +178,15 @@ void ScanQueue::Work() {
     // The network and a loader get their turn now, and not while this thread holds a slice that frames wait
     // for. But each yield gives a loader a whole turn, whatever its priority, and so most of the core.
     before_yield -= now - began;
-    if (!YieldsAfter(now - began, before_yield) || !NextPriority()) continue;
+    const bool loading = AnyWorkInTheBackground();
+    if (!(loading ? YieldsAfter(now - began, before_yield) : credit.Allows()) || !NextPriority()) continue;
     mutex_.unlock();
     const Instant left = BootClock::now();
     sched_yield();
-    const Duration away = AnyWorkInTheBackground() ? BootClock::now() - left : Duration();
+    const Duration away = BootClock::now() - left;
+    credit.Yielded(away);
     mutex_.lock();
-    before_yield = turns_.ScanAfterYield(away);
+    before_yield = turns_.ScanAfterYield(loading ? away : Duration());
   }
 }
 

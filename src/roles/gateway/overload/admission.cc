@@ -9,6 +9,7 @@ namespace {
 
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
+constexpr Duration kTarget = QueueingTarget::kUsual;
 // Of the window, in a step, for each millisecond off the target. News of a change takes about 30 ms to come
 // back, and twice this would swing.
 constexpr double kGain = 0.005;
@@ -68,13 +69,17 @@ void Admission::Start(size_t work, bool costly) {
   period_.started += work;
 }
 
-void Admission::Observe(Duration queueing, bool costly) {
+void Admission::Observe(Duration queueing, bool costly, Duration took) {
   Of(costly).observed += queueing;
+  Of(costly).unqueued += std::max(took - queueing, Duration());
   ++Of(costly).observations;
 }
 
 void Admission::Step(const Signs& signs) {
+  if (ordinary_.observations > 0)
+    target_.Observe(ordinary_.observed / ordinary_.observations, ordinary_.unqueued / ordinary_.observations);
   for (Class* one : {&ordinary_, &costly_}) {
+    one->unqueued = {};
     const bool news = one->observations > 0 || one->in_flight == 0 || signs.stalled;
     if (news)
       one->queueing = std::exchange(one->observed, {}) / std::max(1, std::exchange(one->observations, 0));
@@ -86,17 +91,23 @@ void Admission::Step(const Signs& signs) {
   in_ports_ = youngest == Duration::max() ? Duration() : youngest;
   most_in_flight_ = std::clamp<double>(static_cast<double>(signs.most_in_flight), kLeastWindow, kMostWork);
   scale_ = signs.usual_work / std::max(1., signs.usual_work * signs.seconds_for_work / kSecondsForRequest);
-  Steer(ordinary_.queueing + in_ports_);
+  pressure_ = Milliseconds(kTarget) / target_.For(signs.life, overloaded_);
+  const auto as_usual = [&](Duration queueing) {
+    return std::chrono::duration_cast<Duration>(queueing * pressure_);
+  };
+  Steer(as_usual(ordinary_.queueing + in_ports_));
   ordinary_.window = std::min(ordinary_.window, most_in_flight_);
-  SteerCostlyPart(ordinary_.queueing);
+  SteerCostlyPart(as_usual(ordinary_.queueing), as_usual(costly_.queueing));
   Judge(signs.waiting);
 }
 
 // A slow cluster would finish even kLeastWindow requests too late, so the floor sinks to what starts in half
-// a period. It sinks only by the share that is refused, or it could itself keep an overload going.
+// a period. It sinks only by the share that is refused, or it could itself keep an overload going. A short
+// target lowers it further.
 double Admission::Floor() const {
   const double most = kLeastWindow * scale_;
-  return std::clamp(std::max(usually_started_ / 2, most * (1 - refused_share_)), most / 4, most);
+  return std::clamp(std::max(usually_started_ / 2, most * (1 - refused_share_)), most / 4, most) /
+         std::max(pressure_, 1.);
 }
 
 void Admission::Steer(Duration queueing) {
@@ -112,14 +123,15 @@ void Admission::Steer(Duration queueing) {
   if (slack >= 0 && ordinary_.steps_without_news > kStepsOfGoodNews) return;
   // Work that waits for a silent shard or a distant one needs room, and is no load.
   const bool idle = !overloaded_ && queueing < kTarget / 2;
-  window *= idle ? kFastestChange : std::max(1 + (kGain * slack), 1 / kFastestChange);
+  const double gain = kGain * target_.Responsiveness();
+  window *= idle ? kFastestChange : std::max(1 + (gain * slack), 1 / kFastestChange);
   const double used = in_flight + static_cast<double>(costly_.in_flight);
   window = std::clamp(window, Floor(), std::max(2 * used, kIdleWindow * scale_));
 }
 
 // It makes way at half of the others' target, and may itself queue for twice that target.
-void Admission::SteerCostlyPart(Duration ordinary_queueing) {
-  const Duration queueing = std::max(2 * ordinary_queueing, costly_.queueing / 2);
+void Admission::SteerCostlyPart(Duration ordinary_queueing, Duration own_queueing) {
+  const Duration queueing = std::max(2 * ordinary_queueing, own_queueing / 2);
   if (queueing < kTarget && costly_.steps_without_news > kStepsOfGoodNews) return;
   const double change =
       queueing < kTarget / 2 ? kFastestChange : 1 + (kGain * Milliseconds(kTarget - queueing).count());

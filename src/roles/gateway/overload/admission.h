@@ -13,6 +13,7 @@
 #include <cstddef>
 
 #include "base/clock.h"
+#include "roles/gateway/overload/queueing_target.h"
 
 namespace genpin {
 
@@ -21,8 +22,6 @@ class Admission {
  public:
   static constexpr size_t kMostWork = 100'000;  // bounds memory
   static constexpr Duration kStep = std::chrono::milliseconds(10);
-  // With the scan's period and the gateway's own work, it leaves room for the spread within 40 ms.
-  static constexpr Duration kTarget = std::chrono::milliseconds(10);
   // These three count typical requests, and are smaller on a gateway that is slow to plan them.
   static constexpr double kIdleWindow = 1024;  // a burst after a lull starts so much at once
   static constexpr double kLeastWindow = 64;   // but see Floor
@@ -42,14 +41,15 @@ class Admission {
   void Drop(size_t work, bool costly = false) { Of(costly).held -= work; }
   void Finish(size_t work, bool costly = false) { Of(costly).in_flight -= work; }
 
-  // Notes how long work that has started spent in queues.
-  void Observe(Duration queueing, bool costly = false);
+  // Notes how long work that has started spent in queues, and how long it `took` in all.
+  void Observe(Duration queueing, bool costly = false, Duration took = {});
   struct Signs {
-    bool waiting = false;               // some work waits for room
-    bool stalled = false;               // the work in flight waits for a silent shard
-    size_t most_in_flight = kMostWork;  // that there is memory for
-    double usual_work = 1;              // of a request
-    double seconds_for_work = 0;        // that the workers together need to embed and plan one unit
+    bool waiting = false;                     // some work waits for room
+    bool stalled = false;                     // the work in flight waits for a silent shard
+    size_t most_in_flight = kMostWork;        // that there is memory for
+    double usual_work = 1;                    // of a request
+    double seconds_for_work = 0;              // that the workers together need to embed and plan one unit
+    Duration life = std::chrono::seconds(1);  // of a recent request
   };
   // Call every kStep.
   void Step(const Signs& signs);
@@ -64,6 +64,7 @@ class Admission {
     int refusing_for = 0;  // steps, since some was refused
     // Since the last step.
     Duration observed{};
+    Duration unqueued{};
     int observations = 0;
   };
   const Class& ordinary() const { return ordinary_; }
@@ -73,18 +74,22 @@ class Admission {
   size_t in_flight() const { return ordinary_.in_flight + costly_.in_flight; }
   size_t held() const { return ordinary_.held + costly_.held; }
   Duration in_ports() const { return in_ports_; }
+  Duration least_latency() const { return target_.least_latency(); }
 
  private:
   Class& Of(bool costly) { return costly ? costly_ : ordinary_; }
   double Floor() const;
+  // Both take queueing as it would be if the target were the usual one.
   void Steer(Duration queueing);
-  void SteerCostlyPart(Duration ordinary_queueing);
+  void SteerCostlyPart(Duration ordinary_queueing, Duration own_queueing);
   void Judge(bool waiting);
 
   Class ordinary_{kIdleWindow};
   Class costly_{kLeastWindow};
   double most_in_flight_ = kMostWork;
   double scale_ = 1;  // the work for each request that a constant counts
+  QueueingTarget target_;
+  double pressure_ = 1;  // the usual target, as a multiple of the present one
   bool overloaded_ = false;
   int steps_over_ = 0;  // the target, in a row
   Duration in_ports_{};

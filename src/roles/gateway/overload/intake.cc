@@ -7,6 +7,7 @@ namespace genpin {
 namespace {
 
 constexpr size_t kStepsInAge = 5;
+constexpr int kLivesRemembered = 64;  // calls
 // A larger call would fill the window by itself, and every other client would wait behind it.
 constexpr size_t kLargestOrdinaryCall = 256;
 
@@ -66,6 +67,7 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
         waiting_[ticket.costly ? 1 : 0].push_back(std::move(ticket));
       }
     }
+    life_ += ((lives / std::ssize(requests)) - life_) / kLivesRemembered;
   });
   return lives / requests.size();
 }
@@ -118,9 +120,9 @@ void Intake::NotePlanning(size_t work, Duration took) {
       std::max(std::clamp(seconds, planning_seconds_ / kStep, planning_seconds_ * kStep), kLeastSeconds);
 }
 
-void Intake::Observe(Duration queueing, bool costly) {
+void Intake::Observe(Duration queueing, bool costly, Duration took) {
   const absl::MutexLock lock(mutex_);
-  admission_.Observe(queueing, costly);
+  admission_.Observe(queueing, costly, took);
 }
 
 void Intake::Settle(const Ticket& ticket, double beyond) {
@@ -145,15 +147,17 @@ void Intake::Step() {
                      .stalled = options_.stalled(),
                      .most_in_flight = most_in_flight_,
                      .usual_work = *usual_,
-                     .seconds_for_work = planning_seconds_ / static_cast<double>(options_.workers)});
+                     .seconds_for_work = planning_seconds_ / static_cast<double>(options_.workers),
+                     .life = life_});
     overloaded_ = admission_.overloaded();
     if (++steps_ % kStepsInAge == 0) ledger_.Age();
     for (std::deque<Ticket>& waiting : waiting_) {
       for (Ticket& ticket : std::views::reverse(waiting)) {
         const CpuLedger::Sender sender = ledger_.Find(ticket.call->sender);
         const Admission::Claim claim = ClaimOf(ticket, sender);
-        const bool in_vain = overloaded() && !claim.light && now > ticket.call->arrived + Admission::kTarget;
-        if (now >= ticket.deadline || in_vain) {
+        const bool in_vain =
+            overloaded() && !claim.light && now > ticket.call->arrived + QueueingTarget::kUsual;
+        if (now + admission_.least_latency() >= ticket.deadline || in_vain) {
           admission_.Drop(ticket.work, ticket.costly);
           shed.push_back(std::move(ticket));
         } else if (claim.light && admission_.HasRoom(claim)) {

@@ -47,8 +47,8 @@ class Intake {
   void Finish(size_t work, bool costly);
   // Notes how long a worker took to embed and plan so much ordinary work.
   void NotePlanning(size_t work, Duration took);
-  // Notes how long a round spent in queues.
-  void Observe(Duration queueing, bool costly);
+  // Notes how long a round spent in queues, and how long it `took` since its requests started.
+  void Observe(Duration queueing, bool costly, Duration took = {});
 
   // A step has taken `seconds` of CPU for a request that has started, where a plain one takes
   // `usual_seconds`.
@@ -95,6 +95,7 @@ class Intake {
   double planning_seconds_ ABSL_GUARDED_BY(mutex_) = 0;  // for a unit of work: the median of recent groups
   std::array<std::deque<Ticket>, 2> waiting_ ABSL_GUARDED_BY(mutex_);  // ordinary, and costly
   Batcher batcher_ ABSL_GUARDED_BY(mutex_){options_.workers};
+  Duration life_ ABSL_GUARDED_BY(mutex_) = std::chrono::seconds(1);  // of a request: a recent mean
   size_t steps_ ABSL_GUARDED_BY(mutex_) = 0;
   Instant timer_ ABSL_GUARDED_BY(mutex_) = Instant::max();
 };

@@ -145,6 +145,16 @@ TEST_F(Intakes, OnlyWhatTakesFarLongerThanUsualRaisesASendersPrice) {
   EXPECT_EQ(run(kModest, 0.1, 0.05).work, 1);
 }
 
+TEST_F(Intakes, AWaitingRequestIsRefusedOnceItCannotBeAnsweredInTime) {
+  for (int batch = 0; batch < 8; ++batch) Send(kGreedy, 256);
+  clock.run_one();
+  EXPECT_EQ(shed[kGreedy.connection], 0);
+  intake.Observe({}, false, /*took=*/std::chrono::hours(2));
+  for (int step = 0; step < 3; ++step) clock.run_one();
+  EXPECT_GT(shed[kGreedy.connection], 0);
+  EXPECT_EQ(started[kGreedy.connection] + shed[kGreedy.connection], 8 * 256);
+}
+
 // As from a client that sends more only when it has answers. It begins with 10,000 in so many calls.
 class Backlogs : public Intakes, public testing::WithParamInterface<int> {
  protected:

@@ -27,7 +27,7 @@ bool MakesWay(const RequestPath& path, const Ticket& ticket, Duration waited, In
   if (!path.live()) return false;  // Nobody waits for a trial's.
   // One that has waited so long for the runs before it would not outlast its own.
   if (ticket.costly) return waited > ticket.deadline - now;
-  return waited > Admission::kTarget && path.intake.Underpriced(ticket);
+  return waited > QueueingTarget::kUsual && path.intake.Underpriced(ticket);
 }
 
 bool NamesAModel(const Ticket& ticket) { return !ticket.request->model().empty(); }

@@ -68,7 +68,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   // Replaces what has failed or is overdue. Returns whether more of it may yet be covered.
   bool Tend(Ask& ask, Instant now) {
     if (ask.covered) return false;
-    const Instant overdue = Overdue(ask);
+    const Instant overdue = Overdue(ask, now);
     if (ask.replacements.empty() && (!ask.pending || now >= overdue)) Replace(ask, now);
     bool hope = ask.pending;
     for (Ask* replacement : ask.replacements) hope |= Tend(*replacement, now);
@@ -78,10 +78,18 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     return hope;
   }
 
-  // Hedging a reader that is only busy would soon make the other late too.
-  static Instant Overdue(const Ask& ask) {
-    if (!ask.pending || !ask.divided) return ask.overdue;
-    return ask.link->account().OverdueUnlessBusy(ask.sent, ask.overdue - ask.sent);
+  // Or when to look again.
+  Instant Overdue(const Ask& ask, Instant now) {
+    if (!ask.pending) return ask.overdue;
+    const Account& account = ask.link->account();
+    // A costly frame has no usual latency, but the ordinary ones show whether its copy is sick.
+    if (round_.priority == Priority::kCostly) {
+      const Duration usual = UsualTimeBeforeHedge(ask.shards[0]);
+      const bool sick = now >= ask.sent + usual && account.Standstill(now, usual) > Duration();
+      return std::min(ask.overdue, sick ? now : now + usual);
+    }
+    // Hedging a reader that is only busy would soon make the other late too.
+    return ask.divided ? account.OverdueUnlessBusy(ask.sent, ask.overdue - ask.sent) : ask.overdue;
   }
 
   void Replace(Ask& ask, Instant now) {
@@ -147,8 +155,12 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
            });
   }
 
+  Duration UsualTimeBeforeHedge(uint32_t shard) {
+    return lane_.PatienceOfSet(round_, shard).BeforeHedge(lane_.RoutesFor(round_).pooled());
+  }
+
   Duration TimeBeforeHedge(uint32_t shard) {
-    const Duration usual = lane_.PatienceOfSet(round_, shard).BeforeHedge(lane_.RoutesFor(round_).pooled());
+    const Duration usual = UsualTimeBeforeHedge(shard);
     // Work that waits behind other work has no usual latency.
     return round_.priority == Priority::kOrdinary ? usual
                                                   : std::max(usual, (round_.give_up - round_.planned) / 4);

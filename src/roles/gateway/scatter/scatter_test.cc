@@ -507,6 +507,22 @@ TEST_F(ScatterTest, GetsPastTwoReplicasThatDoNotAnswer) {
   AskUntilTried(behind);
 }
 
+TEST_F(ScatterTest, ACostlyFrameIsHedgedOnceItsCopyLeavesAnOrdinaryOneUnanswered) {
+  const FakeReplica behind(IgnoreScans);
+  const FakeReplica healthy;
+  Start({&behind, &healthy});
+  priority_ = Priority::kCostly;
+  std::future<RoundResult> costly;
+  while (behind.scans() == 0) {
+    costly = Submit(std::chrono::hours(1));
+    while (behind.scans() == 0 && costly.wait_for(milliseconds(1)) == std::future_status::timeout) continue;
+  }
+  priority_ = Priority::kOrdinary;
+  while (behind.scans() == 1) ASSERT_TRUE(Complete());
+  ASSERT_EQ(costly.wait_for(seconds(60)), std::future_status::ready);
+  EXPECT_EQ(costly.get().answers.size(), 1);
+}
+
 TEST_F(ScatterTest, ACopyThatDoesNotAnswerIsPassedOver) {
   const FakeReplica behind(IgnoreScans);
   const FakeReplica healthy;
