@@ -96,18 +96,18 @@ Extent ConsumeHits(std::string_view& reply, std::vector<Hit>& hits) {
   const char* at = reply.begin();
   const auto header = Take<HitsHeader>(at);
   reply.remove_prefix(sizeof header + BytesAfter(header));
-  for (uint32_t i = 0; i < header.hits; ++i) {
-    const auto scored = Take<Scored>(at);
-    hits.push_back({.id = scored.id, .score = scored.score});
+  const char* chances = at + (header.hits * sizeof(Scored));
+  const char* values = chances + (header.chances ? header.hits : 0);
+  hits.resize(hits.size() + header.hits);
+  for (Hit& hit : std::span(hits).last(header.hits)) {
+    hit.id = Take<int64_t>(at);
+    hit.score = Take<float>(at);
+    if (header.chances) hit.chance = Take<ChanceCode>(chances);
+    if (!header.values) continue;
+    hit.has_value = Take<uint8_t>(values) != 0;
+    hit.value = Take<int64_t>(values);
   }
-  const std::span own = std::span(hits).last(header.hits);
-  for (Hit& hit : own.first(header.chances ? own.size() : 0)) hit.chance = Take<ChanceCode>(at);
-  for (Hit& hit : own.first(header.values ? own.size() : 0)) {
-    const auto valued = Take<Valued>(at);
-    hit.has_value = valued.has_value != 0;
-    hit.value = valued.value;
-  }
-  return {header.threshold, header.passed_over ? Take<uint32_t>(at) : 0};
+  return {header.threshold, header.passed_over ? Take<uint32_t>(values) : 0};
 }
 
 std::optional<std::string_view> TakeReply(std::string_view& reply, size_t queries) {

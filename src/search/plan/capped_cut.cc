@@ -6,6 +6,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "search/math/ranking.h"
+#include "search/plan/by_value.h"
 
 namespace genpin {
 namespace {
@@ -25,7 +26,8 @@ constexpr double kLeastAboveAFloor = 100;
 // What some finds say of the number of items that a cap leaves.
 class CappedCount {
  public:
-  CappedCount(uint32_t most, size_t finds) : most_(most), groups_(finds) {}
+  // A thread has one at a time.
+  CappedCount(uint32_t most, size_t finds) : most_(most) { groups_.Reset(finds); }
 
   void Add(std::span<const Value> values, double weight) {
     if (values.empty()) return uncapped_.Add(weight);
@@ -64,8 +66,13 @@ class CappedCount {
     }
   }
 
+  static ByValue<Group>& Groups() {
+    thread_local ByValue<Group> groups;
+    return groups;
+  }
+
   const double most_;
-  absl::flat_hash_map<Value, Group> groups_;
+  ByValue<Group>& groups_ = Groups();
   double once_ = 0;   // values with one find
   double twice_ = 0;  // those with two, each times the weight of a find
   double full_ = 0;   // the items of values that have several finds, and reach the cap

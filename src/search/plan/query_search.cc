@@ -184,6 +184,7 @@ QuerySearch::Round QuerySearch::NextRound(uint32_t shards) {
 
 QueryHeader QuerySearch::Plan(uint32_t shards) {
   round_ = NextRound(shards);
+  if (selection_) selection_->EndCuts();
   const Sample::Cut& cut = round_.cut;
   // A tier leaves items out uncounted, so with exclusions a strict round would not know its depth.
   if (round_.caution == Caution::kAnyLook && excludes_any() && tiered()) round_.caution = Caution::kExact;
@@ -202,7 +203,7 @@ bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
   excluded_.Fetch();
   KeepBest(hits, hits.size());
   std::optional<SelectionPlan::Capping> capping;
-  if (selection_ && selection_->capped()) capping.emplace(*selection_);
+  if (selection_ && selection_->capped()) capping.emplace(*selection_, hits.size());
   size_t kept = 0;
   for (size_t i = 0; i < hits.size() && kept < wanted(); ++i) {
     const Hit hit = hits[i];

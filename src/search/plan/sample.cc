@@ -26,6 +26,9 @@ constexpr float kLeastLead = 1.5;
 // to the sample. The search ends when it has spent that many more than its latest finds have earned.
 constexpr float kWorthOfAFind = 1.F / 1400;
 constexpr size_t kLeastPatience = 10;
+// Beyond this goal a find is one of many, and is worth less, down to that share.
+constexpr double kUsualGoal = 600;
+constexpr double kLeastWorth = 0.4;
 constexpr size_t kCheaperScan = 4;  // so many times, if it leaves tiles out
 constexpr size_t kGuesses = 4;
 constexpr size_t kFetchedAhead = 2;  // tiles
@@ -46,10 +49,12 @@ class Sample::Search {
     eligible_ = eligible == nullptr ? &tiles().every_item() : eligible;
     query_ = &query;
     OrderTiles(unit);
-    if (goal.thinned)
+    if (eligible_ != &tiles().every_item())
       std::erase_if(order_, [&](hwy::K32V32 tile) { return eligible_->HidesAllOf(tile.value); });
     leaders_.Reset(goal);
-    patience_ = std::max(kLeastPatience, sample.patience_ / (share < 1 ? kCheaperScan : 1));
+    const double worth = std::clamp(std::sqrt(kUsualGoal / goal.items), kLeastWorth, 1.);
+    patience_ = static_cast<size_t>(worth * static_cast<double>(sample.patience_));
+    patience_ = std::max(kLeastPatience, patience_ / (share < 1 ? kCheaperScan : 1));
     if (goal.thinned) patience_ += kLeastPatience;
     least_cosine_ = goal.thinned ? 0 : kLeastLead * sample.cosine_spread_;
     const size_t visited = VisitTiles(kGuesses, check);

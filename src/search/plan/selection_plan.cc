@@ -1,12 +1,11 @@
 #include "search/plan/selection_plan.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
-#include "absl/container/flat_hash_map.h"
 #include "search/plan/capped_cut.h"
 #include "search/plan/certificate.h"
+#include "search/plan/sample_filtering.h"
 
 namespace genpin {
 namespace {
@@ -36,41 +35,10 @@ bool IsLongBlockList(const Condition& condition) {
   return condition.none_of.size() > kMostMaskedValues && condition.only_blocks();
 }
 
-struct ValueCount {
-  uint32_t kept = 0;
-  uint32_t dropped = 0;
-};
-
-absl::flat_hash_map<Value, ValueCount>& CountsByValue() {
-  thread_local absl::flat_hash_map<Value, ValueCount> counts;
+ByValue<SelectionPlan::Capping::Count>& CountsByValue() {
+  thread_local ByValue<SelectionPlan::Capping::Count> counts;
   return counts;
 }
-
-// Runs a program over the whole sample.
-class SampleMasking {
- public:
-  explicit SampleMasking(const Eligibility& eligible) : base_(eligible.hidden()), hidden_(base_.size()) {
-    program().Start(0, base_.size());
-  }
-
-  static MaskProgram& program() {
-    thread_local MaskProgram program;
-    return program;
-  }
-  // Takes the steps that were added since the last call, and returns how many items are left.
-  size_t Run() {
-    thread_local std::vector<uint16_t> shown;
-    shown.resize(hidden_.size());
-    program().Run(0, std::exchange(base_, hidden_), {hidden_.data(), shown.data(), 1});
-    program().Start(0, hidden_.size());
-    return std::accumulate(shown.begin(), shown.end(), size_t{0});
-  }
-  Eligibility Result() && { return Eligibility(std::move(hidden_)); }
-
- private:
-  std::span<const Bits> base_;
-  std::vector<Bits> hidden_;
-};
 
 double ItemsOf(const Sample& sample) { return sample.mean_weight() * static_cast<double>(sample.size()); }
 
@@ -86,47 +54,55 @@ SelectionPlan::SelectionPlan(const Selection& selection, size_t wanted, size_t e
       duties_{.cap_room = static_cast<uint32_t>(excluded + (any_taken_down ? kRoomForTakedowns : 0)),
               .counts_capped = selection.cap && (excluded > 0 || !selection.seen.empty())} {}
 
-Eligibility SelectionPlan::Filtered(const Sample& sample, const Eligibility& eligible) {
-  SampleMasking masking(eligible);
-  for (const Condition& condition : selection_.filter) {
-    if (!IsLongBlockList(condition)) sample.attributes().Compile(condition, SampleMasking::program());
+const Eligibility& SelectionPlan::Filtered(const Sample& sample, const Eligibility* eligible) {
+  if (eligible == nullptr) eligible = &sample.tiles().every_item();
+  if (!selection_.filter.empty() && !filtered_) filtered_ = ApplyFilter(sample, *eligible);
+  unmasked_share_ = filtered_share_;
+  return filtered_ ? *filtered_ : *eligible;
+}
+
+Eligibility SelectionPlan::ApplyFilter(const Sample& sample, const Eligibility& eligible) {
+  SampleFiltering filtering(sample, eligible, selection_.filter);
+  size_t masked = 0;
+  // A range reads a mask for each of its digits.
+  for (const bool ranges : {false, true}) {
+    for (const Condition& condition : selection_.filter) {
+      if (!IsLongBlockList(condition) && condition.has_range() == ranges) filtering.Add(condition);
+    }
+    masked = filtering.Run();
   }
-  size_t masked = masking.Run();
   size_t left = masked;
   duties_.late = 0;
   for (size_t i = 0; i < selection_.filter.size(); ++i) {
     if (!IsLongBlockList(selection_.filter[i])) continue;
-    sample.attributes().Compile(selection_.filter[i], SampleMasking::program());
-    left = masking.Run();
+    filtering.Add(selection_.filter[i]);
+    left = filtering.Run();
     if (left * kMostHitsForEachKept >= masked) {
       duties_.late |= uint64_t{1} << i;
     } else {
       masked = left;
     }
   }
-  unmasked_share_ = static_cast<double>(masked) / static_cast<double>(std::max<size_t>(1, sample.size()));
+  filtered_share_ = static_cast<double>(masked) / static_cast<double>(std::max<size_t>(1, sample.size()));
   late_factor_ = static_cast<double>(1 + masked) / static_cast<double>(1 + left);
-  return std::move(masking).Result();
+  return std::move(filtering).Result();
 }
 
 Eligibility SelectionPlan::Without(std::span<const Value> full, const Sample& sample,
                                    const Eligibility& eligible) {
-  SampleMasking masking(eligible);
-  sample.attributes().Compile({.attribute = selection_.cap.value_or(Cap()).attribute,
-                               .allow_missing = true,
-                               .none_of = {full.begin(), full.end()}},
-                              SampleMasking::program());
-  unmasked_share_ = late_factor_ * static_cast<double>(masking.Run()) / static_cast<double>(sample.size());
-  return std::move(masking).Result();
+  SampleFiltering filtering(sample, eligible);
+  filtering.Add({.attribute = selection_.cap.value_or(Cap()).attribute,
+                 .allow_missing = true,
+                 .none_of = {full.begin(), full.end()}});
+  unmasked_share_ = late_factor_ * static_cast<double>(filtering.Run()) / static_cast<double>(sample.size());
+  return std::move(filtering).Result();
 }
 
 Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Directions& directions,
                                  Sample::IdCheck check, const Eligibility* eligible, bool after_seen) {
-  if (eligible == nullptr) eligible = &sample.tiles().every_item();
   FetchSeen();
-  Eligibility filtered;
-  unmasked_share_ = 1;
-  if (!selection_.filter.empty()) eligible = &(filtered = Filtered(sample, *eligible));
+  eligible = &Filtered(sample, eligible);
+  Eligibility without_tiers;
   size_t seen = 0;
   const auto unseen = [&](int64_t id) {
     if (check && !(*check)(id)) return false;
@@ -137,7 +113,7 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
   bool thinned = IsThin() || (after_seen && any_seen());
   // A share of the tiles that was fitted to plain queries says nothing of where these items lie.
   const auto cut_at = [&](Sample::Goal own, std::span<const Value> full) {
-    if (!full.empty()) eligible = &(filtered = Without(full, sample, *eligible));
+    if (!full.empty()) eligible = &(without_tiers = Without(full, sample, *eligible));
     own.thinned = thinned |= !full.empty();
     return directions.CutAt(sample, own, 1, after_seen && any_seen() ? unseen : check, eligible);
   };
@@ -162,11 +138,8 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
 
 Sample::Cut SelectionPlan::UncappedCutAt(const Sample& sample, Sample::Goal goal, Directions& directions,
                                          Sample::IdCheck check, const Eligibility* eligible) {
-  if (eligible == nullptr) eligible = &sample.tiles().every_item();
   FetchSeen();
-  Eligibility filtered;
-  unmasked_share_ = 1;
-  if (!selection_.filter.empty()) eligible = &(filtered = Filtered(sample, *eligible));
+  eligible = &Filtered(sample, eligible);
   goal.thinned = IsThin();
   return directions.CutAt(sample, goal, 1, check, eligible);
 }
@@ -234,8 +207,8 @@ bool SelectionPlan::TiersHold(std::span<const Hit> answer) const {
   });
 }
 
-SelectionPlan::Capping::Capping(SelectionPlan& plan) : plan_(plan) {
-  CountsByValue().erase(CountsByValue().begin(), CountsByValue().end());
+SelectionPlan::Capping::Capping(SelectionPlan& plan, size_t hits) : plan_(plan), counts_(CountsByValue()) {
+  counts_.Reset(hits);
 }
 
 bool SelectionPlan::Capping::Admits(const Hit& hit, bool eligible) {
@@ -243,15 +216,18 @@ bool SelectionPlan::Capping::Admits(const Hit& hit, bool eligible) {
   const uint32_t cap = plan_.selection_.cap->most;
   const uint32_t most = cap - plan_.earlier_.WithValue(hit.value);
   uint32_t& room = plan_.duties_.cap_room;
-  ValueCount& count = CountsByValue()[hit.value];
-  if (count.kept == most) return false;
-  ++(eligible ? count.kept : count.dropped);
+  Count& count = counts_[hit.value];
+  // A branch on either of these would often be mispredicted.
+  const auto open = static_cast<uint32_t>(count.kept < most);
+  const uint32_t admitted = open & static_cast<uint32_t>(eligible);
+  count.kept += admitted;
+  count.dropped += open - admitted;
   // Only a replica that sent this many of a value can have left one out.
-  if (count.kept < most && uint64_t{count.kept} + count.dropped >= uint64_t{cap} + room) {
+  if (uint64_t{count.kept} + count.dropped >= uint64_t{cap} + room && count.kept < most) {
     room = Saturated((double{kGrowth} * room) + kRoomForTakedowns);
     unsure_ = true;
   }
-  return eligible;
+  return admitted != 0;
 }
 
 }  // namespace genpin

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "search/filter/scan_selection.h"
+#include "search/plan/by_value.h"
 #include "search/plan/directions.h"
 #include "search/plan/earlier_items.h"
 
@@ -42,6 +43,8 @@ class SelectionPlan {
                             Sample::IdCheck check, const Eligibility* eligible);
   // The next round goes down to this beginning of the last such cut. Replicas return its seen hits too.
   void Adopt(const Sample& sample, const Sample::Cut& cut);
+  // The cuts of one round share the filter's mask of the sample, which this frees.
+  void EndCuts() { filtered_.reset(); }
   // For the round of the last cut. `plain` would do without a Selection.
   uint32_t Limit(uint32_t plain) const;
   bool tiered() const { return !duties_.tiers.empty(); }
@@ -57,7 +60,12 @@ class SelectionPlan {
   // The cap of one round's answer. A thread has one at a time.
   class Capping {
    public:
-    explicit Capping(SelectionPlan& plan);
+    struct Count {
+      uint32_t kept = 0;
+      uint32_t dropped = 0;
+    };
+
+    Capping(SelectionPlan& plan, size_t hits);
     // Takes the hits best first, and says whether each belongs in the answer.
     bool Admits(const Hit& hit, bool eligible);
     // Whether a replica may have capped a hit that belongs there. The next round allows for that.
@@ -65,12 +73,14 @@ class SelectionPlan {
 
    private:
     SelectionPlan& plan_;
+    ByValue<Count>& counts_;
     bool unsure_ = false;
   };
 
  private:
+  const Eligibility& Filtered(const Sample& sample, const Eligibility* eligible);
   // It also decides which conditions replicas test late.
-  Eligibility Filtered(const Sample& sample, const Eligibility& eligible);
+  Eligibility ApplyFilter(const Sample& sample, const Eligibility& eligible);
   bool IsThin() const;
   // `seen_passed` finds were seen, and are not among the cut's.
   void NoteCut(const Sample& sample, const Sample::Cut& cut, bool after_seen, size_t seen_passed);
@@ -80,6 +90,8 @@ class SelectionPlan {
   size_t wanted_;
   Earlier earlier_;
   ScanDuties duties_;
+  std::optional<Eligibility> filtered_;
+  double filtered_share_ = 1;  // as unmasked_share_, without any tiers
   double head_ = 0;            // about so many items reach the last cut, and are scored
   double tier_hits_ = 0;       // and besides, so many reach their tier's floor
   double unmasked_share_ = 1;  // of the items, which no mask hides from the replicas

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
@@ -257,6 +258,24 @@ void MaskProgram::FindBounds(std::span<MaskProgram> programs) {
     for (MaskProgram& program : programs) open |= program.HalveBounds();
   }
   for (MaskProgram& program : programs) program.SetBounds();
+}
+
+void MaskProgram::FindRoughBounds() {
+  constexpr uint32_t kLeastParts = 64;
+  const std::vector<Bound> bounds = bounds_;
+  FindBounds({this, 1});
+  for (size_t last = SIZE_MAX; const Bound& bound : bounds) {
+    Step& step = steps_[bound.step];
+    if (std::exchange(last, bound.step) == bound.step || step.kind != Step::Kind::kHideOutside) continue;
+    // Where values repeat much, as counts do, the first few may have most of the items.
+    if (2 * bound.all.size() < tiles_ * kTileItems) continue;
+    const size_t width = (step.end == 0 ? bound.all.size() : step.end) - step.first;
+    const int dropped = std::bit_width(width / (2 * kLeastParts));
+    step.ranks += size_t{step.stride} * dropped;
+    step.digits -= dropped;
+    step.first = (step.first + (1U << dropped) - 1) >> dropped;
+    step.end >>= dropped;
+  }
 }
 
 void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out, Turn turn) {

@@ -63,6 +63,9 @@ class MaskProgram {
   // Looks up the bounds of all their ranges side by side, so that the trips to memory overlap. Run does it
   // for one program if nobody has.
   static void FindBounds(std::span<MaskProgram> programs);
+  // In place of that, for a search that only estimates. A range of mostly distinct values, such as times,
+  // then reads far fewer digits, and may hide a sixty-fourth of them at each end.
+  void FindRoughBounds();
 
   // Where the results for consecutive tiles go.
   struct Output {
