@@ -9,7 +9,7 @@ import pytest
 from grpc import StatusCode
 from pyarrow import parquet
 
-from genpin import Cap, Client, Condition, Refused, Request, SeenFilter
+from genpin import Cap, Client, Condition, Either, Refused, Request, SeenFilter
 from harness import program
 from harness.checker import check_answers, check_load, checked_load
 from harness.seen_workload import with_seen
@@ -50,6 +50,37 @@ def test_the_trial_holds_a_requirement_that_live_requests_do_not_meet(start_clus
     status = cluster.wait_for_status("a hold", lambda status: status["held"])
     assert status["held_for"] == ["refusals"]
     assert 'no condition on "regions"' in status["waiting_for"]
+
+
+def test_an_either_passes_by_any_branch_in_each_interface(cluster, attributed, tmp_path):
+    cluster.publish(attributed[0])
+    history = attributed[0].first_requests(1)[0]["item_ids"]
+    either = Either([[Condition("regions", any_of="DE")], [Condition("age_rating", min=18)]])
+    with Client.local(cluster.directory) as client:
+        answer = client.get(Request(history, filter=[either]))
+        alone = [set(client.get(Request(history, filter=branch)).item_ids) for branch in either.branches]
+        neither = [Condition("regions", none_of="DE"), Condition("age_rating", max=12)]
+        failing = client.get(Request(history, filter=neither)).item_ids[0]
+    assert set(answer.item_ids) <= alone[0] | alone[1] and not any(
+        set(answer.item_ids) <= own for own in alone
+    )
+
+    asked = [{"either": [{"all": GERMAN}, {"all": [{"attribute": "age_rating", "min": 18}]}]}]
+    request = {"item_ids": history, "filter": asked}
+    flags = "--history", ",".join(map(str, history)), "--filter", json.dumps(asked), "--json"
+    printed, posted = json.loads(cluster.run("query", *flags).stdout), cluster.query(request)[1]
+    check_answers(cluster, [(request, printed), (request, posted)]).require_pass()
+    assert list(map(int, posted["itemIds"])) == answer.item_ids
+
+    (tmp_path / "one.jsonl").write_text(json.dumps(request))
+    told = cluster.run("explain", "--request", tmp_path / "one.jsonl", "--item", failing).stdout
+    assert 'filter[0], in every branch (either[0] on "regions"; either[1] on "age_rating")' in told
+    load = cluster.start_load(attributed[0], 50, 1, "--requests", tmp_path / "one.jsonl", "--vary")
+    check_load(cluster, load).require_pass()
+    assert load.summary()["complete"] > 0
+
+    status, refusal = cluster.query({"item_ids": history, "filter": [{"either": [{"all": GERMAN}, {}]}]})
+    assert status == 400 and "either[1]: a branch needs a condition" in refusal["message"]
 
 
 def test_each_interface_filters_alike(cluster, attributed, traffic, tmp_path):

@@ -7,7 +7,7 @@ import pytest
 from grpc import StatusCode
 from scripted_gateway import ScriptedGateway
 
-from genpin import Cap, Client, Condition, Refused, Request, SeenFilter, Source
+from genpin import Cap, Client, Condition, Either, Refused, Request, SeenFilter, Source
 from genpin._messages import encode
 from genpin.v1 import candidates_pb2 as pb
 
@@ -33,6 +33,15 @@ def test_conditions_are_sent_as_meant(tests, sent):
     ]
 
 
+def test_an_either_is_sent_with_its_branches():
+    a, b = Condition("a", min=1), Condition("b", any_of="x")
+    sent_a, sent_b = encode(Request([], filter=[a, b])).filter
+    inner = pb.Condition(either=[{"all": [sent_b]}])
+    assert encode(Request([], filter=[Either([[a, b], [Either([[b]])]])])).filter == [
+        pb.Condition(either=[{"all": [sent_a, sent_b]}, {"all": [inner]}])
+    ]
+
+
 def test_a_bound_that_no_double_holds_is_one_that_an_older_gateway_refuses():
     (sent,) = encode(Request([], filter=[Condition("a", max=2**53 + 1, none_of=[5])])).filter
     assert sent.max_int == 2**53 + 1 and np.isnan(sent.max)
@@ -50,6 +59,10 @@ def test_a_bound_that_no_double_holds_is_one_that_an_older_gateway_refuses():
         {"filter": [Condition("a", min="3")]},
         {"filter": [Condition("a", min=datetime.fromisoformat("2027-01-08"))]},
         {"filter": [{"attribute": "a"}]},
+        {"filter": [Either([])]},
+        {"filter": [Either([[Condition("a", min=1)], []])]},
+        {"filter": [Either([Condition("a", min=1)])]},
+        {"filter": [Either([[Condition("a", any_of=[])]])]},
         {"cap": Cap("a", -1)},
         {"exclude_bloom": list(range(32))},
     ],

@@ -60,7 +60,7 @@ void GuardIntegerBounds(v1::CandidatesRequest& request) {
     const auto real = static_cast<double>(whole);
     return real == static_cast<long double>(whole) ? real : std::nan("");
   };
-  // Every gateway that knows sources knows these too.
+  // Every gateway that knows sources or branches knows these too.
   for (v1::Condition& condition : *request.mutable_filter()) {
     if (condition.has_min_int() && !condition.has_min()) condition.set_min(twin(condition.min_int()));
     if (condition.has_max_int() && !condition.has_max()) condition.set_max(twin(condition.max_int()));

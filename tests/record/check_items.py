@@ -55,7 +55,7 @@ class Listing:
         self._exact, self._best = exact, exact.max(axis=0) if len(exact) > 1 else exact[0]
         self._count = request.count or 200
         self._values = history.values(fenced(row), row.received, response.position)
-        self._conditions = [(one.attribute, attributes.passing(one)) for one in request.filter]
+        self._conditions = list(map(attributes.judge_of, request.filter))
         self._excluded = np.zeros(history.world.size + 1, bool)
         self._excluded[history.world.rows([*request.exclude_item_ids, *request.like_item_ids])] = True
         self._down, self._up = history.taken_down(row.sent, row.received, fenced(row))
@@ -104,8 +104,8 @@ class Listing:
         states = states or self._values
         passes = np.ones((len(states), len(rows)), bool)
         for line, values in zip(passes, states):
-            for name, table in self._conditions:
-                line &= table[values[name][rows]]
+            for judge in self._conditions:
+                line &= judge(values, rows)
         return passes
 
     def _cap_values(self, rows: Array) -> tuple[Array, Array]:
@@ -257,7 +257,7 @@ class Listing:
         if name != "RETURNED" and told.HasField("shard") and place >= 0:
             row = generation.rows[place]
             failing = [
-                [n for n, (a, table) in enumerate(self._conditions) if not table[v[a][row]]]
+                [n for n, judge in enumerate(self._conditions) if not judge(v, np.array([row]))[0]]
                 for v in self._values
             ]
             if list(told.failed_conditions) not in failing:

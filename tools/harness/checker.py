@@ -135,7 +135,8 @@ def _judge(
     if not forks:
         return [answers.judge(reference, pairs)]
     filters = [one.filter for exchange in sample for one in exchange.request.sources]
-    names = {each.attribute for own in filters + [one.request.filter for one in sample] for each in own}
+    filters += [one.request.filter for one in sample]
+    names = {name for own in filters for each in own for name in each.attributes()}
     for name in names | {cap.attribute for exchange in sample if (cap := exchange.request.cap)}:
         reference.attributes[name]  # It is read once, for all forks.
     size = min(_MOST_IN_A_FORK, -(-len(pairs) // len(os.sched_getaffinity(0))))

@@ -17,6 +17,7 @@ from harness.export import Export
 
 USERS = 150
 MOST_EXCLUDED = 10_000
+MOST_NESTING = 4
 UNKNOWN_ITEM = -5
 _CAPS = [("creator", 3), ("creator", 3), ("creator", 1), ("language", 40), ("topic", 25), ("age_rating", 150)]
 
@@ -131,7 +132,10 @@ class RequestDraws:
             fields["exclude_bloom"] = bytes(SeenFilter.of(seen))
         return fields
 
-    def _conditions(self) -> list[Fields]:
+    def _conditions(self, nesting: int = 0) -> list[Fields]:
+        if nesting < MOST_NESTING and self._chance(0.25):
+            branches = [{"all": self._conditions(nesting + 1)} for _ in range(self._one_of(1, 2, 2, 3))]
+            return [{"either": branches}]
         if self._chance(0.2):
             return [{"attribute": "uploaded", "min": NOW - int(self._rng.uniform(0.2, 3) * DAY)}]
         if self._chance(0.15):

@@ -24,7 +24,7 @@ from harness.reference import Reference
 from harness.verdict import Promise
 
 if TYPE_CHECKING:
-    from harness.attributes import History
+    from harness.attributes import Attributes
 
 RowTest = Callable[[np.ndarray], np.ndarray]
 
@@ -54,10 +54,7 @@ def rules_of(reference: Reference, exchange: Exchange, down: TakenDown) -> list[
 
     in_force = _in_force(reference, exchange)
     return [
-        *(
-            _condition_rule(each, reference.attributes[each.attribute], in_force)
-            for each in exchange.request.filter
-        ),
+        *(_condition_rule(each, reference.attributes, in_force) for each in exchange.request.filter),
         *_log_rules(reference, exchange, in_force),
         *(
             [Rule("eligibility", "an item is in the Bloom filter", seen)]
@@ -93,9 +90,17 @@ def _in_force(reference: Reference, exchange: Exchange) -> range:
     return changes_in_force(reference.changes, exchange.received_ns, exchange.response.position)
 
 
-def _condition_rule(condition: Condition, history: "History", in_force: range) -> Rule:
-    passes = partial(history.passes, condition, in_force=in_force)
-    fault = f"an item fails the test of {condition.attribute}"
+def _condition_rule(condition: Condition, attributes: "Attributes", in_force: range) -> Rule:
+    histories = {name: attributes[name] for name in condition.attributes()}
+
+    def passes(rows: np.ndarray, asked: Condition = condition) -> np.ndarray:
+        """Which pass by some of the values that they may have, and which by all."""
+        if not asked.either:
+            return np.stack(histories[asked.attribute].passes(asked, rows, in_force))
+        branches = [np.all([passes(rows, one) for one in branch], axis=0) for branch in asked.either]
+        return np.asarray(np.any(branches, axis=0))
+
+    fault = f"an item fails the test of {condition.attribute or 'an either'}"
     return Rule("eligibility", fault, lambda rows: ~passes(rows)[0], lambda rows: ~passes(rows)[1])
 
 

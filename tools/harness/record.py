@@ -16,7 +16,8 @@ _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation requ
     return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position
     query_vectors min_per_vector routing_key routing_id like_item_ids return_item_vectors explain_item_id
     cluster_id sources"""
-_CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing min_int max_int"
+_CONDITION_FIELDS = """attribute any_of none_of min max any_of_ints none_of_ints allow_missing min_int max_int
+    either"""
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
     model applied_fields position vector_index item_vectors explanation cluster_id source_index"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
@@ -80,6 +81,7 @@ class Condition:
     min: float | None
     max: float | None
     allow_missing: bool
+    either: list[list["Condition"]] = field(default_factory=list)
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Condition":
@@ -88,7 +90,16 @@ class Condition:
             get(name) or _ids(get(f"{name}_ints", [])).tolist() for name in ("any_of", "none_of")
         )
         low, high = (_bound(get(name), get(f"{name}_int")) for name in ("min", "max"))
-        return Condition(get("attribute", ""), any_of, none_of, low, high, get("allow_missing", False))
+        either = [
+            list(map(Condition.from_json, _fields(one, "all").get("all", []))) for one in get("either", [])
+        ]
+        return Condition(
+            get("attribute", ""), any_of, none_of, low, high, get("allow_missing", False), either
+        )
+
+    def attributes(self) -> set[str]:
+        inner = [one.attributes() for branch in self.either for one in branch]
+        return set().union(*inner) if inner else {self.attribute}
 
 
 @dataclass

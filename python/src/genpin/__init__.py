@@ -2,7 +2,7 @@
 
 from genpin._async_client import AsyncClient
 from genpin._client import Client
-from genpin._filters import Cap, Condition
+from genpin._filters import Cap, Condition, Either
 from genpin._messages import Candidates, Explanation, Refused, Request, Source, Vector
 from genpin._seen import SeenFilter
 from genpin._string_ids import hash_catalog, hash_id
@@ -14,6 +14,7 @@ __all__ = [
     "Cap",
     "Client",
     "Condition",
+    "Either",
     "Explanation",
     "LogState",
     "Refused",

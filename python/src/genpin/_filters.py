@@ -30,6 +30,13 @@ class Condition:
 
 
 @dataclass(frozen=True)
+class Either:
+    """Holds if all conditions of one branch do. It can stand wherever a Condition can, up to four deep."""
+
+    branches: Collection[Collection["Condition | Either"]]
+
+
+@dataclass(frozen=True)
 class Cap:
     """An answer holds up to `most` items with one value of the attribute."""
 
@@ -64,16 +71,27 @@ def _bound(name: str, value: Any) -> dict[str, Any]:
     return {f"{name}_int": number, name: float(number) if float(number) == number else math.nan}
 
 
-def encode_filter(conditions: Collection[Condition] | None) -> list[pb.Condition]:
+def _encode_either(either: Either) -> pb.Condition:
+    branches = [pb.Branch(all=encode_filter(branch)) for branch in _all_of(either.branches)]
+    if not branches or not all(branch.all for branch in branches):
+        raise ValueError
+    return pb.Condition(either=branches)
+
+
+def _encode_test(condition: Condition) -> pb.Condition:
+    return pb.Condition(
+        attribute=condition.attribute,
+        allow_missing=plain_value(condition.allow_missing),
+        **_bound("min", condition.min),
+        **_bound("max", condition.max),
+        **_listed("any_of", condition.any_of),
+        **_listed("none_of", condition.none_of),
+    )
+
+
+def encode_filter(conditions: Collection[Condition | Either] | None) -> list[pb.Condition]:
     return [
-        pb.Condition(
-            attribute=each.attribute,
-            allow_missing=plain_value(each.allow_missing),
-            **_bound("min", each.min),
-            **_bound("max", each.max),
-            **_listed("any_of", each.any_of),
-            **_listed("none_of", each.none_of),
-        )
+        _encode_either(each) if isinstance(each, Either) else _encode_test(each)
         for each in _all_of(conditions)
     ]
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import grpc
 
-from genpin._filters import Cap, Condition, encode_bloom, encode_cap, encode_filter
+from genpin._filters import Cap, Condition, Either, encode_bloom, encode_cap, encode_filter
 from genpin._packed_ids import packed_ids, request_of
 from genpin._seen import SeenFilter
 from genpin._values import as_list, floats, in_order, int64s, lasting, plain_value
@@ -32,7 +32,7 @@ class Source:
     """Takes its best `count` items that no earlier source has, under a cap that counts theirs."""
 
     count: int
-    filter: Collection[Condition] = ()  # besides the request's
+    filter: Collection[Condition | Either] = ()  # besides the request's
     like_item_ids: Collection[int] = field(default=(), repr=False)  # in place of the request's vectors
 
     def __post_init__(self) -> None:
@@ -56,7 +56,7 @@ class Request:
     require_complete: bool = False  # refuse rather than answer in part
     return_user_vector: bool = False
     model: str = ""
-    filter: Collection[Condition] = ()  # all must hold
+    filter: Collection[Condition | Either] = ()  # all must hold
     cap: Cap | None = None
     exclude_bloom: SeenFilter | bytes | None = None
     min_position: int = 0  # of the item log; wait for it, or else refuse
@@ -186,7 +186,8 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "filter": (
         encode_filter,
         "a list of Conditions, whose lists hold strings or 64-bit integers, whose any_of is not empty, "
-        "and whose min and max are datetimes with a zone, NumPy times, or numbers",
+        "and whose min and max are datetimes with a zone, NumPy times, or numbers; "
+        "an Either among them needs a list of such lists, and none may be empty",
     ),
     "min_position": (plain_value, "a whole number"),
     "cap": (encode_cap, "a Cap with a whole number"),

@@ -47,12 +47,22 @@ void DrawLiked(Ids history, Ids& liked, absl::BitGenRef random) {
   }
 }
 
+using Conditions = google::protobuf::RepeatedPtrField<v1::Condition>;
+
+// NOLINTNEXTLINE(misc-no-recursion): protobuf's parsers limit how deep a message is.
+void VaryConditions(Conditions& conditions, const Conditions& others, absl::BitGenRef random) {
+  for (v1::Condition& condition : conditions) {
+    const auto same = std::ranges::find(others, condition.attribute(), &v1::Condition::attribute);
+    if (same == others.end()) continue;
+    VaryCondition(condition, *same, random);
+    for (int i = 0; i < std::min(condition.either_size(), same->either_size()); ++i)
+      VaryConditions(*condition.mutable_either(i)->mutable_all(), same->either(i).all(), random);
+  }
+}
+
 template <class Asked>  // a request or a source
 void VaryFilter(Asked& asked, const Asked& other, absl::BitGenRef random) {
-  for (v1::Condition& condition : *asked.mutable_filter()) {
-    const auto same = std::ranges::find(other.filter(), condition.attribute(), &v1::Condition::attribute);
-    if (same != other.filter().end()) VaryCondition(condition, *same, random);
-  }
+  VaryConditions(*asked.mutable_filter(), other.filter(), random);
 }
 
 }  // namespace

@@ -6,6 +6,11 @@
 
 namespace genpin {
 
+using AskedConditions = google::protobuf::RepeatedPtrField<v1::Condition>;
+
+// Visits those in branches too, after the condition that has the branches.
+void ForEachCondition(const AskedConditions& conditions, absl::FunctionRef<void(const v1::Condition&)> visit);
+
 // Selection::Check of a request's fields. The conditions of `source` follow the request's. The result points
 // into the request.
 absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, const Schema& schema,

@@ -13,7 +13,8 @@
 
 namespace genpin {
 
-inline constexpr size_t kMostConditions = 64;
+// With those in branches.
+inline constexpr size_t kMostConditions = 256;
 // In all of a filter's lists together.
 inline constexpr size_t kMostFilterValues = 50'000;
 

@@ -55,6 +55,40 @@ TEST(Selection, AnItemWithoutAValueFailsUnlessAllowed) {
               ElementsAre(1, 2));
 }
 
+TEST(Selection, AnEitherPassesByAnyBranchAndABranchByAllItsConditions) {
+  const Asked german{.attribute = "language", .any_of = {"de"}};
+  const Asked english{.attribute = "language", .any_of = {"en"}};
+  const Asked positive{.attribute = "score", .min = 1e-301};
+  EXPECT_THAT(Passing({{.either = {{german}, {positive}}}}), ElementsAre(1, 2, 3));
+  EXPECT_THAT(Passing({{.either = {{german}, {english, positive}}}}), ElementsAre(1, 3));
+  EXPECT_THAT(Passing({{.either = {{german}, {positive}}}, english}), ElementsAre(3));
+  EXPECT_THAT(Passing({{.either = {{positive, {.either = {{german}, {english}}}}}}}), ElementsAre(3));
+}
+
+TEST(Selection, AnEitherIsRefusedWithItsCause) {
+  const Asked german{.attribute = "language", .any_of = {"de"}};
+  const auto refusal = [](const Asked& asked) { return Refusal({.filter = {asked}}); };
+  EXPECT_THAT(refusal({.either = {{german}, {}}}), HasSubstr("either[1]: a branch needs a condition"));
+  EXPECT_THAT(refusal({.either = {{{.attribute = "nope", .max = 1}}}}),
+              HasSubstr("either[0]: there is no attribute"));
+  for (Asked beside : {Asked{.attribute = "score"}, Asked{.none_of = {"de"}}, Asked{.min = 0},
+                       Asked{.allow_missing = true}, Asked{.max_int = 0}}) {
+    beside.either = {{german}};
+    EXPECT_THAT(refusal(beside), HasSubstr("no attribute or test beside it"));
+  }
+  Asked deep = german;
+  for (size_t depth = 0; depth < kMostNesting; ++depth) deep = Asked{.either = {{deep}}};
+  EXPECT_THAT(Passing({deep}), ElementsAre(1));
+  EXPECT_THAT(refusal({.either = {{deep}}}), HasSubstr("over 4 deep"));
+  Asked wide{.either = std::vector<std::vector<Asked>>(kMostConditions - 1, {german})};
+  EXPECT_THAT(Passing({wide}), ElementsAre(1));
+  wide.either[0].push_back(german);
+  EXPECT_THAT(refusal(wide), HasSubstr("257 conditions"));
+  const std::vector<int64_t> ids((kMostFilterValues / 2) + 1);
+  const Asked blocked{.attribute = "creator", .none_of_ints = ids};
+  EXPECT_THAT(refusal({.either = {{blocked}, {blocked}}}), HasSubstr("50002 values"));
+}
+
 TEST(Selection, AListPassesByAnyMemberAndFailsByAnyMember) {
   const std::vector<int64_t> low{2, 1};
   const std::vector<int64_t> three{3};
@@ -121,7 +155,7 @@ TEST(Selection, NamesWhatIsWrong) {
               HasSubstr("tests nothing"));
   EXPECT_THAT(Refusal({.filter = {{.attribute = "score", .min = NAN}}}), HasSubstr("not a number"));
   EXPECT_THAT(Refusal({.filter = {{.attribute = "creator", .none_of_ints = many}}}), HasSubstr("50000"));
-  EXPECT_THAT(Refusal({.filter = std::vector<Asked>(kMostConditions + 1)}), HasSubstr("65 conditions"));
+  EXPECT_THAT(Refusal({.filter = std::vector<Asked>(kMostConditions + 1)}), HasSubstr("257 conditions"));
   EXPECT_THAT(Refusal({.cap = {{"tags", 1}}}), HasSubstr("can be capped"));
   EXPECT_THAT(Refusal({.cap = {{"score", 1}}}), HasSubstr("can be capped"));
   EXPECT_THAT(Refusal({.cap = {{"creator", 0}}}), HasSubstr("at least 1"));

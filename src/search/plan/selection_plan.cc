@@ -77,7 +77,7 @@ Eligibility SelectionPlan::ApplyFilter(const Sample& sample, const Eligibility& 
     if (!IsLongBlockList(selection_.filter[i])) continue;
     filtering.Add(selection_.filter[i]);
     left = filtering.Run();
-    if (left * kMostHitsForEachKept >= masked) {
+    if (left * kMostHitsForEachKept >= masked && i < kMostLate) {
       duties_.late |= uint64_t{1} << i;
     } else {
       masked = left;
@@ -182,8 +182,9 @@ uint32_t SelectionPlan::Limit(uint32_t plain) const {
 
 ScanPrice SelectionPlan::Price(const Sample& sample, uint32_t shards) const {
   size_t values = 0;
+  const auto count = [&](const Condition& test) { values += 1 + test.any_of.size() + test.none_of.size(); };
   for (uint64_t late = duties_.late; const Condition& condition : selection_.filter) {
-    if ((late & 1U) == 0) values += 1 + condition.any_of.size() + condition.none_of.size();
+    if ((late & 1U) == 0) ForEachTest({&condition, 1}, count);
     late >>= 1U;
   }
   const double slices = std::max<double>(shards, ItemsOf(sample) / kSliceItems);

@@ -87,7 +87,7 @@ class Vector(_message.Message):
     def __init__(self, values: _Optional[_Iterable[float]] = ..., training_run: _Optional[str] = ...) -> None: ...
 
 class Condition(_message.Message):
-    __slots__ = ("attribute", "any_of", "none_of", "min", "max", "any_of_ints", "none_of_ints", "allow_missing", "min_int", "max_int")
+    __slots__ = ("attribute", "any_of", "none_of", "min", "max", "any_of_ints", "none_of_ints", "allow_missing", "either", "min_int", "max_int")
     ATTRIBUTE_FIELD_NUMBER: _ClassVar[int]
     ANY_OF_FIELD_NUMBER: _ClassVar[int]
     NONE_OF_FIELD_NUMBER: _ClassVar[int]
@@ -96,6 +96,7 @@ class Condition(_message.Message):
     ANY_OF_INTS_FIELD_NUMBER: _ClassVar[int]
     NONE_OF_INTS_FIELD_NUMBER: _ClassVar[int]
     ALLOW_MISSING_FIELD_NUMBER: _ClassVar[int]
+    EITHER_FIELD_NUMBER: _ClassVar[int]
     MIN_INT_FIELD_NUMBER: _ClassVar[int]
     MAX_INT_FIELD_NUMBER: _ClassVar[int]
     attribute: str
@@ -106,9 +107,16 @@ class Condition(_message.Message):
     any_of_ints: _containers.RepeatedScalarFieldContainer[int]
     none_of_ints: _containers.RepeatedScalarFieldContainer[int]
     allow_missing: bool
+    either: _containers.RepeatedCompositeFieldContainer[Branch]
     min_int: int
     max_int: int
-    def __init__(self, attribute: _Optional[str] = ..., any_of: _Optional[_Iterable[str]] = ..., none_of: _Optional[_Iterable[str]] = ..., min: _Optional[float] = ..., max: _Optional[float] = ..., any_of_ints: _Optional[_Iterable[int]] = ..., none_of_ints: _Optional[_Iterable[int]] = ..., allow_missing: _Optional[bool] = ..., min_int: _Optional[int] = ..., max_int: _Optional[int] = ...) -> None: ...
+    def __init__(self, attribute: _Optional[str] = ..., any_of: _Optional[_Iterable[str]] = ..., none_of: _Optional[_Iterable[str]] = ..., min: _Optional[float] = ..., max: _Optional[float] = ..., any_of_ints: _Optional[_Iterable[int]] = ..., none_of_ints: _Optional[_Iterable[int]] = ..., allow_missing: _Optional[bool] = ..., either: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., min_int: _Optional[int] = ..., max_int: _Optional[int] = ...) -> None: ...
+
+class Branch(_message.Message):
+    __slots__ = ("all",)
+    ALL_FIELD_NUMBER: _ClassVar[int]
+    all: _containers.RepeatedCompositeFieldContainer[Condition]
+    def __init__(self, all: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ...) -> None: ...
 
 class Cap(_message.Message):
     __slots__ = ("attribute", "most")

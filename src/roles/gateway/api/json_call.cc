@@ -19,8 +19,8 @@ namespace {
 
 // Well over what the longest legal request has.
 constexpr size_t kMaxValues = 262'144;
-// Each feature and each condition is an object.
-constexpr size_t kMaxObjects = kMaxRequestFeatures + kMaxRequestConditions + 3;
+// Each feature is an object, and so is each condition and the branch that it may have to itself.
+constexpr size_t kMaxObjects = kMaxRequestFeatures + (2 * kMaxRequestConditions) + 3;
 
 constexpr size_t kValueBytes = 100;
 constexpr size_t kObjectBytes = 500;

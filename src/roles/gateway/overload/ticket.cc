@@ -6,6 +6,7 @@
 
 #include "base/request_limits.h"
 #include "search/codes/bars.h"
+#include "search/filter/from_request.h"
 
 namespace genpin {
 namespace {
@@ -21,12 +22,12 @@ size_t SizeOf(const v1::CandidatesRequest& request, size_t dim) {
   constexpr size_t kTypical = 256;
   // Each replica reads a filter's lists, and a string is hashed first.
   const auto add_filter = [&](const auto& asked) {
-    for (const v1::Condition& condition : asked.filter()) {
+    ForEachCondition(asked.filter(), [&](const v1::Condition& condition) {
       values += (kTypical / 8) + ((condition.any_of_ints_size() + condition.none_of_ints_size()) / 4);
       for (const auto* texts : {&condition.any_of(), &condition.none_of()}) {
         for (const std::string& text : *texts) values += 1 + (text.size() / 64);
       }
-    }
+    });
   };
   add_filter(request);
   // The search looks past the items that are capped or seen.

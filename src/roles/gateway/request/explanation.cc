@@ -86,15 +86,31 @@ class Explainer {
       Say(Explanation::EXCLUDED, "It is in the request's exclude_bloom, perhaps as a false positive.");
   }
 
+  // Of each branch it names the first condition that fails.
+  // NOLINTNEXTLINE(misc-no-recursion): branches are at most kMostNesting deep.
+  std::string DescribeFailure(const Condition& failed, ItemValues values_of) const {
+    if (failed.either.empty())
+      return absl::StrFormat("on \"%s\"%s", NameOf(failed.attribute),
+                             DescribeLack(values_of(failed.attribute)));
+    std::string text = "in every branch (";
+    for (size_t i = 0; i < failed.either.size(); ++i) {
+      const auto holds = [&](const Condition& inner) { return Admits({&inner, 1}, values_of); };
+      const Condition& first = *std::ranges::find_if_not(failed.either[i], holds);
+      absl::StrAppendFormat(&text, "%seither[%d] %s", i == 0 ? "" : "; ", i,
+                            DescribeFailure(first, values_of));
+    }
+    return text + ")";
+  }
+
   void CheckEligibility(const FoundItem& item) {
+    const auto values_of = [&](uint32_t attribute) { return std::span<const Value>(item.values[attribute]); };
     for (size_t i = 0; query_.selection != nullptr && i < query_.selection->filter.size(); ++i) {
       const Condition& condition = query_.selection->filter[i];
-      const std::vector<Value>& values = item.values[condition.attribute];
-      if (condition.Admits(values)) continue;
+      if (Admits({&condition, 1}, values_of)) continue;
       it_.add_failed_conditions(i);
       const size_t shared = request_.filter_size();
-      Say(Explanation::FILTERED_OUT, "It fails %sfilter[%d], on \"%s\"%s.", i < shared ? "" : "the source's ",
-          i < shared ? i : i - shared, NameOf(condition.attribute), DescribeLack(values));
+      Say(Explanation::FILTERED_OUT, "It fails %sfilter[%d], %s.", i < shared ? "" : "the source's ",
+          i < shared ? i : i - shared, DescribeFailure(condition, values_of));
     }
     if (const std::optional<Cap> cap = query_.selection == nullptr ? std::nullopt : query_.selection->cap;
         cap && IsUnreadable(item.values[cap->attribute])) {

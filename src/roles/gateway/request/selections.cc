@@ -11,24 +11,50 @@ namespace genpin {
 
 static_assert(kMaxRequestConditions == kMostConditions);
 
+namespace {
+
+// Selection::Check sees only one source at a time.
+absl::Status CheckConditionCount(const v1::CandidatesRequest& request) {
+  size_t conditions = 0;
+  const auto count = [&](const v1::Condition&) { ++conditions; };
+  ForEachCondition(request.filter(), count);
+  for (const v1::Source& source : request.sources()) ForEachCondition(source.filter(), count);
+  if (conditions <= kMostConditions) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "filter has %d conditions with those of the sources, and the most is %d", conditions, kMostConditions));
+}
+
+absl::Status CheckRequired(const Filter& filter, const Schema& schema,
+                           std::span<const std::string> required) {
+  for (const std::string& name : required) {
+    const std::optional<uint32_t> attribute = FindAttribute(schema, name);
+    if (attribute && AlwaysTests(filter, *attribute)) continue;
+    bool somewhere = false;
+    ForEachTest(filter, [&](const Condition& test) { somewhere |= test.attribute == attribute; });
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "filter has no condition on \"%s\"%s, which this generation requires of every request", name,
+        somewhere ? " in some branch of an either" : ""));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
 absl::StatusOr<const Selection*> Selections::Add(const v1::CandidatesRequest& request,
                                                  std::span<Source> sources) {
-  for (const std::string& name : required_) {
-    const auto tests_it = [&](const auto& asked) {
-      return std::ranges::count(asked.filter(), name, &v1::Condition::attribute) > 0;
-    };
-    if (tests_it(request) || (!request.sources().empty() && std::ranges::all_of(request.sources(), tests_it)))
-      continue;
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "filter has no condition on \"%s\", which this generation requires of every request", name));
+  if (!HasSelection(request)) {
+    RETURN_IF_ERROR(CheckRequired({}, schema_, required_));
+    return nullptr;
   }
-  if (!HasSelection(request)) return nullptr;
+  if (!request.sources().empty()) RETURN_IF_ERROR(CheckConditionCount(request));
   std::bitset<kMostAttributes> used;
   ASSIGN_OR_RETURN(const Selection* const shared, Keep(request, v1::Source::default_instance(), used));
+  if (request.sources().empty()) RETURN_IF_ERROR(CheckRequired(shared->filter, schema_, required_));
   for (int place = 0; place < request.sources_size(); ++place) {
     const v1::Source& asked = request.sources(place);
     const absl::StatusOr<const Selection*> own = asked.filter().empty() ? shared : Keep(request, asked, used);
     if (!own.ok()) return Annotate(own.status(), absl::StrFormat("sources[%d]", place));
+    RETURN_IF_ERROR(CheckRequired((*own)->filter, schema_, required_));
     const auto source = std::ranges::find(sources, place, &Source::number);
     if (source != sources.end()) source->selection = *own;
   }
@@ -40,7 +66,7 @@ absl::StatusOr<const Selection*> Selections::Keep(const v1::CandidatesRequest& r
                                                   const v1::Source& source,
                                                   std::bitset<kMostAttributes>& used) {
   ASSIGN_OR_RETURN(Selection selection, SelectionOf(request, schema_, source));
-  for (const Condition& condition : selection.filter) used.set(condition.attribute);
+  ForEachTest(selection.filter, [&](const Condition& test) { used.set(test.attribute); });
   if (selection.cap) used.set(selection.cap->attribute);
   return &kept_.emplace_front(std::move(selection));
 }

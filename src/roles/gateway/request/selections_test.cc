@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "absl/strings/str_replace.h"
 #include "google/protobuf/text_format.h"
 
 namespace genpin {
@@ -52,10 +53,44 @@ TEST(Selections, OnlyAConditionMeetsARequirement) {
     EXPECT_THAT(selections.Add(Parse(text)).status().message(), HasSubstr("no condition on \"age\""));
 }
 
+TEST(Selections, ARequiredAttributeIsTestedOnEveryWayThroughAnEither) {
+  const std::vector<std::string> required = {"age"};
+  Selections selections(TestSchema(), required);
+  const auto add = [&](std::string_view text) {
+    const std::string age = "{attribute: 'age' max: 12}";
+    return selections
+        .Add(Parse(absl::StrReplaceAll(text, {{"AGE", age}, {"DE", "{attribute: 'region' any_of: 'de'}"}})))
+        .status();
+  };
+  EXPECT_TRUE(add("filter: {either: [{all: AGE}, {all: [DE, AGE]}]}").ok());
+  EXPECT_TRUE(add("filter: [AGE, {either: [{all: AGE}, {all: DE}]}]").ok());
+  EXPECT_TRUE(add("sources: {count: 1 filter: {either: {all: AGE}}}").ok());
+  for (const char* text :
+       {"filter: {either: [{all: AGE}, {all: DE}]}",
+        "filter: {either: [{all: AGE}, {all: {either: [{all: DE}, {all: AGE}]}}]}",
+        "sources: [{count: 1 filter: AGE}, {count: 1 filter: {either: [{all: AGE}, {all: DE}]}}]"})
+    EXPECT_THAT(add(text).message(), HasSubstr("no condition on \"age\" in some branch"));
+}
+
+TEST(Selections, TheLimitOfConditionsHoldsForAllSourcesTogether) {
+  Selections selections(TestSchema(), {});
+  v1::CandidatesRequest request;
+  for (v1::Source* const source : {request.add_sources(), request.add_sources()}) {
+    while (source->filter_size() < 128)
+      *source->add_filter() = Parse<v1::Condition>("attribute: 'age' max: 1");
+  }
+  EXPECT_TRUE(selections.Add(request).ok());
+  *request.add_filter() = request.sources(0).filter(0);
+  EXPECT_THAT(selections.Add(request).status().message(), HasSubstr("257 conditions"));
+}
+
 TEST(Selections, TheAttributesOfValidRequestsAreInUseForAnHour) {
   Selections selections(TestSchema(), {});
   EXPECT_TRUE(
-      selections.Add(Parse("filter: {attribute: 'age' max: 1} cap: {attribute: 'creator' most: 1}")).ok());
+      selections
+          .Add(
+              Parse("filter: {either: {all: {attribute: 'age' max: 1}}} cap: {attribute: 'creator' most: 1}"))
+          .ok());
   EXPECT_FALSE(selections.Add(Parse("filter: {attribute: 'region' max: 1}")).ok());
   AttributeUse use;
   const Instant now = BootClock::now();

@@ -8,6 +8,7 @@
 
 #include "absl/hash/hash.h"
 #include "roles/gateway/request/request_vectors.h"
+#include "search/filter/from_request.h"
 #include "tower/signature.h"
 #include "tower/tower.h"
 
@@ -27,11 +28,12 @@ bool HaveRoom(const std::vector<size_t>& bytes) {
 // A generation may require a condition on some.
 size_t AttributesOf(const v1::CandidatesRequest& request) {
   std::set<std::string_view> names;
-  for (const v1::Condition& condition : request.filter()) names.insert(condition.attribute());
+  const auto note = [&](const v1::Condition& condition) { names.insert(condition.attribute()); };
+  ForEachCondition(request.filter(), note);
   size_t hash = absl::HashOf(names);
   for (const v1::Source& source : request.sources()) {
     names.clear();
-    for (const v1::Condition& condition : source.filter()) names.insert(condition.attribute());
+    ForEachCondition(source.filter(), note);
     hash = absl::HashOf(hash, names);
   }
   return hash;

@@ -298,6 +298,34 @@ TEST_F(Masks, HideAnItemWhoseValueTheTypeCannotHold) {
   ExpectTheDefinition(*shard.Current(), now);
 }
 
+TEST_F(Masks, AReplicaGetsBranchesWholeOrRefusesThem) {
+  for (int trial = 0; trial < 20; ++trial) {
+    const Filter filter = DrawFilter(kMostNesting);
+    const std::string bytes = ScanSelection::Encode({filter}, {});
+    EXPECT_EQ(ScanSelection::Decode(bytes, attributes_.schema).value_or(ScanSelection()).masked, filter);
+    EXPECT_FALSE(ScanSelection::Decode(bytes.substr(0, Below(bytes.size())), attributes_.schema));
+  }
+  const auto decodes = [&](const Condition& condition) {
+    return ScanSelection::Decode(ScanSelection::Encode({{condition}}, {.late = 1}), attributes_.schema)
+        .has_value();
+  };
+  Condition deep{.max = 1};
+  for (size_t depth = 1; depth <= kMostNesting + 1; ++depth) {
+    deep = Condition{.either = {{deep}}};
+    EXPECT_EQ(decodes(deep), depth <= kMostNesting);
+  }
+  EXPECT_FALSE(decodes({.either = {Filter()}}));
+  EXPECT_FALSE(decodes({.either = {Filter(kMostConditions)}}));
+  EXPECT_FALSE(decodes({.either = {{{.attribute = 99}}}}));
+}
+
+TEST_F(Masks, NoTileIsRuledOutThatOneBranchMayPass) {
+  const AttributeIndex index(attributes_, items_, every_item_);
+  const Condition none{.attribute = 1, .min = 1000};
+  EXPECT_EQ(index.NextPossible({{.either = {{none}, {none}}}}, 0, kTiles), kTiles);
+  EXPECT_EQ(index.NextPossible({{.either = {{none}, {{.attribute = 1, .max = 0}}}}}, 0, kTiles), 0);
+}
+
 TEST_F(Masks, AReplicaGetsTheGatewaysSelectionOrRefusesIt) {
   const std::string seen(64, 'x');
   const Selection selection{{{.attribute = 1, .min = -1, .any_of = {2, 3}},
