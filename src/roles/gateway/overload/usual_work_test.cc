@@ -43,6 +43,14 @@ TEST(UsualWork, AFloodStaysCostlyThoughItOutnumbersTheOthers) {
   EXPECT_EQ(*usual, 1);
 }
 
+TEST(UsualWork, AFloodThatCameFirstTurnsCostlyWhenOthersCome) {
+  UsualWork usual;
+  Serve(usual, 10'000, {40});
+  EXPECT_FALSE(usual.IsCostly(40));
+  Serve(usual, 100, {1, 40, 40, 40, 40, 40});
+  EXPECT_TRUE(usual.IsCostly(40));
+}
+
 TEST(UsualWork, WhatOnlyMeasuringShowsBecomesUsualToo) {
   UsualWork usual;
   for (int i = 0; i < 30'000; ++i) usual.Observe(1, 12);
