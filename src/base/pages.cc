@@ -15,16 +15,14 @@
 
 #include "absl/base/no_destructor.h"
 #include "absl/synchronization/mutex.h"
-#include "base/sha256.h"
 #include "base/status.h"
-#include "base/threads.h"
+#include "base/verified_parts.h"
 
 namespace genpin {
 namespace {
 
 constexpr size_t kLeastPage = 4 << 10;
 constexpr size_t kHugePage = 2 << 20;
-constexpr size_t kPiece = 256 << 10;  // hashed while it is still in the cache
 
 // Huge pages that no Pages holds, and whose content the kernel may drop.
 class SparePages {
@@ -143,17 +141,8 @@ int64_t RoughPrivateMemory() {
 
 absl::StatusOr<Pages> ReadVerified(const Path& path, std::string_view sha256) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY, Caching::kNone));
-  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
-  ASSIGN_OR_RETURN(Pages pages, Pages::Allocate(size));
-  Sha256 hash;
-  for (uint64_t offset = 0; offset < size; offset += kPiece) {
-    const std::span piece = pages.bytes().subspan(offset, std::min(kPiece, size - offset));
-    RETURN_IF_ERROR(file.Read(offset, piece.data(), piece.size()));
-    hash.Update({reinterpret_cast<const char*>(piece.data()), piece.size()});
-    RestInBackground();
-  }
-  if (hash.Finish() != sha256) return absl::DataLossError(path.string() + " does not match its checksum");
-  return pages;
+  ASSIGN_OR_RETURN(std::vector<Pages> parts, ReadVerifiedParts(file, sha256, {}));
+  return std::move(parts.front());
 }
 
 }  // namespace genpin

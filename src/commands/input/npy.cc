@@ -11,6 +11,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "commands/input/float16.h"
+#include "search/math/floats.h"
 
 namespace genpin {
 namespace {
@@ -71,6 +72,18 @@ void SwapBytes(std::span<Stored> values) {
   for (Stored& value : values) std::ranges::reverse(std::as_writable_bytes(std::span(&value, 1)));
 }
 
+// In pieces that stay in the cache.
+absl::Status ReadHalves(const File& file, uint64_t offset, std::span<float> out) {
+  constexpr size_t kPiece = 1 << 16;
+  std::vector<std::byte> bytes;
+  for (size_t done = 0; done < out.size(); done += kPiece) {
+    bytes.resize(2 * std::min(kPiece, out.size() - done));
+    RETURN_IF_ERROR(file.Read(offset + (2 * done), bytes.data(), bytes.size()));
+    Floats(bytes, Precision::kFloat16).CopyTo(&out[done]);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<NpyHeader> ParseNpyHeader(std::string_view start) {
@@ -128,6 +141,9 @@ absl::Status NpyFile::ReadAs(size_t first, size_t count, T* out) const {
 }
 
 absl::Status NpyFile::Read(size_t first, size_t count, float* out) const {
+  if (header_.value_bytes == 2 && !header_.fortran_order && !header_.big_endian)
+    return ReadHalves(file_, header_.data_offset + (2 * first * header_.columns),
+                      {out, count * header_.columns});
   if (header_.value_bytes == 2) return ReadAs<Float16>(first, count, out);
   return header_.value_bytes == 4 ? ReadAs<float>(first, count, out) : ReadAs<double>(first, count, out);
 }

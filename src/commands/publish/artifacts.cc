@@ -49,13 +49,16 @@ absl::Status Verify(const Path& directory, const pb::FileRef& expected) {
 absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_directory,
                                                           const Path& index_directory,
                                                           const pb::Manifest& manifest,
-                                                          const Progress& progress) {
+                                                          const Progress& progress,
+                                                          absl::FunctionRef<void(size_t)> verified) {
   const size_t of_tower = manifest.tower_files_size();
   const std::vector<pb::FileRef> files = AllFiles(manifest);
+  const size_t first_shard = files.size() - manifest.index().shards_size();
   std::atomic<size_t> done = 0;
   progress("Checking files", 0);
   RETURN_IF_ERROR(ParallelTry(files.size(), [&](size_t i) -> absl::Status {
     if (i >= of_tower) RETURN_IF_ERROR(Verify(index_directory, files[i]));
+    if (i >= first_shard) verified(i - first_shard);
     progress("Checking files", static_cast<double>(++done) / static_cast<double>(files.size()));
     return absl::OkStatus();
   }));

@@ -13,11 +13,13 @@
 namespace genpin {
 
 // Verifies the index's files. The tower's have the digests of what its trial read.
-// Returns each file's path, by digest.
+// Returns each file's path, by digest. Several threads call `verified` with the numbers of the shards, each
+// while the page cache still has its file.
 absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_directory,
                                                           const Path& index_directory,
                                                           const pb::Manifest& manifest,
-                                                          const Progress& progress);
+                                                          const Progress& progress,
+                                                          absl::FunctionRef<void(size_t)> verified);
 
 // An error begins with `outcome`, and goes on with the file that could not be stored.
 absl::Status UploadFiles(const StoreLayout& catalog, std::vector<pb::FileRef> files,

@@ -12,6 +12,7 @@
 #include "commands/publish/guesses/guesses.h"
 #include "commands/publish/identity/earlier_runs.h"
 #include "commands/publish/identity/run_names.h"
+#include "commands/publish/identity/vector_sketch.h"
 #include "commands/publish/index_directory.h"
 #include "commands/publish/index_position.h"
 #include "commands/publish/lost_writes.h"
@@ -47,20 +48,40 @@ absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadHoldout(const Path& path,
   return ran;
 }
 
+// The one pass over all vectors: each shard is verified, sketched and appraised in turn.
+absl::StatusOr<std::unique_ptr<LocalIndex>> ReadIndexOnce(const PublishOptions& options, CheckedPair& pair,
+                                                          VectorSketcher& sketcher, Appraiser& appraiser,
+                                                          const Progress& progress) {
+  // If it fails, the checksums tell better why.
+  absl::StatusOr<std::unique_ptr<LocalIndex>> index = LocalIndex::Open(options.index);
+  absl::Mutex mutex;
+  const auto read = [&](size_t number) {
+    if (!index.ok() || number >= (*index)->shards().size()) return;
+    const Items& shard = (*index)->shards()[number];
+    appraiser.Add(shard);
+    VectorSketcher own;
+    std::vector<float> room;
+    for (size_t item = 0; item < shard.size(); ++item) own.Add(shard.ids[item], shard.Row(item).In(room));
+    const absl::MutexLock lock(mutex);
+    sketcher.Add(own);
+  };
+  ASSIGN_OR_RETURN(pair.sources,
+                   ChecksumFiles(options.tower.parent_path(), options.index, pair.manifest, progress, read));
+  return index;
+}
+
 // Compares the pair with the serving generation and with earlier runs, and notes the outcome in its manifest.
 absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout& catalog,
                                 const Baseline& baseline, const TowerTrial& trial, const LocalIndex& index,
-                                CheckedPair& pair, const Progress& progress) {
+                                Appraiser& appraiser, CheckedPair& pair, const Progress& progress) {
   const Tower& tower = *trial.tower;
   pb::Manifest& manifest = pair.manifest;
-  ASSIGN_OR_RETURN(const auto holdout, ReadHoldout(options.holdout, tower));
   pair.serving = baseline.manifest;
   ASSIGN_OR_RETURN(const Appraisals appraisals,
-                   AppraiseBoth(tower, index, catalog, baseline, manifest.index().position(), trial.requests,
-                                holdout, progress));
+                   std::move(appraiser).Finish(catalog, manifest.index().position(), progress));
   const Appraisal& fresh = appraisals.fresh.sample;
   constexpr std::string_view kTooShort = "has no history of two views or more, so it cannot show quality";
-  if (!holdout.empty() && appraisals.fresh.holdout.ranks.empty())
+  if (!options.holdout.empty() && appraisals.fresh.holdout.ranks.empty())
     return absl::InvalidArgumentError(absl::StrCat(options.holdout.string(), " ", kTooShort));
   const size_t users = std::max(fresh.ranks.size(), appraisals.fresh.holdout.ranks.size());
   if (fresh.ranks.empty()) pair.notes.push_back(absl::StrCat("The sample ", kTooShort, "."));
@@ -153,16 +174,18 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   ASSIGN_OR_RETURN(TowerTrial trial, TryTower(options, manifest));
   pair.notes.insert(pair.notes.end(), trial.notes.begin(), trial.notes.end());
   progress("Trying the tower", 1);
-  ASSIGN_OR_RETURN(pair.sources,
-                   ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));
+  ASSIGN_OR_RETURN(const auto holdout, ReadHoldout(options.holdout, *trial.tower));
+  Appraiser appraiser(*trial.tower, manifest.index().items(), baseline, trial.requests, holdout);
+  VectorSketcher sketcher;
+  ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index,
+                   ReadIndexOnce(options, pair, sketcher, appraiser, progress));
 
   progress("Checking the pair", 0);
-  ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
   RETURN_IF_ERROR(CheckBarePosition(catalog, baseline, *index));
   ASSIGN_OR_RETURN(*manifest.mutable_lost_writes(),
                    FindLostWrites(catalog, cluster_id, baseline, manifest.index(), index->shards()));
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
-  pair.run = DescribeRun(manifest, *index);
+  pair.run = DescribeRun(manifest, sketcher.sketch());
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run));
   RETURN_IF_ERROR(
       Annotate(AddKnownAnswers(*trial.tower, trial.stand_ins, pair.run.sketch(), trial.requests, manifest),
@@ -170,7 +193,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   *pair.run.mutable_tower() = TraitsOf(*trial.tower, manifest);
   manifest.set_pair_digest(PairDigest(pair.run));
   manifest.set_model_digest(ModelDigest(pair.run));
-  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, baseline, trial, *index, pair, progress));
+  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, baseline, trial, *index, appraiser, pair, progress));
   FitOptions fit = options.search;
   fit.vectors = trial.tower->vectors();
   if (fit.vectors > 1)

@@ -191,7 +191,8 @@ struct NodeOptions {
   // What the role keeps beside the generations, and cannot free.
   std::function<uint64_t()> other_memory = [] { return 0; };
   // What the loader takes for a shard. If empty, the node goes by the index's own estimate.
-  std::function<LoadMemory(const pb::IndexDescription&, uint32_t shard)> memory_for_shard;
+  std::function<LoadMemory(const pb::IndexDescription&, const pb::SearchSettings&, uint32_t shard)>
+      memory_for_shard;
 };
 
 // Thread-safe. Start returns at once, and the node joins and catches up in the background, so

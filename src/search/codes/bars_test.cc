@@ -236,7 +236,7 @@ class Trials {
         if (!plan_.bars(look)) continue;
         const int level = plan_.From(look, 0);
         std::vector<Codes> codes(rotation.axes());
-        rotation.Encode(Around(query.cast<double>(), CosineAt(level)), codes);
+        EncodeTile(rotation, Around(query.cast<double>(), CosineAt(level)), codes);
         Eigen::ArrayXi counts = Eigen::ArrayXi::Zero(kItems);
         for (int pick = 0; pick < 2 * kLooks[look].ranks[0]; ++pick) {
           const auto& [high, low] = codes[coded.picks[pick] / kAxisWords];

@@ -24,41 +24,6 @@ constexpr size_t kWordLanes = hn::MaxLanes(kWords);
 constexpr size_t kTileWords = kTileItems / 64;
 using Words = hn::Vec<decltype(kWords)>;
 
-void StoreCodes(const double* coordinates, size_t size, size_t word, Codes* codes) {
-  constexpr hn::ScalableTag<double> kDoubles;
-  for (size_t axis = 0; axis < size / 64; ++axis, coordinates += 64) {
-    const auto above = [&](double edge) HWY_ATTR {
-      uint64_t bits = 0;
-      for (size_t i = 0; i < 64; i += kWordLanes) {
-        bits |=
-            hn::BitsFromMask(kDoubles, hn::Gt(hn::LoadU(kDoubles, coordinates + i), hn::Set(kDoubles, edge)))
-            << i;
-      }
-      return bits;
-    };
-    const uint64_t high = codes[axis].high.words[word] = above(0);
-    codes[axis].low.words[word] = above(-kOuterEdge) ^ high ^ above(kOuterEdge);
-  }
-}
-
-void AddCodeSums(const double* coordinates, size_t size, double* products, double* squares) {
-  constexpr hn::ScalableTag<double> kDoubles;
-  for (size_t item = 0; item < 64; item += kWordLanes) {
-    auto product = hn::LoadU(kDoubles, products + item);
-    auto square = hn::LoadU(kDoubles, squares + item);
-    for (size_t at = item; at < size; at += 64) {
-      const auto value = hn::LoadU(kDoubles, coordinates + at);
-      const auto inner = hn::AndNot(hn::Gt(value, hn::Set(kDoubles, kOuterEdge)),
-                                    hn::Gt(value, hn::Set(kDoubles, -kOuterEdge)));
-      const auto code = hn::IfThenElse(inner, hn::Set(kDoubles, 1), hn::Set(kDoubles, 3));
-      product = hn::MulAdd(code, hn::Abs(value), product);
-      square = hn::MulAdd(code, code, square);
-    }
-    hn::StoreU(product, kDoubles, products + item);
-    hn::StoreU(square, kDoubles, squares + item);
-  }
-}
-
 size_t KeysOf(const float* needs, size_t count, const float* inverse_lengths, const int32_t* ends, Key tile,
               Key* keys) {
   constexpr hn::ScalableTag<float> kFloats;
@@ -340,18 +305,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace genpin {
 
-HWY_EXPORT(StoreCodes);
-HWY_EXPORT(AddCodeSums);
 HWY_EXPORT(KeysOf);
 HWY_EXPORT(LookAtTile);
-
-void StoreCodes(std::span<const double> coordinates, size_t word, Codes* codes) {
-  HWY_DYNAMIC_DISPATCH(StoreCodes)(coordinates.data(), coordinates.size(), word, codes);
-}
-
-void AddCodeSums(std::span<const double> coordinates, double* products, double* squares) {
-  HWY_DYNAMIC_DISPATCH(AddCodeSums)(coordinates.data(), coordinates.size(), products, squares);
-}
 
 size_t KeysOf(std::span<const float> needs, const float* inverse_lengths, const int32_t* ends, Key tile,
               Key* keys) {

@@ -11,12 +11,6 @@
 
 namespace genpin {
 
-// Sets that word of one axis's codes for each 64 of `coordinates`.
-void StoreCodes(std::span<const double> coordinates, size_t word, Codes* codes);
-
-// For the same, adds to the parts of the 64 items' CodeSums.
-void AddCodeSums(std::span<const double> coordinates, double* products, double* squares);
-
 // Writes the key of each query i for which needs[i] * inverse_lengths[i] is under ends[i] as a level of
 // `tile`, and returns how many. All arrays have room for kPadding more.
 size_t KeysOf(std::span<const float> needs, const float* inverse_lengths, const int32_t* ends, Key tile,

@@ -1,6 +1,7 @@
 #include "search/codes/places.h"
 
 #include <bit>
+#include <utility>
 
 namespace genpin {
 
@@ -12,6 +13,16 @@ Places::Places(std::span<uint32_t> items) : items_(items) {
     padding[place / kTileItems].words[place % kTileItems / 64] |= uint64_t{1} << (place % 64);
   }
   every_item_ = Eligibility(std::move(padding));
+}
+
+std::vector<uint32_t> Places::Renumber() {
+  std::vector<uint32_t> before;
+  before.reserve(items_.size());
+  for (size_t place = 0; place < items_.size(); ++place) {
+    if (every_item_.Admits(place / kTileItems, place % kTileItems))
+      before.push_back(std::exchange(items_[place], before.size()));
+  }
+  return before;
 }
 
 Eligibility Places::Hide(absl::FunctionRef<bool(uint32_t)> hide) const {

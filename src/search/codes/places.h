@@ -10,7 +10,7 @@
 
 namespace genpin {
 
-// Immutable and thread-safe.
+// Thread-safe, but for Renumber.
 class Places {
  public:
   static constexpr uint32_t kPadded = UINT32_MAX;
@@ -23,13 +23,16 @@ class Places {
   std::span<const uint32_t> items() const { return items_; }
   const Eligibility& every_item() const { return every_item_; }
 
+  // Numbers the items in the order of their places, and returns the number that each had before.
+  std::vector<uint32_t> Renumber();
+
   // All items but those for which `hide` holds.
   Eligibility Hide(absl::FunctionRef<bool(uint32_t item)> hide) const;
   // A result of that, and besides the items for which `show` holds.
   Eligibility Show(const Eligibility& before, absl::FunctionRef<bool(uint32_t item)> show) const;
 
  private:
-  std::span<const uint32_t> items_;
+  std::span<uint32_t> items_;
   Eligibility every_item_;
 };
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "search/codes/code_kernels.h"
+#include "search/codes/item_kernels.h"
 
 namespace genpin {
 namespace {
@@ -29,9 +29,10 @@ RowMajor<double> RandomAxes(size_t dim, uint64_t seed) {
 
 absl::StatusOr<Rotation> Rotation::Make(size_t dim, uint64_t seed, const pb::SearchSettings& settings) {
   Rotation rotation;
-  rotation.axes_ = RandomAxes(dim, seed);
+  rotation.dim_ = dim;
+  const RowMajor<double> axes = RandomAxes(dim, seed);
   if (settings.residual_map().empty()) {
-    rotation.query_axes_ = PackedMatrix<double>(rotation.axes_.transpose());
+    rotation.item_axes_ = rotation.query_axes_ = PackedMatrix<double>(axes.transpose());
     return rotation;
   }
   const absl::Status unusable =
@@ -41,7 +42,8 @@ absl::StatusOr<Rotation> Rotation::Make(size_t dim, uint64_t seed, const pb::Sea
   const RowMajor<double> inverse = map.inverse();
   if (!(map.norm() * inverse.norm() < kWorstCondition)) return unusable;
   rotation.residual_map_ = PackedMatrix<double>(map);
-  rotation.query_axes_ = PackedMatrix<double>(RowMajor<double>(rotation.axes_ * inverse).transpose());
+  rotation.item_axes_ = PackedMatrix<double>(Times(map, PackedMatrix<double>(axes.transpose())));
+  rotation.query_axes_ = PackedMatrix<double>(RowMajor<double>(axes * inverse).transpose());
   return rotation;
 }
 
@@ -50,27 +52,18 @@ RowMajor<double> Rotation::Map(const RowMajor<double>& residuals) const {
   return Times(residuals, residual_map_).leftCols(residuals.cols());
 }
 
-std::vector<CodeSums> Rotation::Encode(const RowMajor<double>& directions, std::span<Codes> codes) const {
-  constexpr Eigen::Index kWord = 64;
-  constexpr size_t kAtOnce = 32;  // axes, whose coordinates fit the nearest cache
-  alignas(64) std::array<double, kAtOnce * kWord> coordinates;
-  std::vector<CodeSums> sums;
-  RowMajor<double> some(kWord, directions.cols());
-  for (Eigen::Index item = 0; item < directions.rows(); item += kWord) {
-    const Eigen::Index count = std::min(kWord, directions.rows() - item);
-    some.topRows(count) = directions.middleRows(item, count);
-    some.bottomRows(kWord - count).setZero();
-    const PackedMatrix<double> items(some.transpose());
-    std::array<double, kWord> products{};
-    std::array<double, kWord> squares{};
-    for (size_t axis = 0; axis < codes.size(); axis += kAtOnce) {
-      items.Multiply(RowOf(axes_, axis).data(), kAtOnce, coordinates.data());
-      StoreCodes(coordinates, item / kWord, &codes[axis]);
-      AddCodeSums(coordinates, products.data(), squares.data());
-    }
-    for (Eigen::Index i = 0; i < count; ++i) sums.emplace_back(products[i], squares[i]);
+void Rotation::Encode(std::span<const double> residuals, CodeWord* words, CodeSums* sums) const {
+  const size_t count = residuals.size() / dim_;
+  thread_local hwy::AlignedVector<double> all;
+  all.resize(std::max(all.size(), count * item_axes_.stride()));
+  item_axes_.Multiply(residuals.data(), count, all.data());
+  for (size_t i = 0; i < count; ++i, words += axes() / kWordAxes) {
+    const std::span coordinates(&all[i * item_axes_.stride()], axes());
+    // All axes together keep a length. Where some are left out, there is no map.
+    const double radius = dim_ > axes() ? std::sqrt(SumOfSquares(residuals.subspan(i * dim_, dim_)))
+                                        : std::sqrt(SumOfSquares(coordinates) / static_cast<double>(axes()));
+    sums[i] = CodeItem(coordinates, radius, words);
   }
-  return sums;
 }
 
 Rotation::Rotated Rotation::Rotate(MatrixView queries) const {

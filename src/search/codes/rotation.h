@@ -28,10 +28,15 @@ struct Codes {
   Bits low;
 };
 
+// An item's codes along 32 axes: their high bits in the lower half, and their low bits in the upper.
+using CodeWord = uint64_t;
+inline constexpr size_t kWordAxes = 32;
+
 // An item's code vector has -3, -1, 1 or 3 for each code. These are over all axes.
 struct CodeSums {
-  double product = 0;  // with the item's coordinates
+  double product = 0;  // with the coordinates of the item's direction
   double squares = 0;
+  double radius = 0;  // the length of its mapped residual
 };
 
 // Immutable and thread-safe. It works in double precision, so that no rounding has to be allowed for.
@@ -39,15 +44,14 @@ class Rotation {
  public:
   static absl::StatusOr<Rotation> Make(size_t dim, uint64_t seed, const pb::SearchSettings& settings);
 
-  size_t dim() const { return axes_.cols(); }
-  size_t axes() const { return axes_.rows(); }
+  size_t dim() const { return dim_; }
+  size_t axes() const { return CodeAxes(dim_); }
 
   // The residuals in the space where codes are taken.
   RowMajor<double> Map(const RowMajor<double>& residuals) const;
 
-  // Fills `codes`, which are zero and one for each axis, for up to kTileItems mapped residuals of length 1 or
-  // 0.
-  std::vector<CodeSums> Encode(const RowMajor<double>& directions, std::span<Codes> codes) const;
+  // Maps and codes some `residuals` [items, dim]. Each gets its `sums`, and axes() / kWordAxes of `words`.
+  void Encode(std::span<const double> residuals, CodeWord* words, CodeSums* sums) const;
 
   // The coordinates of the queries' directions after the map, and the lengths that they have there.
   struct Rotated {
@@ -61,7 +65,9 @@ class Rotation {
  private:
   Rotation() = default;
 
-  RowMajor<double> axes_;  // [axes, dim], scaled so that a unit vector's coordinates have variance 1
+  size_t dim_ = 0;
+  // The residuals' map, and then the axes, scaled so that a unit vector's coordinates have variance 1.
+  PackedMatrix<double> item_axes_;
   PackedMatrix<double> residual_map_;  // empty for the identity
   PackedMatrix<double> query_axes_;    // the queries' map, and then the axes
 };

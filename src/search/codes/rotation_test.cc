@@ -83,13 +83,15 @@ TEST(Rotation, CodesAreRightEvenBesideTheirEdges) {
     RowMajor<double> items = Gaussians(kItems, dim, 5).cast<double>().rowwise().normalized();
     for (size_t i = 0; i < kItems; ++i) {
       const double aim = ((static_cast<double>(i % 3) - 1) * kOuterEdge) + (i % 2 == 0 ? 1e-11 : -1e-11);
-      items.row(i) +=
-          (aim - items.row(i).dot(axes.col(i))) * axes.col(i).transpose() / axes.col(i).squaredNorm();
+      const Eigen::RowVectorXd along = axes.col(i).normalized();
+      const double cosine = std::clamp(aim / axes.col(i).norm(), -1., 1.);
+      const Eigen::RowVectorXd across = (items.row(i) - (items.row(i).dot(along) * along)).normalized();
+      items.row(i) = (cosine * along) + (std::sqrt(1 - (cosine * cosine)) * across);
     }
     const RowMajor<double> coordinates = items * axes;
     OnEveryTarget([&] {
       std::vector<Codes> codes(rotation.axes());
-      rotation.Encode(items, codes);
+      EncodeTile(rotation, 3 * items, codes);
       for (size_t i = 0; i < kItems; ++i) {
         const auto bit = [&](const Bits& bits) { return bits.words[i / 64] >> (i % 64) & 1U; };
         for (size_t axis = 0; axis < codes.size(); ++axis)

@@ -32,9 +32,6 @@ struct TileRounding {
   float longest = 0;  // as rounded
 };
 
-// Writes a row of ByteWidth for each of a tile's residuals. `rows` are zero.
-TileRounding RoundRows(const Matrix& residuals, uint8_t* rows);
-
 // Each array is by query.
 struct QueryRoundings {
   const float* inverse_scales;
@@ -56,6 +53,10 @@ struct RowTest {
   // By query.
   const int8_t* const* queries;
   const int32_t* starts;
+  // If the rows are rounded from others as a sweep goes, it fetches those: from here on, `spread` bytes for
+  // each that it reads.
+  const void* coming = nullptr;
+  size_t spread = 1;
 };
 
 // Moves to the front the pairs whose margin is not negative, and returns how many. `margins` gets those, or

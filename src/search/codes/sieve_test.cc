@@ -27,7 +27,7 @@ class Trial {
       item = (cosine * query) + (std::sqrt(1 - (cosine * cosine)) * item);
     }
     for (size_t item = 0;
-         const CodeSums& sums : rotation_.Encode(items_, std::span(codes_).first(rotation_.axes()))) {
+         const CodeSums& sums : EncodeTile(rotation_, items_, std::span(codes_).first(rotation_.axes()))) {
       fits_[SlotOf(item)] = FitOf(dim, sums, 1 / lengths_[static_cast<Eigen::Index>(item)]);
       ++item;
     }

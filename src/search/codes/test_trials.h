@@ -6,10 +6,23 @@
 #include <random>
 #include <vector>
 
+#include "search/codes/item_kernels.h"
 #include "search/codes/look_plan.h"
 #include "search/math/matrix.h"
 
 namespace genpin {
+
+// Fills the `codes` of a tile of those residuals.
+inline std::vector<CodeSums> EncodeTile(const Rotation& rotation, const RowMajor<double>& residuals,
+                                        std::span<Codes> codes) {
+  RowMajor<CodeWord> words(residuals.rows(), rotation.axes() / kWordAxes);
+  std::vector<CodeSums> sums(residuals.rows());
+  rotation.Encode(Flat(residuals), words.data(), sums.data());
+  std::vector<const CodeWord*> items;
+  for (const auto row : words.rowwise()) items.push_back(row.data());
+  TurnCodes(items, codes);
+  return sums;
+}
 
 // The shortfall of a code of 0 to 3 at a pick.
 inline int ShortfallAt(const Look& look, int pick, int code) {

@@ -1,11 +1,11 @@
 #include "search/codes/tiles.h"
 
 #include <algorithm>
-#include <limits>
 #include <numeric>
 
 #include "base/parallel_try.h"
 #include "base/status.h"
+#include "search/codes/exact_rows.h"
 
 namespace genpin {
 
@@ -45,45 +45,32 @@ absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Rotation& rotation)
 
 void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Items& items,
                  const Rotation& rotation) {
-  Run& run = runs_[run_number];
-  const Eigen::RowVectorXd centroid = centroids_.row(static_cast<Eigen::Index>(run_number)).cast<double>();
-  Matrix vectors(members.size(), dim());
-  for (Eigen::Index i = 0; const uint32_t item : members) items.Row(item).CopyTo(vectors.row(i++).data());
-  const RowMajor<double> residuals = vectors.cast<double>().rowwise() - centroid;
-  const RowMajor<double> mapped = rotation.Map(residuals);
-  // A length that is not a number counts as the least, which keeps the order strict.
-  const Eigen::VectorXd radii =
-      mapped.rowwise().norm().unaryExpr([](double r) { return std::max(kLeastRadius, r); });
   std::vector<uint32_t> order(members.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater(), [&](uint32_t i) { return radii[i]; });
-
+  ItemCodes coded(items, members.size());
+  coded.Add(members, order, rotation);
+  std::ranges::stable_sort(order, std::greater(), [&](uint32_t i) { return coded.Radius(i); });
+  Run& run = runs_[run_number];
+  const auto centroid = centroids_.row(static_cast<Eigen::Index>(run_number));
   float longest_row = 0;
-  for (size_t tile = run.first_tile, first = 0; first < order.size(); ++tile, first += kTileItems) {
+  for (size_t tile = run.first_tile, first = 0; first < members.size(); ++tile, first += kTileItems) {
     const std::span own = std::span(order).subspan(first, std::min(kTileItems, order.size() - first));
-    RowMajor<double> directions(own.size(), dim());
-    Matrix rows(own.size(), dim());
-    for (Eigen::Index lane = 0; const uint32_t i : own) {
-      directions.row(lane) = mapped.row(i).normalized();
-      rows.row(lane) = residuals.row(i).cast<float>();
-      items_[(tile * kTileItems) + lane++] = members[i];
-    }
+    uint32_t* const placed = &items_[tile * kTileItems];
+    std::ranges::transform(own, placed, [&](uint32_t i) { return members[i]; });
+    Eigen::VectorXd radii(own.size());
+    std::ranges::transform(own, radii.begin(), [&](uint32_t i) { return coded.Radius(i); });
     all_[tile].run = run_number;
+    FillClasses(tile, radii);
     const std::span block = codes_.subspan(tile * stride(), stride());
-    auto* const fits = reinterpret_cast<Fit*>(&block[axes_]);
-    for (size_t lane = 0; const CodeSums& sums : rotation.Encode(directions, block.first(axes_))) {
-      fits[SlotOf(lane)] = FitOf(dim(), sums, radii[own[0]] / radii[own[lane]]);
-      ++lane;
-    }
-    all_[tile].rounding = RoundRows(rows, &rows_[tile * kTileItems * ByteWidth(dim())]);
-    FillClasses(tile, radii(own));
+    coded.Fill(own, all_[tile].radius, block.first(axes_), reinterpret_cast<Fit*>(&block[axes_]));
+    Bits padding;
+    for (size_t i = own.size(); i < kTileItems; ++i) padding.words[i / 64] |= uint64_t{1} << (i % 64);
+    const TileResiduals residuals{items, placed, padding, centroid.data()};
+    all_[tile].rounding = MeasureRounding(residuals);
+    RoundRows(residuals, all_[tile].rounding.scale, &rows_[tile * kTileItems * ByteWidth(dim())]);
     longest_row = std::max(longest_row, all_[tile].rounding.longest);
   }
-  // A product errs by at most `dim` roundings of the item's length. The rest is for the sums that compare
-  // scores.
-  const auto roundings = static_cast<float>((2 * dim()) + 32);
-  run.score_error = roundings * ((0x1p-24F * (static_cast<float>(centroid.norm()) + longest_row)) +
-                                 std::numeric_limits<float>::min());
+  run.score_error = ScoreError(dim(), static_cast<float>(centroid.cast<double>().norm()) + longest_row);
 }
 
 void Tiles::FillClasses(size_t tile, const Eigen::VectorXd& radii) {

@@ -10,15 +10,13 @@
 #include "absl/status/statusor.h"
 #include "base/pages.h"
 #include "search/codes/code_kernels.h"
+#include "search/codes/item_codes.h"
 #include "search/codes/places.h"
 #include "search/codes/row_kernels.h"
 #include "search/codes/sieve.h"
 #include "search/format/items.h"
 
 namespace genpin {
-
-// Shorter residuals count as this long, so that the logarithm is finite.
-inline constexpr double kLeastRadius = 1e-30;
 
 // Takes an array from the front of `memory`.
 template <class T>

@@ -27,9 +27,9 @@ class EitherScanner final : public ScanWorker {
 
 class ProcessorBackEnd final : public ScanBackEnd {
  public:
-  LoadMemory MemoryToLoad(const pb::IndexDescription& index, uint32_t shard) const override {
-    if (index.groups() > 0) return DealtShard::MemoryToOpen(index, shard);
-    return {ShardLoadBytes(index, shard), ScratchToLoad(index, shard)};
+  LoadMemory MemoryToLoad(const pb::IndexDescription& index, const pb::SearchSettings& settings,
+                          uint32_t shard) const override {
+    return {ShardLoadBytes(index, settings, shard), ScratchToLoad(index, shard)};
   }
   absl::StatusOr<std::unique_ptr<LoadedShard>> Load(const pb::IndexDescription& index,
                                                     const pb::SearchSettings& settings, uint32_t shard,

@@ -6,9 +6,12 @@
 #include "base/status.h"
 #include "search/format/description.h"
 #include "search/format/groups.h"
-#include "search/format/runs.h"
 
 namespace genpin {
+
+// ShardLoadBytes and ScratchToLoad count on these.
+static_assert(sizeof(Fit) + sizeof(Residual) == 10 && kWindow == 32);
+static_assert(CodeBytes(128) + Strips::BytesForAnItem(128) == 52 && ItemCodes::BytesForAnItem(128) == 44);
 
 absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDescription& index,
                                                              const pb::SearchSettings& settings,
@@ -32,27 +35,10 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
   if (rules->probed()) {
     ASSIGN_OR_RETURN(strips, Strips::Build(tiles, items));
   }
+  // The rows of a tile then lie together.
+  RETURN_IF_ERROR(items.Reorder(tiles.Renumber()));
   return std::make_unique<DealtShard>(std::move(items), std::move(rotations), std::move(tiles),
                                       std::move(strips), std::move(rules));
-}
-
-LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t number) {
-  const uint64_t dim = std::max(1U, index.dim());
-  const uint64_t file = index.shards(static_cast<int>(number)).bytes();
-  const uint64_t groups = index.groups() / index.shards_size();
-  const uint64_t lists = std::clamp<uint64_t>(index.items() / kListItems, 1, kMostLists);
-  const uint64_t items = file / (RowBytes(index) + sizeof(int64_t));
-  // Each group loses a part of a lane to each list, and a tile may end early with its window.
-  const uint64_t places =
-      items + (groups * ((lists * kLaneItems) + (((lists / (kWindow / 2)) + 4) * kTileItems)));
-  const uint64_t place = (CodeAxes(dim) / 4) + CodeBytes(CodeAxes(dim)) + ByteWidth(dim) + sizeof(Fit) +
-                         sizeof(Residual) + sizeof(uint32_t) + Strips::BytesForAnItem(dim) + 2;
-  const uint64_t rotation = RotatedDim(dim) * CodeAxes(dim) * sizeof(double);
-  // Ordering the items takes a few numbers for each. A thread makes a rotation, or holds a tile as doubles.
-  return {
-      file + AttributeBytes(index, items) + (places * place) + (5 * groups * rotation) +
-          ((lists + 64) * dim * sizeof(float)) + sizeof(DealtShard),
-      {.once = 32 * places, .each_thread = std::max(6 * rotation, 4 * kTileItems * dim * sizeof(double))}};
 }
 
 DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles tiles, Strips strips,

@@ -27,7 +27,6 @@ class DealtShard final : public LoadedShard {
   static absl::StatusOr<std::unique_ptr<DealtShard>> Open(const pb::IndexDescription& index,
                                                           const pb::SearchSettings& settings, uint32_t number,
                                                           const Path& path);
-  static LoadMemory MemoryToOpen(const pb::IndexDescription& index, uint32_t number);
 
   DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles tiles, Strips strips,
              std::shared_ptr<const Rulebook> rules);

@@ -5,6 +5,7 @@
 
 #include "base/parallel_try.h"
 #include "base/status.h"
+#include "search/codes/exact_rows.h"
 #include "search/codes/shapes.h"
 #include "search/codes/tiles.h"
 #include "search/format/groups.h"
@@ -16,38 +17,25 @@ constexpr size_t kSpareTiles = 3;
 // In depths. It is far more than any rounding adds.
 constexpr double kMargin = 0.01;
 
-// Zero for padding.
-RowMajor<double> ResidualsOf(const Items& items, std::span<const uint32_t> some, auto list_of) {
-  RowMajor<double> residuals = RowMajor<double>::Zero(std::ssize(some), static_cast<Eigen::Index>(items.dim));
-  std::vector<float> room;
-  for (Eigen::Index i = 0; i < residuals.rows(); ++i) {
-    if (some[i] == Places::kPadded) continue;
-    // Eigen's cast goes through the stack, which takes longer than the rotation.
-    const float* const row = items.Row(some[i]).In(room).data();
-    std::transform(row, row + items.dim, &items.centroids[size_t{list_of(some[i])} * items.dim],
-                   residuals.row(i).data(), std::minus<double>());
+// Codes each item with the rotation of its group. `members` are by group, and the result is by item.
+absl::StatusOr<std::vector<Residual>> Measure(const Items& items,
+                                              std::span<const std::vector<uint32_t>> members,
+                                              std::span<const Rotation> rotations, ItemCodes& coded) {
+  std::vector<std::pair<size_t, std::span<const uint32_t>>> chunks;
+  for (size_t group = 0; const std::span<const uint32_t> own : members) {
+    for (size_t first = 0; first < own.size(); first += kRunItems)
+      chunks.emplace_back(group, own.subspan(first, std::min(kRunItems, own.size() - first)));
+    ++group;
   }
-  return residuals;
-}
-
-RowMajor<double> MappedResiduals(const Items& items, std::span<const uint32_t> some,
-                                 const Rotation& rotation) {
-  return rotation.Map(ResidualsOf(items, some, [&](uint32_t item) { return items.runs[item]; }));
-}
-
-// By item.
-absl::StatusOr<std::vector<Residual>> Measure(const Items& items, const Rotation& rotation) {
   std::vector<Residual> all(items.size());
-  RETURN_IF_ERROR(ParallelTry((all.size() + kTileItems - 1) / kTileItems, [&](size_t chunk) {
-    std::vector<uint32_t> some(std::min(kTileItems, all.size() - (chunk * kTileItems)));
-    std::iota(some.begin(), some.end(), chunk * kTileItems);
-    const RowMajor<double> mapped = MappedResiduals(items, some, rotation);
-    for (Eigen::Index i = 0; const uint32_t item : some) {
-      // A length that is not a number counts as the least, which keeps the order strict.
-      const double radius = std::min(std::max(kLeastRadius, mapped.row(i++).norm()), 1e38);
-      all[item] = {std::nextafter(static_cast<float>(radius), INFINITY),
-                   static_cast<int16_t>(std::ceil((kLevelsPerE * std::log(radius)) + kMargin)),
-                   static_cast<uint16_t>(items.runs[item]), item};
+  RETURN_IF_ERROR(ParallelTry(chunks.size(), [&](size_t chunk) {
+    const auto [group, some] = chunks[chunk];
+    coded.Add(some, some, rotations[group]);
+    for (const uint32_t item : some) {
+      const float radius = coded.Radius(item);
+      all[item] = {radius,
+                   static_cast<int16_t>(std::ceil((kLevelsPerE * std::log(double{radius})) + kMargin)),
+                   static_cast<uint16_t>(items.runs[item])};
     }
     return absl::OkStatus();
   }));
@@ -88,44 +76,21 @@ void Arrange(std::vector<uint32_t> members, size_t block_lists, std::span<const 
   pad(kTileItems);
 }
 
-// `own` are zero.
-void SplitByItem(std::span<const Codes> codes, uint8_t* own) {
-  const size_t bytes = CodeBytes(codes.size());
-  for (size_t lane = 0; lane < kTileLanes; ++lane, own += kLaneItems * bytes) {
-    for (size_t first = 0; first < codes.size(); first += kCodeRun) {
-      std::array<uint8_t, kCodeRun> highs;
-      std::array<uint8_t, kCodeRun> lows;
-      for (size_t i = 0; i < kCodeRun; ++i) {
-        highs[i] = reinterpret_cast<const uint8_t*>(&codes[first + i].high)[lane];
-        lows[i] = reinterpret_cast<const uint8_t*>(&codes[first + i].low)[lane];
-      }
-      const uint8_t unit = 1U << CodeShift(first);
-      for (size_t item = 0; item < kLaneItems; ++item) {
-        uint8_t* const run = own + (item * bytes) + CodeByte(first);
-        const uint8_t bit = 1U << item;
-#pragma GCC unroll 1
-        for (size_t i = 0; i < kCodeRun; ++i)
-          run[i] |= ((highs[i] & bit) != 0 ? 2 * unit : 0) | ((lows[i] & bit) != 0 ? unit : 0);
-      }
-    }
-  }
-}
-
 }  // namespace
 
 absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const Rotation> rotations,
                                            size_t block_lists) {
   const size_t lists = items.centroids.size() / items.dim;
   if (lists > UINT16_MAX) return DamagedIndexFile("a shard");
-  ASSIGN_OR_RETURN(const std::vector<Residual> residuals, Measure(items, rotations.front()));
+  std::vector<std::vector<uint32_t>> members(rotations.size());
+  for (uint32_t item = 0; item < items.size(); ++item)
+    members[items.groups[item] % members.size()].push_back(item);
+  ItemCodes coded(items, items.size());
+  ASSIGN_OR_RETURN(const std::vector<Residual> residuals, Measure(items, members, rotations, coded));
   LaneTiles tiles;
   tiles.list_sizes_.assign(lists + kWindow, INT16_MIN);
-  std::vector<std::vector<uint32_t>> members(rotations.size());
-  for (uint32_t item = 0; const Residual& residual : residuals) {
+  for (const Residual& residual : residuals)
     tiles.list_sizes_[residual.list] = std::max(tiles.list_sizes_[residual.list], residual.size);
-    members[items.groups[item] % members.size()].push_back(item);
-    ++item;
-  }
   std::vector<uint32_t> places;
   tiles.firsts_.push_back(0);
   for (std::vector<uint32_t>& group : members) {
@@ -138,17 +103,12 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
   const size_t count = tiles.firsts_.back();
   tiles.tile_rows_.resize(count);
   tiles.stride_ = sizeof(LaneTile) + (rotations.front().axes() * sizeof(Codes));
-  tiles.width_ = ByteWidth(items.dim);
-  tiles.code_bytes_ = CodeBytes(rotations.front().axes());
   const size_t tile_bytes = (count + kSpareTiles) * tiles.stride_;
   ASSIGN_OR_RETURN(
       tiles.memory_,
-      Pages::Allocate(tile_bytes + (places.size() * (tiles.width_ + tiles.code_bytes_ + sizeof(Fit) +
-                                                     sizeof(Residual) + sizeof(uint32_t)))));
+      Pages::Allocate(tile_bytes + (places.size() * (sizeof(Fit) + sizeof(Residual) + sizeof(uint32_t)))));
   std::span memory = tiles.memory_.bytes();
   tiles.tiles_ = Carve<char>(memory, tile_bytes);
-  tiles.rows_ = Carve<uint8_t>(memory, places.size() * tiles.width_);
-  tiles.own_codes_ = Carve<uint8_t>(memory, places.size() * tiles.code_bytes_);
   tiles.fits_ = Carve<Fit>(memory, places.size());
   tiles.residuals_ = Carve<Residual>(memory, places.size());
   const std::span kept = Carve<uint32_t>(memory, places.size());
@@ -160,10 +120,14 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
     }
     const std::span members = std::span(places).subspan(tile * kTileItems, kTileItems);
     tiles.DescribeLanes(tile, members);
-    tiles.Fill(tile, members, items,
-               rotations[std::ranges::upper_bound(tiles.firsts_, tile) - tiles.firsts_.begin() - 1]);
+    tiles.Fill(tile, members, items, coded);
     return absl::OkStatus();
   }));
+  const Eigen::VectorXd lengths = ViewOf(items.centroids, items.dim).cast<double>().rowwise().norm();
+  for (const auto& [list, rounding] : tiles.tile_rows_) {
+    const float longest = static_cast<float>(lengths[list]) + rounding.longest + rounding.error;
+    tiles.score_error_ = std::max(tiles.score_error_, ScoreError(items.dim, longest));
+  }
   return tiles;
 }
 
@@ -198,21 +162,13 @@ void LaneTiles::DescribeLanes(size_t number, std::span<const uint32_t> members) 
 }
 
 void LaneTiles::Fill(size_t number, std::span<const uint32_t> members, const Items& items,
-                     const Rotation& rotation) {
+                     const ItemCodes& coded) {
   auto& tile = reinterpret_cast<LaneTile&>(tiles_[number * stride_]);
-  RowMajor<double> directions = MappedResiduals(items, members, rotation);
-  for (auto direction : directions.rowwise()) direction.normalize();
-  const std::vector<CodeSums> sums =
-      rotation.Encode(directions, {reinterpret_cast<Codes*>(&tile + 1), rotation.axes()});
-  SplitByItem({tile.codes(), rotation.axes()}, &own_codes_[number * kTileItems * code_bytes_]);
-  for (size_t i = 0, first = number * kTileItems; i < kTileItems; ++i) {
-    if (members[i] != Places::kPadded)
-      fits_[first + SlotOf(i)] =
-          FitOf(items.dim, sums[i], double{tile.radius} / residuals_[first + i].radius);
-  }
+  coded.Fill(members, tile.radius, {reinterpret_cast<Codes*>(&tile + 1), CodeAxes(items.dim)},
+             &fits_[number * kTileItems]);
   auto& [list, rounding] = tile_rows_[number];
-  rounding = RoundRows(ResidualsOf(items, members, [&](uint32_t) { return list; }).cast<float>(),
-                       &rows_[number * kTileItems * width_]);
+  rounding = MeasureRounding(
+      {items, members.data(), places_.every_item().HiddenIn(number), &items.centroids[list * items.dim]});
   // For the residuals' cast to float32, and the sums that compare their products.
   rounding.error += static_cast<float>(items.dim + 32) * 0x1p-23F * rounding.longest;
 }

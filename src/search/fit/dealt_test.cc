@@ -82,6 +82,34 @@ TEST_F(DealtTest, AnswersAreRightForAnyShardsAndDimension) {
   }
 }
 
+// The copies differ by one step of their type, which any further rounding would lose.
+TEST_F(DealtTest, NearDuplicatesKeepTheirOrderAtEitherPrecision) {
+  for (const bool halves : {true, false}) {
+    Matrix items = Topics(8'000, 128, 2).cast<Eigen::half>().cast<float>();
+    const Matrix users = items.topRows(5);
+    for (Eigen::Index row = 5; row < 4'000; ++row) {
+      items.row(row) = items.row(row % 5);
+      items(row, row % 128) = 1 + (static_cast<float>(row / 128) * (halves ? 0x1p-10F : 0x1p-23F));
+    }
+    TestIndex index(items, {.shards = 2, .dealing = Dealing::kAtRandom});
+    ASSERT_EQ(index.description.float16_rows(), halves);
+    const std::vector<Query> queries = QueriesOf(users);
+    OnEveryTarget([&] {
+      for (const auto mode : {SearchBatch::Mode::kAsPublished, SearchBatch::Mode::kExact}) {
+        for (size_t i = 0; const TestIndex::Result& result : index.Search(queries, nullptr, mode))
+          EXPECT_EQ(index.Missed(queries[i++], result), 0);
+      }
+    });
+    std::vector<float> vector(128);
+    for (const auto& shard : index.search.shards) {
+      for (size_t item = 0; item < shard->size(); ++item) {
+        shard->CopyVector(item, vector);
+        ASSERT_TRUE(std::ranges::equal(vector, RowOf(items, TestIndex::RowOfId(shard->ids()[item]))));
+      }
+    }
+  }
+}
+
 TEST_F(DealtTest, ExactAndStrictRoundsLoseNothing) {
   ScanStats exact;
   const Chances all = Scan(Request(Caution::kExact, 30), exact);

@@ -41,8 +41,8 @@ Matrix SomeResiduals(const Items& sample) {
   Matrix residuals(std::min(sample.size(), kMostRows), sample.dim);
   for (Eigen::Index i = 0; i < residuals.rows(); ++i) {
     const size_t item = i * sample.size() / residuals.rows();
-    residuals.row(i) = ViewOf(sample.Row(item).float32(), sample.dim) -
-                       ViewOf(sample.centroids, sample.dim).row(sample.runs[item]);
+    sample.Row(item).CopyTo(residuals.row(i).data());
+    residuals.row(i) -= ViewOf(sample.centroids, sample.dim).row(sample.runs[item]);
   }
   return residuals;
 }

@@ -65,6 +65,7 @@ class TestIndex final : public ItemSource {
                      .settings();
     if (options.scanned_share > 0) settings.set_scanned_share(options.scanned_share);
     search = LocalSearch::Open(directory, settings, SIZE_MAX, options.miss_chance).value();
+    description = ReadIndexDescription(directory).value();
     std::filesystem::remove_all(directory);
   }
 
@@ -134,6 +135,7 @@ class TestIndex final : public ItemSource {
   }
 
   std::vector<uint16_t> shard_of;
+  pb::IndexDescription description;
   pb::SearchSettings settings;
   LocalSearch search;
   SearchCost cost;

@@ -5,6 +5,7 @@
 
 #include "base/json.h"
 #include "base/status.h"
+#include "search/format/groups.h"
 #include "search/format/items.h"
 #include "search/format/limits.h"
 #include "search/format/runs.h"
@@ -32,11 +33,55 @@ uint64_t MaskAndListBytes(uint64_t values, uint64_t distinct, uint64_t places) {
   return distinct <= kFewValues ? (distinct + 1) * places / 8 : 8 * values;
 }
 
+uint64_t RowBytes(const pb::IndexDescription& index) {
+  return std::max(1U, index.dim()) * BytesOf(PrecisionOf(index));
+}
+
 // Codes, a row of bytes and a few numbers for each item, and a part of a tile lost to each list.
 uint64_t TileBytes(const pb::IndexDescription& index, uint64_t items, uint64_t list_items) {
   const uint64_t places = items + ((1 + (items / list_items)) * kTileItems);
   return places * ((CodeAxes(index.dim()) / 4) + ByteWidth(index.dim()) + 12);
 }
+
+constexpr uint64_t kIdPlaceBytes = 6;
+
+uint64_t RotationBytes(const pb::IndexDescription& index) {
+  return RotatedDim(index.dim()) * CodeAxes(index.dim()) * sizeof(double);
+}
+
+// Of a shard that was dealt at random, and so has its even share of the items.
+class DealtSizes {
+ public:
+  DealtSizes(const pb::IndexDescription& index, uint32_t shard)
+      : index_(index), file_(index.shards(static_cast<int>(shard)).bytes()) {}
+
+  // A place has its codes, a fit, a residual, its item and a few bits. Probes take half as many codes again.
+  uint64_t Held(bool probed) const {
+    const uint64_t place = (axes_ / 4) + 15 + (probed ? (((axes_ + 127) / 128 * 32) + (axes_ / 8) + 4) : 0);
+    const uint64_t for_lists = 2 * (lists_ + 64) * index_.dim() * sizeof(float);
+    const uint64_t item = RowBytes(index_) + sizeof(int64_t) + kIdPlaceBytes;
+    return (items_ * item) + AttributeBytes(index_, items_) + (places_ * place) +
+           (5 * groups_ * RotationBytes(index_)) + for_lists;
+  }
+
+  // The file but for its rows, and beside that each item's codes and a few numbers while it waits for its
+  // place, or later the attributes in their new order. A thread makes a rotation.
+  LoadScratch Scratch() const {
+    const uint64_t rest = file_ - std::min(file_, items_ * RowBytes(index_));
+    return {.once = rest + std::max(((axes_ / 4) + 40) * places_, rest),
+            .each_thread = 6 * RotationBytes(index_)};
+  }
+
+ private:
+  const pb::IndexDescription& index_;
+  const uint64_t file_;
+  const uint64_t axes_ = CodeAxes(index_.dim());
+  const uint64_t groups_ = index_.groups() / index_.shards_size();
+  const uint64_t lists_ = std::clamp<uint64_t>(index_.items() / kListItems, 1, kMostLists);
+  const uint64_t items_ = (index_.items() / index_.shards_size()) + 1;
+  // Each group loses a part of a lane to each list, and a tile may end early with each 16 lists.
+  const uint64_t places_ = items_ + (groups_ * ((lists_ * kLaneItems) + (((lists_ / 16) + 4) * kTileItems)));
+};
 
 }  // namespace
 
@@ -47,10 +92,6 @@ absl::StatusOr<pb::IndexDescription> ReadIndexDescription(const Path& directory)
   RETURN_IF_ERROR(Annotate(FromJson(json, description), path.string()));
   RETURN_IF_ERROR(CheckIndexFormat(path.string(), description.format()));
   return description;
-}
-
-uint64_t RowBytes(const pb::IndexDescription& index) {
-  return std::max(1U, index.dim()) * BytesOf(PrecisionOf(index));
 }
 
 // Format 2 has none. Its digest is as good, as nobody chose a catalog or a query with that in mind.
@@ -83,7 +124,7 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
                                           ? ImitateVersion2Sample(file, SampleSize(index.items()))
                                           : Items::Read(std::move(file)));
   if (items.shard != Items::kNoShard || !Fits(items, index)) return NotAsDescribed(path);
-  return items.runs.empty() ? items.Regrouped(kSampleListItems) : items.Widened();
+  return items.runs.empty() ? items.Regrouped(kSampleListItems) : items;
 }
 
 uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
@@ -108,13 +149,14 @@ uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
   return bytes + scratch;
 }
 
-uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {
+uint64_t ShardLoadBytes(const pb::IndexDescription& index, const pb::SearchSettings& settings,
+                        uint32_t shard) {
+  if (index.groups() > 0) return DealtSizes(index, shard).Held(/*probed=*/settings.mean_recall() > 0);
   const uint64_t bytes = index.shards(static_cast<int>(shard)).bytes();
   uint64_t values = 0;
   for (const pb::Attribute& attribute : index.attributes()) values += attribute.values();
   const uint64_t items =
       bytes / (RowBytes(index) + (values * sizeof(Value) / std::max<uint64_t>(1, index.items())));
-  constexpr uint64_t kIdPlaceBytes = 6;
   return bytes + (items * kIdPlaceBytes) + TileBytes(index, items, kListItems) + AttributeBytes(index, items);
 }
 
@@ -122,20 +164,19 @@ uint64_t SampleLoadBytes(const pb::IndexDescription& index) {
   constexpr uint64_t kPlaceBytes = 32;  // for weights and lists
   const uint64_t items = SampleSize(index.items());
   const uint64_t imitation = index.format() == 2 ? 3 * items * RowBytes(index) : 0;
-  const uint64_t widened = index.float16_rows() ? 2 * items * RowBytes(index) : 0;
-  return index.routing().bytes() + imitation + widened + (items * kPlaceBytes) +
+  return index.routing().bytes() + imitation + (items * kPlaceBytes) +
          TileBytes(index, items, kSampleListItems) + AttributeBytes(index, items);
 }
 
-// Making the rotation takes four matrices of its size. A thread holds a run three times as doubles, and a
-// tile twice more.
+// Making the rotation takes four matrices of its size. A thread holds less than a run three times as doubles,
+// and a tile twice more.
 LoadScratch ScratchToLoad(const pb::IndexDescription& index, std::optional<uint32_t> shard) {
+  if (shard && index.groups() > 0) return DealtSizes(index, *shard).Scratch();
   const uint64_t items =
       shard ? index.shards(static_cast<int>(*shard)).bytes() / RowBytes(index) : SampleSize(index.items());
   const uint64_t rows =
       (3 * std::min<uint64_t>(items, kRunItems)) + (2 * std::min<uint64_t>(items, kTileItems));
-  return {.once = 4 * RotatedDim(index.dim()) * CodeAxes(index.dim()) * sizeof(double),
-          .each_thread = rows * index.dim() * sizeof(double)};
+  return {.once = 4 * RotationBytes(index), .each_thread = rows * index.dim() * sizeof(double)};
 }
 
 }  // namespace genpin

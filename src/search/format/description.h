@@ -15,19 +15,16 @@ struct Items;
 // Reads `directory`/index.json.
 absl::StatusOr<pb::IndexDescription> ReadIndexDescription(const Path& directory);
 
-// Of an item's vector, in a file and in a replica.
-uint64_t RowBytes(const pb::IndexDescription& index);
-
 // What the rotation is drawn from.
 uint64_t SeedOf(const pb::IndexDescription& index);
 
 // Verified copies in memory, grouped into runs. DATA_LOSS if the file is not the one described.
-// A sample's rows are float32.
 absl::StatusOr<Items> LoadShardItems(const pb::IndexDescription& index, uint32_t shard, const Path& path);
 absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const Path& path);
 
 // Upper estimates of the memory that loading takes at its peak.
-uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard);
+uint64_t ShardLoadBytes(const pb::IndexDescription& index, const pb::SearchSettings& settings,
+                        uint32_t shard);
 uint64_t SampleLoadBytes(const pb::IndexDescription& index);
 // A part of those: what indexes the attributes of so many items (filter/tiled/column_index.h), and a sorted
 // copy of one column.

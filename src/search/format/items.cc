@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "base/threads.h"
 #include "search/format/attribute_sections.h"
 #include "search/format/limits.h"
 #include "search/format/runs.h"
@@ -28,6 +29,34 @@ bool Fits(const Sampling& sampling, const Items& items) {
          std::ranges::all_of(sampling.weights,
                              [](float weight) { return weight >= 1 && weight < INFINITY; }) &&
          std::ranges::all_of(sampling.lists, [&](uint32_t list) { return list < lists; });
+}
+
+// Row i becomes what row order[i] was. Each cycle of that permutation is moved on by one.
+// It is written at that `precision`, and was float32 if that is kSplit32.
+void Permute(std::span<const uint32_t> order, size_t dim, Precision precision, std::byte* rows) {
+  const size_t row_bytes = dim * BytesOf(precision);
+  constexpr size_t kAhead = 12;
+  constexpr size_t kBetweenRests = 4096;
+  const auto row = [&](size_t item) { return rows + (item * row_bytes); };
+  std::vector<bool> moved(order.size());
+  std::vector<std::byte> spare(row_bytes);
+  for (size_t first = 0, count = 0; first < order.size(); ++first) {
+    if (moved[first]) continue;
+    size_t ahead = first;
+    for (size_t i = 0; i < kAhead; ++i) ahead = order[ahead];
+    std::copy_n(row(first), row_bytes, spare.data());
+    for (size_t item = first; !moved[item]; item = order[item], ahead = order[ahead]) {
+      for (size_t at = 0; at < row_bytes; at += ABSL_CACHELINE_SIZE) __builtin_prefetch(row(ahead) + at);
+      const std::byte* const from = order[item] == first ? spare.data() : row(order[item]);
+      if (precision == Precision::kSplit32) {
+        Narrow({reinterpret_cast<const float*>(from), dim}, precision, row(item));
+      } else {
+        std::copy_n(from, row_bytes, row(item));
+      }
+      moved[item] = true;
+      if (++count % kBetweenRests == 0) RestInBackground();
+    }
+  }
 }
 
 }  // namespace
@@ -56,14 +85,33 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
   }
   items.shard = shard[0];
   ASSIGN_OR_RETURN(items.attributes, ReadAttributes(file, items.size()));
+  items.row_pages = file.rows();
   items.storage.push_back(std::make_shared<SectionFile>(std::move(file)));
   return items;
 }
 
-Items Items::Widened() const {
-  Items wide = *this;
-  if (rows.precision() != Precision::kFloat32) wide.rows = wide.Keep(rows.Copy());
-  return wide;
+absl::Status Items::Reorder(std::span<const uint32_t> order) {
+  Items kept{.dim = dim, .shard = shard, .attributes = attributes.Select(order), .row_pages = row_pages};
+  if (row_pages == nullptr || row_pages->bytes().data() != rows.bytes().data()) {
+    ASSIGN_OR_RETURN(Pages pages, Pages::Allocate(rows.bytes().size()));
+    std::ranges::copy(rows.bytes(), pages.bytes().begin());
+    kept.row_pages = std::make_shared<Pages>(std::move(pages));
+  }
+  const std::span bytes = kept.row_pages->bytes().first(rows.bytes().size());
+  kept.rows = {bytes, rows.precision() == Precision::kFloat16 ? Precision::kFloat16 : Precision::kSplit32};
+  Permute(order, dim, kept.rows.precision(), bytes.data());
+  std::vector<int64_t> in_order(order.size());
+  std::ranges::transform(order, in_order.begin(), [&](uint32_t item) { return ids[item]; });
+  kept.ids = kept.Keep(std::move(in_order));
+  kept.centroids = kept.Keep(std::vector(centroids.begin(), centroids.end()));
+  *this = std::move(kept);
+  return absl::OkStatus();
+}
+
+Matrix Items::RowsOf(std::span<const uint32_t> some) const {
+  Matrix copy(some.size(), dim);
+  for (Eigen::Index i = 0; const uint32_t item : some) Row(item).CopyTo(copy.row(i++).data());
+  return copy;
 }
 
 Items Items::Regrouped(size_t list_items) const {

@@ -35,10 +35,14 @@ struct Items {
   // Puts them in runs of the lists that have those centroids. `nearest` is by item.
   void CutIntoRuns(const Matrix& lists, std::span<const Nearest> nearest);
 
-  // These items, with rows of float32.
-  Items Widened() const;
+  // Item i becomes what item order[i] was, and all that a scan does not read is let go: runs, groups and the
+  // rest of the file. The rows of a loaded file are moved where they lie, so no copy of this may be in use.
+  // Those of float32 are split.
+  absl::Status Reorder(std::span<const uint32_t> order);
 
   size_t size() const { return ids.size(); }
+  // Those items' rows, as [some, dim].
+  Matrix RowsOf(std::span<const uint32_t> some) const;
   Floats Row(size_t item) const { return rows.subspan(item * dim, dim); }
 
   size_t dim = 0;
@@ -61,6 +65,7 @@ struct Items {
     return *kept;
   }
   std::vector<std::shared_ptr<const void>> storage;
+  std::shared_ptr<Pages> row_pages;  // of a file that was loaded
 };
 
 // Writes one such file. The items may come in any order, and from several threads.

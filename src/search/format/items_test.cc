@@ -4,7 +4,11 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <numeric>
+#include <random>
+
 #include "absl/log/check.h"
+#include "base/sha256.h"
 #include "base/status.h"
 #include "search/filter/test_attributes.h"
 #include "search/format/shard_ids.h"
@@ -100,6 +104,40 @@ TEST_F(ItemsFileTest, RowsOfFloat16AreStoredAsSuch) {
   const std::string bytes = ReadFile(path_).value();
   const auto read = [&](uint64_t at, uint64_t size) { return bytes.substr(at, size); };
   EXPECT_THAT(StoredRows::Of(file.table()).value().Read(read, 1, 1).value(), ElementsAre(3, 4));
+}
+
+TEST_F(ItemsFileTest, ReorderedItemsKeepTheirRowsAndAttributes) {
+  constexpr uint32_t kItems = 1001;
+  std::vector<int64_t> ids(kItems);
+  std::iota(ids.begin(), ids.end(), 0);
+  std::vector<float> rows;
+  std::vector<std::vector<Value>> values;
+  for (const int64_t id : ids) {
+    rows.insert(rows.end(), {static_cast<float>(id), static_cast<float>(-id)});
+    values.push_back({id});
+  }
+  Attributes attributes;
+  AddColumn(attributes, "own", pb::Attribute::INT64, values);
+  const auto write = [&](Precision precision) {
+    CHECK_OK(ItemsWriter::Create(path_, 5, kItems, precision, ViewOf(kRows, 2), false, attributes)
+                 ->Write(0, rows, ids, std::vector<uint32_t>(kItems)));
+  };
+  std::vector<uint32_t> order(ids.begin(), ids.end());
+  std::shuffle(order.begin() + 1, order.end(), std::mt19937_64(1));
+  for (int kind = 0; kind < 4; ++kind) {
+    write(kind < 2 ? Precision::kFloat16 : Precision::kFloat32);
+    const auto file =
+        kind % 2 == 0 ? SectionFile::Map(path_) : SectionFile::Load(path_, Sha256OfFile(path_).value());
+    Items items = Items::Read(file.value()).value();
+    const std::byte* const before = items.rows.bytes().data();
+    CHECK_OK(items.Reorder(order));
+    EXPECT_EQ(items.rows.bytes().data() == before, file->rows() != nullptr) << "a loaded file needs no copy";
+    for (size_t i = 0; i < kItems; ++i) {
+      ASSERT_EQ(items.ids[i], order[i]);
+      ASSERT_THAT(items.Row(i).Copy(), ElementsAre(items.ids[i], -items.ids[i]));
+      ASSERT_THAT(items.attributes.columns[0][i], ElementsAre(order[i]));
+    }
+  }
 }
 
 TEST_F(ItemsFileTest, ARepeatedNameIsDamage) {

@@ -125,11 +125,6 @@ const SectionTable::Entry* SectionTable::Find(std::string_view name) const {
   return found == entries.end() ? nullptr : &*found;
 }
 
-bool SectionTable::FitsIn(uint64_t size) const {
-  return std::ranges::all_of(
-      entries, [&](const Entry& entry) { return entry.bytes == 0 || entry.offset + entry.bytes <= size; });
-}
-
 absl::Status SectionTable::CheckKnown(std::string_view what, std::span<const std::string_view> known) const {
   for (const Entry& entry : entries) {
     if (!entry.required || std::ranges::count(known, entry.name) > 0) continue;

@@ -75,8 +75,6 @@ struct SectionTable {
 
   // Null if there is no such section.
   const Entry* Find(std::string_view name) const;
-  // Whether the sections lie within a file of that size.
-  bool FitsIn(uint64_t size) const;
   // FAILED_PRECONDITION if a required section is not among `known`. Whoever serves a file must ask this.
   absl::Status CheckKnown(std::string_view what, std::span<const std::string_view> known) const;
 

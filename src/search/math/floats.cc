@@ -18,7 +18,7 @@ constexpr hn::Rebind<hwy::float16_t, decltype(kFloats)> kHalves;
 constexpr size_t kLanes = hn::MaxLanes(kFloats);
 
 void CopyFloats(const Floats& floats, float* out) {
-  WithValues(floats, [out, size = floats.size()](const auto* values) HWY_ATTR {
+  WithValues(floats, [out, size = floats.size()](auto values) HWY_ATTR {
     size_t i = 0;
     for (; i + kLanes <= size; i += kLanes) hn::StoreU(LoadFloats(kFloats, values + i), kFloats, out + i);
     if (i < size) hn::StoreN(LoadFloats(kFloats, values + i, size - i), kFloats, out + i, size - i);
@@ -26,12 +26,25 @@ void CopyFloats(const Floats& floats, float* out) {
 }
 
 bool AreHalves(const float* values, size_t size) {
+  constexpr float kLargestHalf = 65504;
   for (size_t i = 0; i < size; i += kLanes) {
     const auto some = hn::LoadN(kFloats, values + i, size - i);
-    if (!hn::AllTrue(kFloats, hn::Eq(some, hn::PromoteTo(kFloats, hn::DemoteTo(kHalves, some)))))
+    // Where the conversion is emulated, it gives larger numbers the bits of infinities.
+    const auto finite = hn::Clamp(some, hn::Set(kFloats, -kLargestHalf), hn::Set(kFloats, kLargestHalf));
+    if (!hn::AllTrue(kFloats, hn::Eq(some, hn::PromoteTo(kFloats, hn::DemoteTo(kHalves, finite)))))
       return false;
   }
   return true;
+}
+
+void StoreSplit(const float* values, size_t size, uint16_t* out) {
+  constexpr hn::RebindToUnsigned<decltype(kHalves)> kBits;
+  for (size_t i = 0; i < size; i += kLanes) {
+    const auto some =
+        hn::BitCast(hn::RebindToUnsigned<decltype(kFloats)>(), hn::LoadN(kFloats, values + i, size - i));
+    hn::StoreN(hn::TruncateTo(kBits, hn::ShiftRight<16>(some)), kBits, out + i, size - i);
+    hn::StoreN(hn::TruncateTo(kBits, some), kBits, out + size + i, size - i);
+  }
 }
 
 void StoreHalves(const float* values, size_t size, uint16_t* out) {
@@ -43,7 +56,7 @@ void StoreHalves(const float* values, size_t size, uint16_t* out) {
 }
 
 float Score(const float* query, const Floats& floats) {
-  return WithValues(floats, [query, size = floats.size()](const auto* row) HWY_ATTR {
+  return WithValues(floats, [query, size = floats.size()](auto row) HWY_ATTR {
     constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
     constexpr hn::Half<decltype(kFloats)> kSome;
     constexpr size_t kStep = kLanes / 2;
@@ -74,6 +87,7 @@ namespace genpin {
 
 HWY_EXPORT(CopyFloats);
 HWY_EXPORT(AreHalves);
+HWY_EXPORT(StoreSplit);
 HWY_EXPORT(StoreHalves);
 HWY_EXPORT(Score);
 
@@ -100,6 +114,8 @@ Precision PrecisionOf(std::span<const float> values) {
 void Narrow(std::span<const float> values, Precision precision, std::byte* out) {
   if (precision == Precision::kFloat32) {
     std::ranges::copy(std::as_bytes(values), out);
+  } else if (precision == Precision::kSplit32) {
+    HWY_DYNAMIC_DISPATCH(StoreSplit)(values.data(), values.size(), reinterpret_cast<uint16_t*>(out));
   } else {
     HWY_DYNAMIC_DISPATCH(StoreHalves)(values.data(), values.size(), reinterpret_cast<uint16_t*>(out));
   }

@@ -1,10 +1,12 @@
 #include "search/math/kmeans.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <random>
 
 #include "base/threads.h"
+#include "search/math/rounded_centroids.h"
 
 namespace genpin {
 namespace {
@@ -24,6 +26,7 @@ Centroids::Centroids(Matrix rows) : rows_(std::move(rows)), origin_(rows_.cols()
     origin_[column] = values[values.size() / 2];
   }
   const Matrix centred = (rows_.rowwise() - origin_) * kShrink;
+  rounded_ = std::make_shared<const RoundedCentroids>(centred);
   packed_ = PackedMatrix<float>(centred.transpose());
   biases_.assign(packed_.stride(), -std::numeric_limits<float>::infinity());
   for (Eigen::Index i = 0; i < rows_.rows(); ++i) biases_[i] = -centred.row(i).squaredNorm() / 2;
@@ -55,13 +58,22 @@ Centroids Centroids::Train(MatrixView points, size_t count) {
 
 void Centroids::Assign(MatrixView points, std::span<Nearest> out) const {
   Eigen::RowVectorXf residual;
+  std::array<uint32_t, kBlock> best;
+  std::vector<Eigen::Index> undecided;
   for (size_t first = 0; first < out.size(); first += kBlock) {
     const auto block = points.middleRows(first, std::min(kBlock, out.size() - first));
-    const Matrix scores = Times(Matrix((block.rowwise() - origin_) * kShrink), packed_);
+    const Matrix centred = (block.rowwise() - origin_) * kShrink;
+    rounded_->Find(centred, std::span(best).first(block.rows()));
+    undecided.clear();
     for (Eigen::Index i = 0; i < block.rows(); ++i) {
-      const auto best = static_cast<uint32_t>(BestWithBias(RowOf(scores, i), biases_.data()));
-      residual = block.row(i) - rows_.row(best);
-      out[first + i] = {best, static_cast<float>(Normalise(Flat(residual), residual.data()))};
+      if (best[i] == RoundedCentroids::kUndecided) undecided.push_back(i);
+    }
+    const Matrix scores = Times(Matrix(centred(undecided, Eigen::placeholders::all)), packed_);
+    for (size_t row = 0; const Eigen::Index i : undecided)
+      best[i] = BestWithBias(RowOf(scores, row++), biases_.data());
+    for (Eigen::Index i = 0; i < block.rows(); ++i) {
+      residual = block.row(i) - rows_.row(best[i]);
+      out[first + i] = {best[i], static_cast<float>(Normalise(Flat(residual), residual.data()))};
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "search/math/matrix.h"
@@ -11,6 +12,8 @@ struct Nearest {
   uint32_t centroid = 0;
   float distance = 0;
 };
+
+class RoundedCentroids;
 
 // Thread-safe.
 class Centroids {
@@ -30,6 +33,8 @@ class Centroids {
 
   Matrix rows_;
   Eigen::RowVectorXf origin_;  // taken off both sides, so that a large common part does not drown the rest
+  std::shared_ptr<const RoundedCentroids> rounded_;
+  // For the points that it leaves undecided.
   PackedMatrix<float> packed_;
   std::vector<float> biases_;
 };

@@ -265,8 +265,7 @@ absl::Status Sample::FillPlaces(const Items& items) {
   places_ = Carve<Place>(memory, tiles_.items().size());
   return ParallelTry(tiles_.all().size(), [&](size_t tile) {
     const std::span members = tiles_.items().subspan(tile * kTileItems, kTileItems);
-    RowMajor<double> residuals =
-        ViewOf(items.rows.float32(), items.dim)(members, Eigen::placeholders::all).cast<double>();
+    RowMajor<double> residuals = items.RowsOf(members).cast<double>();
     for (Eigen::Index i = 0; const uint32_t item : members)
       residuals.row(i++) -= lists_.row(lists[item]).cast<double>();
     const Eigen::VectorXf radii = rotation_.Map(residuals).rowwise().norm().cast<float>();

@@ -12,7 +12,7 @@ std::vector<float> TieBreaker(const Items& items) {
   constexpr size_t kEnough = 4096;
   const size_t count = std::min(kEnough, items.size());
   const auto item = [&](size_t i) -> Eigen::VectorXd {
-    return ViewOf(items.Row(i * items.size() / count).float32(), 1).col(0).cast<double>();
+    return ViewOf(items.Row(i * items.size() / count).Copy(), 1).col(0).cast<double>();
   };
   Eigen::VectorXd mean = Eigen::VectorXd::Zero(static_cast<Eigen::Index>(items.dim));
   Eigen::VectorXd direction = mean;

@@ -91,7 +91,8 @@ class ScanBackEnd {
   virtual ~ScanBackEnd() = default;
 
   // An upper estimate, which is asked for before any file is fetched.
-  virtual LoadMemory MemoryToLoad(const pb::IndexDescription& index, uint32_t shard) const = 0;
+  virtual LoadMemory MemoryToLoad(const pb::IndexDescription& index, const pb::SearchSettings& settings,
+                                  uint32_t shard) const = 0;
   // It must verify the file's digest. DATA_LOSS means that the file is not that shard of `index`.
   virtual absl::StatusOr<std::unique_ptr<LoadedShard>> Load(const pb::IndexDescription& index,
                                                             const pb::SearchSettings& settings,

@@ -6,7 +6,6 @@
 #include "base/json.h"
 #include "base/sha256.h"
 #include "base/status.h"
-#include "base/threads.h"
 #include "commands/publish/identity/vector_sketch.h"
 #include "google/protobuf/io/zero_copy_stream_impl_lite.h"
 #include "google/protobuf/util/message_differencer.h"
@@ -60,24 +59,13 @@ absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& cat
   return records;
 }
 
-pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index) {
-  absl::Mutex mutex;
-  VectorSketcher all;
-  // The passes before and after this one go forward. So each begins with what the page cache still has.
-  ParallelFor(index.shards().size(), [&](size_t number) {
-    const Items& shard = index.shards()[index.shards().size() - 1 - number];
-    VectorSketcher own;
-    std::vector<float> room;
-    for (size_t item = 0; item < shard.size(); ++item) own.Add(shard.ids[item], shard.Row(item).In(room));
-    const absl::MutexLock lock(mutex);
-    all.Add(own);
-  });
+pb::RunRecord DescribeRun(const pb::Manifest& manifest, const pb::VectorSketch& sketch) {
   pb::RunRecord run;
   run.set_format(kRunFormat);
   run.set_training_run(manifest.training_run());
   for (const pb::FileRef& file : manifest.tower_files()) run.add_tower_files(file.sha256());
   std::ranges::sort(*run.mutable_tower_files());
-  *run.mutable_sketch() = all.sketch();
+  *run.mutable_sketch() = sketch;
   if (manifest.index().has_seal()) *run.mutable_seal() = manifest.index().seal();
   return run;
 }

@@ -10,14 +10,13 @@
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/publishing.pb.h"
 #include "rollout/record/store/store_layout.h"
-#include "search/format/local_index.h"
 
 namespace genpin {
 
 absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& catalog, std::string_view name);
 
-// Reads every vector. The manifest's tower files must have their digests. The caller adds the tower's traits.
-pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index);
+// The manifest's tower files must have their digests. The caller adds the tower's traits.
+pb::RunRecord DescribeRun(const pb::Manifest& manifest, const pb::VectorSketch& sketch);
 std::string PairDigest(pb::RunRecord run);
 // The same for the same tower and vectors under any name.
 std::string ModelDigest(pb::RunRecord run);

@@ -88,75 +88,105 @@ bool LacksFeature(const Tower& serving, const Tower& fresh, Sample sample) {
 
 }  // namespace
 
-absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& index,
-                                        const StoreLayout& catalog, const Baseline& baseline,
-                                        uint64_t position, Sample sample, Sample holdout,
-                                        const Progress& progress) {
-  const pb::Manifest& serving = baseline.manifest;
-  Appraisals all{ExcerptPlan(std::max(index.description().items(), serving.index().items()))};
-  ExcerptPlan& plan = all.plan;
-  plan.taken_down = *baseline.taken_down;
-  for (const v1::CandidatesRequest& request : sample) {
-    if (const std::vector<int64_t> liked = NewestLiked(request); !liked.empty()) ++plan.watched[liked[0]];
-  }
-  const auto appraise = [&](const Tower& own, Ids& ids,
-                            auto for_each_shard) -> absl::StatusOr<Appraisals::OfOne> {
-    HeldOut of_sample = HoldOutNewest(own, sample);
-    HeldOut of_holdout = HoldOutNewest(own, holdout);
+// One tower and its catalog.
+class Appraiser::Side {
+ public:
+  Side(const Tower& own, Appraiser& both)
+      : own_(own),
+        both_(both),
+        of_sample_(HoldOutNewest(own, both.sample_)),
+        of_holdout_(HoldOutNewest(own, both.holdout_)),
+        excerpter_(both.all_.plan, of_sample_.users.empty() ? of_holdout_.users : of_sample_.users,
+                   own.dim()) {
     // These are the same for either tower.
-    plan.held_out.insert(of_sample.views.begin(), of_sample.views.end());
-    plan.held_out.insert(of_holdout.views.begin(), of_holdout.views.end());
-    Excerpter excerpter(plan, of_sample.users.empty() ? of_holdout.users : of_sample.users, own.dim());
-    RETURN_IF_ERROR(for_each_shard([&](std::span<const int64_t> all_ids, const Items& read) {
-      excerpter.Add(read);
-      ids.Add(all_ids);
-    }));
-    Excerpt excerpt = std::move(excerpter).Finish();
-    excerpt.items = ids.size() - ids.SharedWith(plan.taken_down);
-    Appraisals::OfOne one{Appraise(own, std::move(of_sample), excerpt, plan),
-                          Appraise(own, std::move(of_holdout), excerpt, plan)};
-    one.sample.lacks_feature = LacksFeature(own, tower, sample);
-    one.holdout.lacks_feature = LacksFeature(own, tower, holdout);
+    both.all_.plan.held_out.insert(of_sample_.views.begin(), of_sample_.views.end());
+    both.all_.plan.held_out.insert(of_holdout_.views.begin(), of_holdout_.views.end());
+  }
+
+  // Thread-safe.
+  void Add(std::span<const int64_t> all_ids, const Items& read) {
+    excerpter_.Add(read);
+    ids_.Add(all_ids);
+  }
+  const Ids& ids() const { return ids_; }
+
+  // Call once.
+  Appraisals::OfOne Finish() {
+    const ExcerptPlan& plan = both_.all_.plan;
+    Excerpt excerpt = std::move(excerpter_).Finish();
+    excerpt.items = ids_.size() - ids_.SharedWith(plan.taken_down);
+    Appraisals::OfOne one{Appraise(own_, std::move(of_sample_), excerpt, plan),
+                          Appraise(own_, std::move(of_holdout_), excerpt, plan)};
+    one.sample.lacks_feature = LacksFeature(own_, both_.tower_, both_.sample_);
+    one.holdout.lacks_feature = LacksFeature(own_, both_.tower_, both_.holdout_);
     return one;
-  };
+  }
 
-  Ids ids;
-  const auto local_shards = [&](auto visit) {
-    ParallelFor(index.shards().size(),
-                [&](size_t shard) { visit(index.shards()[shard].ids, index.shards()[shard]); });
-    return absl::OkStatus();
-  };
-  ASSIGN_OR_RETURN(all.fresh, appraise(tower, ids, local_shards));
-  all.unranked = sample.size() - all.fresh.sample.ranks.size();
-  if (!serving.has_index()) return all;
+ private:
+  const Tower& own_;
+  const Appraiser& both_;
+  HeldOut of_sample_;
+  HeldOut of_holdout_;
+  Excerpter excerpter_;
+  Ids ids_;
+};
 
-  Ids serving_ids;
-  const auto stored_shards = [&](auto visit) {
+Appraiser::Appraiser(const Tower& tower, uint64_t items, const Baseline& baseline, Sample sample,
+                     Sample holdout)
+    : tower_(tower),
+      baseline_(baseline),
+      sample_(sample),
+      holdout_(holdout),
+      all_{ExcerptPlan(std::max(items, baseline.manifest.index().items()))} {
+  all_.plan.taken_down = *baseline.taken_down;
+  for (const v1::CandidatesRequest& request : sample) {
+    if (const std::vector<int64_t> liked = NewestLiked(request); !liked.empty())
+      ++all_.plan.watched[liked[0]];
+  }
+  fresh_ = std::make_unique<Side>(tower, *this);
+}
+
+Appraiser::~Appraiser() = default;
+
+void Appraiser::Add(const Items& shard) { fresh_->Add(shard.ids, shard); }
+
+absl::StatusOr<Appraisals> Appraiser::Finish(const StoreLayout& catalog, uint64_t position,
+                                             const Progress& progress) && {
+  all_.fresh = fresh_->Finish();
+  all_.unranked = sample_.size() - all_.fresh.sample.ranks.size();
+  const pb::Manifest& serving = baseline_.manifest;
+  if (!serving.has_index()) return std::move(all_);
+
+  const auto stored_shards = [&](SomeRows visit) {
     if (serving.notable_ids().empty())
       return ForEachStoredShard(catalog, serving.index(), progress,
                                 [&](const Items& all) { visit(all.ids, all); });
     const absl::flat_hash_set<int64_t> notable(serving.notable_ids().begin(), serving.notable_ids().end());
-    const auto wanted = [&](int64_t id) { return plan.Wants(id) || notable.contains(id); };
+    const auto wanted = [&](int64_t id) { return all_.plan.Wants(id) || notable.contains(id); };
     return ForSomeStoredRows(catalog, serving.index(), wanted, progress, visit);
   };
-  std::vector<int64_t> added;
-  const auto served_items = [&](auto visit) -> absl::Status {
+  const absl::Status compared = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, LoadStoredTower(catalog, serving));
+    Side stored(*tower, *this);
+    const auto visit = [&](std::span<const int64_t> all_ids, const Items& read) {
+      stored.Add(all_ids, read);
+    };
     RETURN_IF_ERROR(stored_shards(visit));
-    ASSIGN_OR_RETURN(added, VisitAddedRows(catalog, baseline, position, serving_ids, visit));
+    ASSIGN_OR_RETURN(const std::vector<int64_t> added,
+                     VisitAddedRows(catalog, baseline_, position, stored.ids(), visit));
+    Appraisals::OfOne one = stored.Finish();
+    // Another job embedded these, so they say nothing of which rows training has moved.
+    for (const int64_t id : added) one.sample.catalog.rows.erase(id);
+    all_.serving = std::move(one);
+    const uint64_t shared = fresh_->ids().SharedWith(stored.ids());
+    all_.change = {.added = fresh_->ids().size() - shared, .removed = stored.ids().size() - shared};
     return absl::OkStatus();
-  };
-  const absl::StatusOr<std::unique_ptr<Tower>> stored_tower = LoadStoredTower(catalog, serving);
-  absl::StatusOr<Appraisals::OfOne> stored =
-      stored_tower.ok() ? appraise(**stored_tower, serving_ids, served_items) : stored_tower.status();
+  }();
   // A damaged generation must not keep out the one that replaces it.
-  if (IsLost(stored.status())) return all;
-  RETURN_IF_ERROR(Annotate(stored.status(), "cannot compare this export with the serving generation"));
-  const uint64_t shared = ids.SharedWith(serving_ids);
-  all.change = {.added = ids.size() - shared, .removed = serving_ids.size() - shared};
-  // Another job embedded these, so they say nothing of which rows training has moved.
-  for (const int64_t id : added) stored->sample.catalog.rows.erase(id);
-  all.serving = *std::move(stored);
-  return all;
+  if (!IsLost(compared))
+    RETURN_IF_ERROR(Annotate(compared, "cannot compare this export with the serving generation"));
+  fresh_.reset();
+  return std::move(all_);
 }
 
 }  // namespace genpin

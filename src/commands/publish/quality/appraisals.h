@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -10,7 +11,7 @@
 #include "commands/publish/baseline.h"
 #include "commands/publish/quality/quality.h"
 #include "rollout/record/store/store_layout.h"
-#include "search/format/local_index.h"
+#include "search/format/items.h"
 
 namespace genpin {
 
@@ -33,12 +34,29 @@ struct Appraisals {
   size_t unranked = 0;  // the sample's other requests, such as those with no view to hide
 };
 
-// `tower`, `index` and `position` are the export's. The serving catalog counts with its additions up to that
-// position, since the hold for `fresh-gap` looks after the later ones. `holdout` may be empty.
-absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& index,
-                                        const StoreLayout& catalog, const Baseline& baseline,
-                                        uint64_t position, std::span<const v1::CandidatesRequest> sample,
-                                        std::span<const v1::CandidatesRequest> holdout,
-                                        const Progress& progress);
+class Appraiser {
+ public:
+  // `tower` and the number of `items` are the export's. `holdout` may be empty. All must outlive this.
+  Appraiser(const Tower& tower, uint64_t items, const Baseline& baseline,
+            std::span<const v1::CandidatesRequest> sample, std::span<const v1::CandidatesRequest> holdout);
+  ~Appraiser();
+
+  // Call for each of the export's shards. Thread-safe.
+  void Add(const Items& shard);
+  // The serving catalog counts with its additions up to the export's `position`, since the hold for
+  // `fresh-gap` looks after the later ones.
+  absl::StatusOr<Appraisals> Finish(const StoreLayout& catalog, uint64_t position,
+                                    const Progress& progress) &&;
+
+ private:
+  class Side;
+
+  const Tower& tower_;
+  const Baseline& baseline_;
+  std::span<const v1::CandidatesRequest> sample_;
+  std::span<const v1::CandidatesRequest> holdout_;
+  Appraisals all_;
+  std::unique_ptr<Side> fresh_;
+};
 
 }  // namespace genpin

@@ -57,7 +57,8 @@ absl::StatusOr<KeptSizes> KeptSizeMeter::Measure(const ClusterState& state, cons
                   .is_rollback_target = !in_use,
                   .bytes = streams_[index.training_run()].After(index.position(), index.attributes()),
                   .changed_bytes = streams_[""].After(index.position(), index.attributes())};
-    for (int shard = 0; shard < index.shards_size(); ++shard) size.bytes += ShardLoadBytes(index, shard);
+    // The inventory has no settings, so this leaves out what --mean-recall adds.
+    for (int shard = 0; shard < index.shards_size(); ++shard) size.bytes += ShardLoadBytes(index, {}, shard);
     sizes.most_dim = std::max(sizes.most_dim, index.dim());
     sizes.all.push_back(std::move(size));
   }

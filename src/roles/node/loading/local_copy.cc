@@ -106,9 +106,10 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
     mean_recall_ = fetch_->mean_recall();
     const pb::Manifest& manifest = fetch_->manifest();
     const auto& for_shard = node_.options.memory_for_shard;
-    const LoadMemory memory = shard_ && for_shard ? for_shard(manifest.index(), *shard_)
-                                                  : LoadMemory{MemoryToLoad(manifest, shard_),
-                                                               ScratchToLoad(manifest.index(), shard_)};
+    const LoadMemory memory =
+        shard_ && for_shard
+            ? for_shard(manifest.index(), manifest.calibration().settings(), *shard_)
+            : LoadMemory{MemoryToLoad(manifest, shard_), ScratchToLoad(manifest.index(), shard_)};
     load_bytes_ = memory.bytes;
     scratch_ = memory.scratch;
   }

@@ -52,7 +52,8 @@ uint64_t MemoryLimit(uint64_t given) {
 
 uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shard) {
   const pb::IndexDescription& index = manifest.index();
-  return shard ? ShardLoadBytes(index, *shard) : SampleLoadBytes(index) + TowerLoadBytes(manifest);
+  return shard ? ShardLoadBytes(index, manifest.calibration().settings(), *shard)
+               : SampleLoadBytes(index) + TowerLoadBytes(manifest);
 }
 
 uint64_t AnonymousMemory() {
