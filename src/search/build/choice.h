@@ -10,8 +10,12 @@ namespace genpin {
 
 // For one query, in reads of a line.
 struct DealingCosts {
-  // Second rounds, paging and min_per_vector cost more on shards that are dealt at random.
-  bool FavourRandom() const { return by_runs > 1.1 * at_random; }
+  // The costs are a plain request's. Second rounds, paging and min_per_vector cost more on shards that are
+  // dealt at random. But items with attributes are for a feed, whose filtered requests with seen lists cost
+  // far more on runs, where every round is strict. See journal/parts-of-the-catalog.md.
+  bool FavourRandom(bool has_attributes = false) const {
+    return by_runs > (has_attributes ? 0.6 : 1.1) * at_random;
+  }
 
   double by_runs = 0;
   double at_random = 0;

@@ -30,6 +30,13 @@ TEST(CostsOfDealing, ButNotWhereRunsLetAQuerySkipMostTiles) {
   EXPECT_FALSE(CostsOf(2'000'000, 1.7F, 0.8F).FavourRandom());
 }
 
+TEST(CostsOfDealing, ANearTieGoesToRandomIfRequestsCanFilter) {
+  const DealingCosts near_tie{.by_runs = 90, .at_random = 100};
+  EXPECT_FALSE(near_tie.FavourRandom());
+  EXPECT_TRUE(near_tie.FavourRandom(/*has_attributes=*/true));
+  EXPECT_FALSE((DealingCosts{.by_runs = 40, .at_random = 100}).FavourRandom(/*has_attributes=*/true));
+}
+
 TEST(CostsOfDealing, NorWhereEachGroupWouldGetFewItems) {
   EXPECT_FALSE(CostsOf(2'000'000, 1.7F, 0.05F, 1000).FavourRandom());
 }
