@@ -1,6 +1,6 @@
 """Measure what a feed's page costs as one request with sources, and as separate requests.
 
-A page has 200 fresh videos, 400 that are like four liked ones, and the user's best 1,000. The separate requests
+A page has 200 fresh videos, 400 like four liked ones, and the user's best 1,000. The separate requests
 neither exclude each other's answers nor share a cap, so they are the cheapest that could stand for it.
 """
 
@@ -23,7 +23,13 @@ def write_pages(requests: Path, out: Path) -> dict[str, Path]:
     rng = random.Random(1)
     with requests.open() as lines:
         feed = list(map(json.loads, lines))
-    fresh = [one for each in feed if each["count"] == 200 for one in each["filter"] if one["attribute"] == "uploaded"]
+    fresh = [
+        one
+        for each in feed
+        if each["count"] == 200
+        for one in each["filter"]
+        if one["attribute"] == "uploaded"
+    ]
     users = [each for each in feed if each["count"] == 1000 and len(set(each["item_ids"])) >= 8]
     forms = defaultdict[str, list[Fields]](list)
     for main in rng.sample(users, min(PAGES, len(users))):
@@ -55,15 +61,21 @@ def main() -> None:
             costs = defaultdict[str, list[float]](list)
             for name, file in list(files.items()) * flags.repeats:
                 each = 3 if name == "separate" else 1
-                run = benchmark.run(cluster, rate * each, flags.seconds, sample=5, flags=["--requests", file, "--vary"])
+                run = benchmark.run(
+                    cluster, rate * each, flags.seconds, sample=5, flags=["--requests", file, "--vary"]
+                )
                 if not costs[name]:
                     check_load(cluster, run.load).require_pass()
                 costs[name].append(each * (run.cpu_us["gateway"] + run.cpu_us["replica"]))
-                roles = ", ".join(f"{role} {each * run.cpu_us[role]:.0f} us" for role in ("gateway", "replica"))
+                roles = ", ".join(
+                    f"{role} {each * run.cpu_us[role]:.0f} us" for role in ("gateway", "replica")
+                )
                 say(f"{rate} pages/s, {name}: {roles} a page; {run}")
             for name in list(files)[1:]:
                 ratios = [one / apart for one, apart in zip(costs[name], costs["separate"])]
-                print(f"{rate} pages/s, {name}: {median(ratios):.2f} of separate requests (worst {max(ratios):.2f})")
+                print(
+                    f"{rate} pages/s, {name}: {median(ratios):.2f} of separate ones (worst {max(ratios):.2f})"
+                )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Prints pages for page_lab: those of bench/sources.py, with their vectors. Usage: EXPORT PAGES.jsonl COUNT"""
+"""Adds vectors to the pages of bench/sources.py, for page_lab. Usage: EXPORT PAGES.jsonl COUNT"""
 
 import json
 import sys
