@@ -30,7 +30,7 @@ bool Fits(const Items& items, const pb::IndexDescription& index) {
 // As in ValuePlaces: each of few values may have masks, and of many values only a common one.
 uint64_t MaskAndListBytes(uint64_t values, uint64_t distinct, uint64_t places) {
   constexpr uint64_t kFewValues = 64;
-  return distinct <= kFewValues ? (distinct + 1) * places / 8 : 8 * values;
+  return distinct <= kFewValues ? (distinct + 1) * places / 8 : std::min(16 * values, 8 * std::max(values, places));
 }
 
 uint64_t RowBytes(const pb::IndexDescription& index) {

@@ -13,7 +13,8 @@
 //   1. When Scan returns, each job holds every eligible item of the slice that reaches its query's threshold,
 //      and no other item. Its score is that of Score() in kernels.h, so that all copies of a shard agree.
 //      Eligible means shown by the reader's Eligibility, and passing ScanJob::masked by the attributes that
-//      were current at some moment of the call. PassMasks joins the two.
+//      were current at some moment of the call. PassMasks joins the two. ScanJob::Add drops the other items
+//      that its masks let through.
 //   2. It may lose an item only with the chance that the query's Caution allows (docs/search-proof.md). An
 //      exact scan meets any of them.
 //   3. Scan cannot fail. A back end that loses its device must end the process, and never return too few

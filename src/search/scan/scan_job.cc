@@ -1,8 +1,10 @@
 #include "search/scan/scan_job.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
+#include "search/filter/tiled/rough_ranges.h"
 #include "search/scan/selected_hits.h"
 
 namespace genpin {
@@ -59,7 +61,12 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
   siblings->Spread(selections);
   std::vector<Part> parts = Split(selections);
   std::unique_ptr<ScanJob> job(new ScanJob(std::move(selections), std::move(parts), dim));
-  for (size_t i = 0; i < job->size(); ++i) job->found_lists_.MakeRoomFor(job->masked(i));
+  static_assert(kMostAttributes <= 64);
+  for (size_t i = 0; i < job->size(); ++i) {
+    job->found_lists_.MakeRoomFor(job->masked(i));
+    for (const Condition& condition : job->masked(i))
+      job->ranged_ |= (condition.has_range() ? uint64_t{1} : 0) << condition.attribute;
+  }
   job->most_bytes_ += selection_bytes + job->found_lists_.most_bytes();
   job->siblings_ = *std::move(siblings);
   for (size_t i = 0; QueryHeader& header : std::span(job->headers_).first(job->asked_)) {
@@ -122,12 +129,30 @@ void ScanJob::FetchToJudge(std::span<const Found> found, const Attributes& attri
   take.operator()<JudgeFetch::kListed>();
 }
 
+// It goes by attribute, so that each step's trips to memory overlap.
+void ScanJob::DropOutOfRange(std::span<Found> found, const Attributes& attributes) const {
+  for (uint64_t rest = ranged_; rest != 0; rest &= rest - 1) {
+    const uint32_t attribute = std::countr_zero(rest);
+    const Column& column = attributes.columns[attribute];
+    if (!MayBeRough(column)) continue;
+    for (const Found& one : found) __builtin_prefetch(column.AddressOf(one.item));
+    for (const Found& one : found) __builtin_prefetch(column[one.item].data());
+    for (Found& one : found) {
+      const auto fails = [&](const Condition& condition) {
+        return condition.attribute == attribute && condition.has_range() && !condition.Admits(column[one.item]);
+      };
+      if (one.query != kDropped && std::ranges::any_of(masked(one.query), fails)) one.query = kDropped;
+    }
+  }
+}
+
 // Hits are judged before the lock is taken, since that waits for memory.
 void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Floats rows) {
   thread_local std::vector<Found> judged;
-  if (!judges_ && !siblings_.any()) return Keep(found, rows);
+  if (!judges_ && !siblings_.any() && ranged_ == 0) return Keep(found, rows);
+  judged.assign(found.begin(), found.end());
   if (judges_) FetchToJudge(found, attributes);
-  judged.resize(std::max(judged.size(), found.size()));
+  DropOutOfRange(judged, attributes);
   const auto drops = [&](Found& one) {
     const uint32_t query = WholeOf(one.query);
     if (one.hit.score < threshold(query)) return true;
@@ -140,10 +165,10 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Fl
     return verdict != HitVerdict::kKept;
   };
   // Closing the gaps here would make each hit's loads wait for the verdict on the last.
-  for (size_t i = 0; i < found.size(); ++i) {
-    if (drops(judged[i] = found[i])) judged[i].query = kDropped;
+  for (Found& one : judged) {
+    if (one.query != kDropped && drops(one)) one.query = kDropped;
   }
-  Keep(std::span(judged).first(found.size()), rows);
+  Keep(judged, rows);
 }
 
 void ScanJob::Keep(std::span<const Found> found, Floats rows) {

@@ -59,7 +59,8 @@ class ScanJob {
   const PreparedQueries::Query& prepared(const Codebook& codebook, size_t i) const {
     return (codebook.lossy() ? lossy_ : guaranteed_).queries[i];
   }
-  // The conditions that a back end must test, before it adds a hit. Add tests the others.
+  // The conditions that a back end must test, before it adds a hit. Add tests the others, and once more
+  // the ranges whose masks MayBeRough.
   const Filter& masked(size_t i) const {
     if (i >= asked_) return parts_[i - asked_].masked;
     return selections_[i] == nullptr ? no_filter_ : selections_[i]->masked;
@@ -102,6 +103,7 @@ class ScanJob {
   ScanJob(Selections selections, std::vector<Part> parts, size_t dim);
   uint32_t WholeOf(uint32_t query) const { return query < asked_ ? query : parts_[query - asked_].query; }
   void FetchToJudge(std::span<const Found> found, const Attributes& attributes) const;
+  void DropOutOfRange(std::span<Found> found, const Attributes& attributes) const;
   void Keep(std::span<const Found> found, Floats rows);
   void Trim(size_t query) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -110,6 +112,7 @@ class ScanJob {
   const Selections selections_;  // null if a query has none
   const bool judges_;            // whether any of those tests hits
   const bool has_long_block_list_;
+  uint64_t ranged_ = 0;  // a bit for each attribute that a masked condition has a range on
   const std::vector<Part> parts_;
   SiblingQueries siblings_;
   std::vector<QueryHeader> headers_;

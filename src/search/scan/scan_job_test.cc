@@ -7,6 +7,7 @@
 #include <set>
 
 #include "search/filter/test_attributes.h"
+#include "search/filter/tiled/rough_ranges.h"
 
 namespace genpin {
 namespace {
@@ -44,6 +45,29 @@ TEST(ScanJob, ALooseReplyOverItsLimitIsTheSameWhereverTheScanBegins) {
     replies.insert(ordered);
   }
   EXPECT_EQ(replies.size(), 1);
+}
+
+TEST(ScanJob, DropsTheHitsThatARoughMaskLetsThrough) {
+  std::vector<std::vector<Value>> times;
+  for (Value time = 0; std::cmp_less(time, kLeastRoughValues); ++time) times.push_back({time});
+  Attributes attributes;
+  AddColumn(attributes, "time", pb::Attribute::INT64, times);
+  std::string request;
+  const QueryHeader header{.threshold = 0, .limit = 10};
+  const float vector = 1;
+  Append(request, &header);
+  Append(request, &vector);
+  SectionsBuilder builder;
+  builder.AddEntry(SectionId::kSelection, {0, ScanSelection::Encode({{{.min = 5, .max = 6}}}, {})});
+  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, 1, std::move(builder).Build(), attributes.schema);
+  for (const uint32_t item : {4, 5, 6, 7}) job->Add({{{0, {item, 1}, item}}}, attributes, {});
+
+  const std::string reply = job->Reply();
+  std::string_view rest = reply;
+  std::vector<Hit> hits;
+  ConsumeHits(rest, hits);
+  ASSERT_EQ(hits.size(), 2);
+  EXPECT_TRUE(hits[0].id == 5 && hits[1].id == 6);
 }
 
 }  // namespace

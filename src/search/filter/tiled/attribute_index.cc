@@ -73,13 +73,31 @@ void AttributeIndex::Compile(const Condition& condition, MaskProgram& program) c
   if (!condition.either.empty()) {
     using Kind = MaskProgram::Step::Kind;
     for (const Filter& branch : condition.either) {
-      program.Branch(&branch == condition.either.data() ? Kind::kFirstBranch : Kind::kNextBranch);
+      program.Control(&branch == condition.either.data() ? Kind::kFirstBranch : Kind::kNextBranch);
       for (const Condition& inner : branch) Compile(inner, program);
     }
-    return program.Branch(Kind::kEndBranches);
+    return program.Control(Kind::kEndBranches);
   }
   columns_[condition.attribute]->Compile(condition, program);
   if (const auto& changed = changed_[condition.attribute]) changed->Compile(condition, program);
+}
+
+void AttributeIndex::CompileRoughly(const Filter& filter, MaskProgram& program) const {
+  // Where the index keeps an attribute's values apart, a list of them leaves nothing of most tiles.
+  for (const Condition& condition : filter) {
+    if (condition.any_of.empty()) continue;
+    Compile(condition, program);
+    program.Control(MaskProgram::Step::Kind::kStopIfEmpty);
+  }
+  for (const Condition& condition : filter) {
+    if (!condition.any_of.empty()) continue;
+    if (!condition.has_range() || !MayBeRough(attributes_.columns[condition.attribute])) {
+      Compile(condition, program);
+      continue;
+    }
+    columns_[condition.attribute]->Compile(condition, program, /*may_be_rough=*/true);
+    if (const auto& changed = changed_[condition.attribute]) changed->Compile(condition, program);
+  }
 }
 
 std::vector<uint32_t> AttributeIndex::PlacesOf(std::span<const uint32_t> items) const {

@@ -31,6 +31,8 @@ class AttributeIndex {
   size_t tiles() const { return tiles_; }
   // Adds steps that hide the items which fail `condition`. They point into this.
   void Compile(const Condition& condition, MaskProgram& program) const;
+  // The same for a whole filter, but that its masks are rough wherever they MayBeRough and that pays.
+  void CompileRoughly(const Filter& filter, MaskProgram& program) const;
 
   // No item passes `filter` in the tiles from `tile` up to the result, which is at most `end`. It goes only
   // by the conditions' `min` (tile_peaks.h).

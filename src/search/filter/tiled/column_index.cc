@@ -78,6 +78,8 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
     by_value.ranks.resize(size_t{stride_} * digits_);
   }
   const bool listed = TakesLists(attribute);
+  const bool is_rough = digits_ > 0 && by_value.values.size() >= kLeastRoughValues;
+  RoughRanges::Counts counts{};
   std::vector<uint64_t> entries;
   if (listed) entries.reserve(ranked.CountValues());
   for (size_t item = 0; item < places.size(); ++item) {
@@ -90,9 +92,11 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
     for (const Value& value : values) {
       const size_t rank = ranked.RankOf(value);
       if (listed) entries.push_back(ValuePlaces::Entry(rank, place));
+      if (is_rough) ++counts[rank >> (digits_ - RoughRanges::kDigits)];
       SetRank(by_value, place, rank);
     }
   }
+  if (is_rough) by_value.rough = RoughRanges(by_value.values, digits_, counts);
   if (listed) by_value.places = ValuePlaces({by_value.values, by_value.storage}, std::move(entries), tiles);
   by_value_ = std::make_shared<const ByValue>(std::move(by_value));
 }
@@ -132,19 +136,28 @@ std::optional<ColumnIndex> ColumnIndex::Edited(const pb::Attribute& attribute,
   return edited;
 }
 
-void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) const {
+void ColumnIndex::CompileRange(const Condition& condition, MaskProgram& program, bool may_be_rough) const {
+  const size_t tile = program.first_tile();
+  MaskProgram::Step step{.kind = Kind::kHideOutside,
+                         .digits = digits_,
+                         .stride = stride_,
+                         .items = &present_[tile],
+                         .ranks = &by_value_->ranks[tile]};
+  const std::optional<RoughRanges::Bounds> rough = may_be_rough ? by_value_->rough.Around(condition) : std::nullopt;
+  if (!rough) return program.AddRange(step, condition, by_value_->values);
+  step.ranks += size_t{stride_} * (digits_ - rough->digits);
+  step.digits = rough->digits;
+  step.first = rough->first;
+  step.end = rough->end;
+  if (step.first != 0 || step.end != 0) program.Add(step);
+}
+
+void ColumnIndex::Compile(const Condition& condition, MaskProgram& program, bool may_be_rough) const {
   const size_t tile = program.first_tile();
   if (!unreadable_.empty()) program.Add({.kind = Kind::kHide, .items = &unreadable_[tile]});
   if (!condition.allow_missing && !absent_.empty())
     program.Add({.kind = Kind::kHide, .items = &absent_[tile]});
-  if (condition.has_range()) {
-    program.AddRange({.kind = Kind::kHideOutside,
-                      .digits = digits_,
-                      .stride = stride_,
-                      .items = &present_[tile],
-                      .ranks = &by_value_->ranks[tile]},
-                     condition, by_value_->values);
-  }
+  if (condition.has_range()) CompileRange(condition, program, may_be_rough);
   if (!condition.any_of.empty()) {
     by_value_->places.Compile(condition.any_of, Kind::kList, program);
     program.Add({.kind = Kind::kHideUnlisted, .items = &present_[tile]});

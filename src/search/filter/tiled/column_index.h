@@ -9,6 +9,7 @@
 
 #include "search/codes/rotation.h"
 #include "search/filter/filter.h"
+#include "search/filter/tiled/rough_ranges.h"
 #include "search/filter/tiled/value_places.h"
 
 namespace genpin {
@@ -27,7 +28,7 @@ class ColumnIndex {
     by_value_->places.LookUp(condition.none_of, found);
   }
   // Adds steps that hide the items which fail `condition`. They point into this.
-  void Compile(const Condition& condition, MaskProgram& program) const;
+  void Compile(const Condition& condition, MaskProgram& program, bool may_be_rough = false) const;
 
   // The same, but that it hides no item at these places. It copies only the masks of which items have a
   // value.
@@ -44,11 +45,14 @@ class ColumnIndex {
   std::optional<ColumnIndex> Edited(const pb::Attribute& attribute, std::span<const Edit> edits) const;
 
  private:
+  void CompileRange(const Condition& condition, MaskProgram& program, bool may_be_rough) const;
+
   struct ByValue {
     std::span<const Value> values;  // distinct and ascending
     std::shared_ptr<const void> storage;
     ValuePlaces places;       // for lists
     std::vector<Bits> ranks;  // for ranges: [digits, stride]
+    RoughRanges rough;
   };
 
   void SetRank(ByValue& by_value, uint32_t place, size_t rank) const;

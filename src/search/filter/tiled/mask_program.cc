@@ -21,8 +21,6 @@ constexpr hn::ScalableTag<uint64_t> kWords;
 constexpr size_t kLanes = hn::MaxLanes(kWords);
 constexpr size_t kTileWords = kTileItems / 64;
 constexpr size_t kTogether = MaskProgram::kTogether;
-// Comparing so many takes no longer than finding out whether it is needed.
-constexpr size_t kFewDigits = 6;
 using Words = hn::Vec<decltype(kWords)>;
 using Step = MaskProgram::Step;
 
@@ -64,7 +62,6 @@ HWY_INLINE void Compare(const Step& step, std::array<uint32_t, kBounds> bounds, 
   ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Xor(marked[i], other[i]); });
 }
 
-// Where lists or times lie apart, one condition often leaves nothing of these tiles.
 HWY_INLINE bool HidesAll(const Words* hidden) {
   Words all = hidden[0];
   ForEachTile([&](size_t i) HWY_ATTR { all = hn::And(all, hidden[i]); });
@@ -112,7 +109,6 @@ HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidd
   if (step.kind == Step::Kind::kList)
     return ForEachTile([&](size_t i) HWY_ATTR { listed[i] = hn::Or(listed[i], items(i)); });
 
-  if (step.digits > kFewDigits && HidesAll(hidden)) return;
   if (step.first != 0 && step.end != 0) {
     Compare<2>(step, {step.first, step.end}, &step.ranks[tile].words[word], listed);
   } else if (step.first != 0 || step.end != 0) {
@@ -133,11 +129,14 @@ HWY_INLINE void FetchNext(const Step& step, size_t tile, MaskProgram::Turn turn)
 #pragma GCC unroll 8
     for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(first + kTogether + i);
   };
-  fetch(&step.items[tile]);
+  if (step.is_own || turn.own == 0) fetch(&step.items[tile]);
+  // From the first digit down, since rough ranges have only a few.
   for (size_t digit = turn.own; digit < step.digits; digit += turn.of)
-    fetch(&step.ranks[(digit * step.stride) + tile]);
+    fetch(&step.ranks[((step.digits - 1 - digit) * step.stride) + tile]);
 }
 
+// Branches would cost other programs their registers.
+template <bool kHasBranches>
 HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
                             const MaskProgram::Output& out, MaskProgram::Turn turn) {
   const size_t tiles = base.size();
@@ -152,8 +151,12 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<
     });
     Branches branches;
     for (const Step& step : steps) {
-      if (step.items == nullptr) [[unlikely]] {
-        branches.Take(step.kind, hidden);
+      if (step.items == nullptr) {
+        if (step.kind == Step::Kind::kStopIfEmpty) {
+          if (HidesAll(hidden)) break;
+        } else if constexpr (kHasBranches) {
+          branches.Take(step.kind, hidden);
+        }
         continue;
       }
       if (word == 0) FetchNext(step, tile, turn);
@@ -171,14 +174,20 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<
   });
 }
 
-void RunSteps(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
-              const MaskProgram::Output& out, MaskProgram::Turn turn) {
+template <bool kHasBranches>
+HWY_NOINLINE void RunBlocks(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
+                            const MaskProgram::Output& out, MaskProgram::Turn turn) {
   for (size_t done = 0; done < base.size(); done += kTogether) {
-    const MaskProgram::Output own{out.hidden + (done * out.stride), out.shown + (done * out.stride),
-                                  out.stride};
-    if (base.size() - done < kTogether) return RunTogether(steps, tile + done, base.subspan(done), own, turn);
-    RunTogether(steps, tile + done, base.subspan(done, kTogether), own, turn);
+    const MaskProgram::Output own{out.hidden + (done * out.stride), out.shown + (done * out.stride), out.stride};
+    if (base.size() - done < kTogether)
+      return RunTogether<kHasBranches>(steps, tile + done, base.subspan(done), own, turn);
+    RunTogether<kHasBranches>(steps, tile + done, base.subspan(done, kTogether), own, turn);
   }
+}
+
+void RunSteps(std::span<const Step> steps, bool has_branches, size_t tile, std::span<const Bits> base,
+              const MaskProgram::Output& out, MaskProgram::Turn turn) {
+  (has_branches ? RunBlocks<true> : RunBlocks<false>)(steps, tile, base, out, turn);
 }
 
 }  // namespace
@@ -195,6 +204,7 @@ void MaskProgram::Start(size_t first_tile, size_t tiles, const FoundLists* found
   first_tile_ = first_tile;
   tiles_ = tiles;
   steps_.clear();
+  has_branches_ = false;
   bounds_.clear();
   // A thread would else keep, for each query of a pass, the most that any filter has needed.
   masks_.resize(std::min<size_t>(masks_.size(), 1));
@@ -215,7 +225,7 @@ void MaskProgram::Shrink() {
   Run(first_tile_, std::span(hidden).first(tiles_), {hidden.data(), shown.data(), 1});
   Start(first_tile_, tiles_);
   masks_[masks_used_++] = std::move(hidden);
-  Add({.kind = Step::Kind::kHide, .items = masks_[0].data()});
+  Add({.kind = Step::Kind::kHide, .is_own = true, .items = masks_[0].data()});
 }
 
 void MaskProgram::AddRange(const Step& step, const Condition& condition, std::span<const Value> values) {
@@ -280,7 +290,7 @@ void MaskProgram::FindRoughBounds() {
 
 void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out, Turn turn) {
   if (!bounds_.empty()) FindBounds({this, 1});
-  HWY_DYNAMIC_DISPATCH(RunSteps)(steps_, tile - first_tile_, base, out, turn);
+  HWY_DYNAMIC_DISPATCH(RunSteps)(steps_, has_branches_, tile - first_tile_, base, out, turn);
 }
 
 }  // namespace genpin

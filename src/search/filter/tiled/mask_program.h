@@ -25,13 +25,16 @@ class MaskProgram {
       kHideUnlisted,  // of `items`, and empties the list
       kHideListed,    // likewise
       kHideOutside,   // those of `items` whose rank is under `first`, or from `end` on
-      // These three have no items. They hide those that every branch hides.
+      // The others have no items.
+      kStopIfEmpty,  // skips the rest for tiles that are all hidden; only outside branches
+      // These three hide the items that every branch hides.
       kFirstBranch,
       kNextBranch,
       kEndBranches,
     };
     Kind kind;
     uint8_t digits = 0;
+    bool is_own = false;  // or else most programs with a condition on the attribute read these `items`
     // Both are under 2^digits, and 0 is no bound.
     uint32_t first = 0;
     uint32_t end = 0;
@@ -51,8 +54,11 @@ class MaskProgram {
     for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(step.items + i);
     steps_.push_back(step);
   }
-  // Branches nest at most kMostNesting deep.
-  void Branch(Step::Kind kind) { steps_.push_back({.kind = kind}); }
+  // Adds a step without items. Branches nest at most kMostNesting deep.
+  void Control(Step::Kind kind) {
+    steps_.push_back({.kind = kind});
+    has_branches_ |= kind == Step::Kind::kFirstBranch;
+  }
   // Adds a step of kHideOutside whose bounds are the condition's. The ranks are among `values`, which ascend.
   void AddRange(const Step& step, const Condition& condition, std::span<const Value> values);
   // Empty masks for its tiles and the spare ones, which a step may point to.
@@ -73,7 +79,7 @@ class MaskProgram {
     uint16_t* shown;  // how many items are not hidden
     size_t stride;
   };
-  // Programs that run in turns share the fetching of the next tiles' ranks.
+  // Programs that run in turns share the fetching of what they all read of the next tiles.
   struct Turn {
     uint32_t own;
     uint32_t of;
@@ -98,6 +104,7 @@ class MaskProgram {
   size_t tiles_ = 0;
   const FoundLists* found_lists_ = nullptr;
   std::vector<Step> steps_;
+  bool has_branches_ = false;
   std::vector<Bound> bounds_;  // that the steps still lack
   std::vector<std::vector<Bits>> masks_;
   size_t masks_used_ = 0;

@@ -34,7 +34,7 @@ void PassMasks::Compile() {
     if (filtered_ == programs_.size()) programs_.emplace_back();
     MaskProgram& program = programs_[filtered_++];
     program.Start(first_tile_, tiles_, own.found);
-    for (const Condition& condition : *own.filter) index_->Compile(condition, program);
+    index_->CompileRoughly(*own.filter, program);
     program.Shrink();
   }
   MaskProgram::FindBounds(std::span(programs_).first(filtered_));
@@ -42,7 +42,7 @@ void PassMasks::Compile() {
 
 void PassMasks::Make(size_t tile) {
   constexpr size_t kSpare = 128;
-  constexpr size_t kMostTurns = 32;  // since not every query has a range on the same attribute
+  constexpr size_t kMostTurns = 8;  // since not every query takes the same steps
   stride_ = size_ | 1U;              // or a query's masks would share a set of the cache
   hidden_.resize(std::max(hidden_.size(), 2 * kTogether * stride_));
   shown_.resize(hidden_.size() + kSpare);

@@ -12,8 +12,7 @@ namespace {
 
 // A value with so many items for each tile is common. Its masks then take at most 8 bytes for each.
 constexpr size_t kCommonPerTile = 8;
-// Among so few values, so is one with an item for as many tiles. All their masks take at most 8 bytes a
-// place.
+// So few values are all common, unless their masks would take over twice that on average.
 constexpr size_t kFewValues = 64;
 // So many values are looked up side by side, so that their trips to memory overlap.
 constexpr size_t kBurst = 256;
@@ -33,7 +32,7 @@ class ValuePlaces::Marker {
   uint32_t end_place() const { return (program_.first_tile() + program_.tiles()) * kTileItems; }
 
   // `masks` are those of all tiles.
-  void AddMasks(const Bits* masks) { program_.Add({.kind = kind_, .items = masks + program_.first_tile()}); }
+  void AddMasks(const Bits* masks) { program_.Add({.kind = kind_, .is_own = true, .items = masks + program_.first_tile()}); }
   void AddPlaces(std::span<const uint32_t> places) {
     if (places.empty()) return;
     if (marked_ == nullptr) marked_ = program_.NewMasks();
@@ -55,7 +54,7 @@ class ValuePlaces::Marker {
     for (const uint32_t place : places) mark(place);
   }
   void Finish() {
-    if (marked_ != nullptr) program_.Add({.kind = kind_, .items = marked_});
+    if (marked_ != nullptr) program_.Add({.kind = kind_, .is_own = true, .items = marked_});
   }
 
  private:
@@ -71,12 +70,12 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
   std::vector<uint32_t> places;
   starts.reserve(values_.size() + 2);
   places.reserve(entries.size());
-  const bool few = values_.size() <= kFewValues;
+  const bool few = values_.size() <= kFewValues && 2 * entries.size() >= kCommonPerTile * tiles * values_.size();
   std::vector<std::span<const uint64_t>> common;
   for (auto first = entries.begin(), end = first; first != entries.end(); first = end) {
     end = std::find_if(first, entries.end(), [&](uint64_t next) { return next >> 32U != *first >> 32U; });
     const std::span own(first, end);
-    if (own.size() >= kCommonPerTile * tiles || (few && own.size() * kCommonPerTile >= tiles)) {
+    if (few || own.size() >= kCommonPerTile * tiles) {
       places.insert(places.end(), kShortList + 1, end_place() + common.size());
       common.push_back(own);
     } else {
