@@ -1,7 +1,8 @@
 // Column::Compacted, which keeps each distinct value or list once.
 #include <algorithm>
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "absl/hash/hash.h"
 #include "absl/types/span.h"
 #include "hwy/contrib/sort/vqsort.h"
 #include "search/filter/attributes.h"
@@ -35,14 +36,19 @@ Column DistinctValues(const Column& column, std::span<uint32_t> rows) {
 }
 
 Column DistinctLists(const Column& column, std::span<uint32_t> rows) {
-  absl::flat_hash_map<absl::Span<const Value>, uint32_t> numbers;
-  ColumnBuilder distinct;
-  for (size_t item = 0; item < rows.size(); ++item) {
-    const auto [found, is_new] = numbers.try_emplace(column[item], numbers.size());
-    if (is_new) distinct.Add(column[item]);
-    rows[item] = found->second;
+  const auto hash = [&](uint32_t item) { return absl::HashOf(absl::MakeConstSpan(column[item])); };
+  const auto equal = [&](uint32_t one, uint32_t other) {
+    return std::ranges::equal(column[one], column[other]);
+  };
+  // Both have the first item with each list.
+  absl::flat_hash_set<uint32_t, decltype(hash), decltype(equal)> known(0, hash, equal);
+  std::vector<uint32_t> firsts;
+  for (uint32_t item = 0; item < rows.size(); ++item) {
+    const auto [first, is_new] = known.insert(item);
+    rows[item] = is_new ? firsts.size() : rows[*first];
+    if (is_new) firsts.push_back(item);
   }
-  return std::move(distinct).Build();
+  return column.Select(firsts);
 }
 
 }  // namespace

@@ -30,7 +30,8 @@ bool Fits(const Items& items, const pb::IndexDescription& index) {
 // As in ValuePlaces: each of few values may have masks, and of many values only a common one.
 uint64_t MaskAndListBytes(uint64_t values, uint64_t distinct, uint64_t places) {
   constexpr uint64_t kFewValues = 64;
-  return distinct <= kFewValues ? (distinct + 1) * places / 8 : std::min(16 * values, 8 * std::max(values, places));
+  return distinct <= kFewValues ? (distinct + 1) * places / 8
+                                : std::min(16 * values, 8 * std::max(values, places));
 }
 
 uint64_t RowBytes(const pb::IndexDescription& index) {
@@ -144,7 +145,7 @@ uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
     if (TakesLists(attribute))
       bytes += (2 * distinct) + packed(distinct, values) + MaskAndListBytes(values, distinct, places);
     // Columns are indexed one at a time.
-    scratch = std::max(scratch, (4 * items) + (16 * values) + (48 * lists));
+    scratch = std::max(scratch, (4 * items) + (24 * values));
   }
   return bytes + scratch;
 }

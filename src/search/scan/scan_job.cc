@@ -139,7 +139,8 @@ void ScanJob::DropOutOfRange(std::span<Found> found, const Attributes& attribute
     for (const Found& one : found) __builtin_prefetch(column[one.item].data());
     for (Found& one : found) {
       const auto fails = [&](const Condition& condition) {
-        return condition.attribute == attribute && condition.has_range() && !condition.Admits(column[one.item]);
+        return condition.attribute == attribute && condition.has_range() &&
+               !condition.Admits(column[one.item]);
       };
       if (one.query != kDropped && std::ranges::any_of(masked(one.query), fails)) one.query = kDropped;
     }

@@ -59,7 +59,8 @@ TEST(ScanJob, DropsTheHitsThatARoughMaskLetsThrough) {
   Append(request, &vector);
   SectionsBuilder builder;
   builder.AddEntry(SectionId::kSelection, {0, ScanSelection::Encode({{{.min = 5, .max = 6}}}, {})});
-  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, 1, std::move(builder).Build(), attributes.schema);
+  const std::unique_ptr<ScanJob> job =
+      ScanJob::Parse(request, 1, std::move(builder).Build(), attributes.schema);
   for (const uint32_t item : {4, 5, 6, 7}) job->Add({{{0, {item, 1}, item}}}, attributes, {});
 
   const std::string reply = job->Reply();

@@ -143,7 +143,8 @@ void ColumnIndex::CompileRange(const Condition& condition, MaskProgram& program,
                          .stride = stride_,
                          .items = &present_[tile],
                          .ranks = &by_value_->ranks[tile]};
-  const std::optional<RoughRanges::Bounds> rough = may_be_rough ? by_value_->rough.Around(condition) : std::nullopt;
+  const std::optional<RoughRanges::Bounds> rough =
+      may_be_rough ? by_value_->rough.Around(condition) : std::nullopt;
   if (!rough) return program.AddRange(step, condition, by_value_->values);
   step.ranks += size_t{stride_} * (digits_ - rough->digits);
   step.digits = rough->digits;

@@ -178,7 +178,8 @@ template <bool kHasBranches>
 HWY_NOINLINE void RunBlocks(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
                             const MaskProgram::Output& out, MaskProgram::Turn turn) {
   for (size_t done = 0; done < base.size(); done += kTogether) {
-    const MaskProgram::Output own{out.hidden + (done * out.stride), out.shown + (done * out.stride), out.stride};
+    const MaskProgram::Output own{out.hidden + (done * out.stride), out.shown + (done * out.stride),
+                                  out.stride};
     if (base.size() - done < kTogether)
       return RunTogether<kHasBranches>(steps, tile + done, base.subspan(done), own, turn);
     RunTogether<kHasBranches>(steps, tile + done, base.subspan(done, kTogether), own, turn);

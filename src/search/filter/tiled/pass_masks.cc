@@ -43,7 +43,7 @@ void PassMasks::Compile() {
 void PassMasks::Make(size_t tile) {
   constexpr size_t kSpare = 128;
   constexpr size_t kMostTurns = 8;  // since not every query takes the same steps
-  stride_ = size_ | 1U;              // or a query's masks would share a set of the cache
+  stride_ = size_ | 1U;             // or a query's masks would share a set of the cache
   hidden_.resize(std::max(hidden_.size(), 2 * kTogether * stride_));
   shown_.resize(hidden_.size() + kSpare);
   if (made_[newer_] < 0) Compile();

@@ -1,8 +1,8 @@
 // Which items each query of a pass may get. Takedowns and filters meet here, so queries with any filters
 // share the pass. They may be rough (rough_ranges.h).
 //
-// How many items a mask leaves may choose the shape of a look. So a query's mask and count must know nothing of
-// its exclusions, its Bloom filter or the other queries of the pass (docs/search-proof.md).
+// How many items a mask leaves may choose the shape of a look. So a query's mask and count must know nothing
+// of its exclusions, its Bloom filter or the other queries of the pass (docs/search-proof.md).
 #pragma once
 
 #include <array>

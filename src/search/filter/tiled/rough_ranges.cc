@@ -19,8 +19,10 @@ size_t CountUpTo(std::span<const Value> all, Value value) {
 
 }  // namespace
 
-RoughRanges::RoughRanges(std::span<const Value> values, size_t digits, const Counts& counts) : before_(kCells + 1) {
-  for (size_t rank = 0; rank < values.size(); rank += size_t{1} << (digits - kDigits)) least_.push_back(values[rank]);
+RoughRanges::RoughRanges(std::span<const Value> values, size_t digits, const Counts& counts)
+    : before_(kCells + 1) {
+  for (size_t rank = 0; rank < values.size(); rank += size_t{1} << (digits - kDigits))
+    least_.push_back(values[rank]);
   std::partial_sum(counts.begin(), counts.end(), before_.begin() + 1);
 }
 

@@ -1,6 +1,6 @@
-// Comparing a range's bounds with ranks takes an instruction and a line of memory for each digit and tile. Among
-// many values, a wide range needs only its first few digits to hide nearly all that it should. Such a mask is
-// rough: it never hides an item that passes, and whoever takes its items must test them again.
+// Comparing a range's bounds with ranks takes an instruction and a line of memory for each digit and tile.
+// Among many values, a wide range needs only its first few digits to hide nearly all that it should. Such a
+// mask is rough: it never hides an item that passes, and whoever takes its items must test them again.
 #pragma once
 
 #include <array>
@@ -13,10 +13,12 @@
 
 namespace genpin {
 
-// With fewer distinct values, a shard has so few tiles that testing its hits again takes longer than is saved.
+// With fewer distinct values, a shard has so few tiles that testing its hits again takes longer than is
+// saved.
 inline constexpr size_t kLeastRoughValues = 1 << 17;
 
-// Whether a scan's mask may be rough for a range on this column of an AttributeIndex. In a branch it never is.
+// Whether a scan's mask may be rough for a range on this column of an AttributeIndex. In a branch it never
+// is.
 inline bool MayBeRough(const Column& column) { return column.values().size() >= kLeastRoughValues; }
 
 // One attribute's ranks, cut into cells by their first digits. Immutable.

@@ -36,12 +36,16 @@ TEST(RoughRanges, AMaskShowsAllThatPassAndFewOthers) {
   ASSERT_TRUE(MayBeRough(index.attributes().columns[0]));
 
   const auto all = static_cast<Value>(items.size());
-  const std::vector<Value> edges{INT64_MIN, -5, 2, 3, kHeavy - 1, kHeavy, kHeavy + 1, all - 1, all + 5, INT64_MAX};
-  const auto draw = [&] { return random() % 2 == 0 ? edges[random() % edges.size()] : static_cast<Value>(random() % all); };
+  const std::vector<Value> edges{INT64_MIN, -5,         2,       3,       kHeavy - 1,
+                                 kHeavy,    kHeavy + 1, all - 1, all + 5, INT64_MAX};
+  const auto draw = [&] {
+    return random() % 2 == 0 ? edges[random() % edges.size()] : static_cast<Value>(random() % all);
+  };
   size_t rough = 0;
   PassMasks masks;
   for (int trial = 0; trial < 150; ++trial) {
-    const Filter filter{{.allow_missing = trial % 2 == 0, .min = draw(), .max = trial % 3 == 0 ? INT64_MAX : draw()}};
+    const Filter filter{
+        {.allow_missing = trial % 2 == 0, .min = draw(), .max = trial % 3 == 0 ? INT64_MAX : draw()}};
     const Filter in_a_branch{{.either = {filter}}};
     masks.Start(every_item, index, 0, kTiles);
     masks.Add(nullptr, filter);

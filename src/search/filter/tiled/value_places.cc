@@ -32,7 +32,9 @@ class ValuePlaces::Marker {
   uint32_t end_place() const { return (program_.first_tile() + program_.tiles()) * kTileItems; }
 
   // `masks` are those of all tiles.
-  void AddMasks(const Bits* masks) { program_.Add({.kind = kind_, .is_own = true, .items = masks + program_.first_tile()}); }
+  void AddMasks(const Bits* masks) {
+    program_.Add({.kind = kind_, .is_own = true, .items = masks + program_.first_tile()});
+  }
   void AddPlaces(std::span<const uint32_t> places) {
     if (places.empty()) return;
     if (marked_ == nullptr) marked_ = program_.NewMasks();
@@ -70,7 +72,8 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
   std::vector<uint32_t> places;
   starts.reserve(values_.size() + 2);
   places.reserve(entries.size());
-  const bool few = values_.size() <= kFewValues && 2 * entries.size() >= kCommonPerTile * tiles * values_.size();
+  const bool few =
+      values_.size() <= kFewValues && 2 * entries.size() >= kCommonPerTile * tiles * values_.size();
   std::vector<std::span<const uint64_t>> common;
   for (auto first = entries.begin(), end = first; first != entries.end(); first = end) {
     end = std::find_if(first, entries.end(), [&](uint64_t next) { return next >> 32U != *first >> 32U; });
