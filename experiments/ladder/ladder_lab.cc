@@ -51,7 +51,8 @@ Heads Dump(const pb::IndexDescription& index, const Path& directory, const pb::S
   Heads heads(queries.size());
   for (int shard = 0; shard < index.shards_size(); ++shard) {
     if (!std::filesystem::exists(directory / index.shards(shard).name())) break;
-    const Items items = LoadShardItems(index, shard, directory / index.shards(shard).name()).value().Widened();
+    const Items items = LoadShardItems(index, shard, directory / index.shards(shard).name()).value();
+    const std::vector<float> rows = items.rows.Copy();
     const MatrixView centroids = ViewOf(items.centroids, dim);
     std::vector<float> radii(items.size());
     ParallelFor(queries.size() / kAtOnce, [&](size_t block) {
@@ -60,7 +61,7 @@ Heads Dump(const pb::IndexDescription& index, const Path& directory, const pb::S
       RowMajor<float> scores(kRows, kAtOnce);
       for (size_t item = 0; item < items.size(); ++item) {
         if (item % kRows == 0)
-          packed.Multiply(items.Row(item).float32().data(), std::min(kRows, items.size() - item), scores.data());
+          packed.Multiply(&rows[item * dim], std::min(kRows, items.size() - item), scores.data());
         const Eigen::Map<const Eigen::Array<float, 1, kAtOnce>> own(RowOf(scores, item % kRows).data());
         if (!((own - own_least).maxCoeff() > 0)) continue;
         for (size_t k = 0, i = block * kAtOnce; k < kAtOnce; ++k, ++i) {
@@ -68,7 +69,7 @@ Heads Dump(const pb::IndexDescription& index, const Path& directory, const pb::S
           if (own[k] <= least[i] || !Admits(selection.filter, items.attributes, item)) continue;
           if (radii[item] == 0) {
             const RowMajor<double> residual =
-                (ViewOf(items.Row(item).float32(), dim) - centroids.row(items.runs[item])).cast<double>();
+                (ViewOf({&rows[item * dim], dim}, dim) - centroids.row(items.runs[item])).cast<double>();
             radii[item] = rotation.Map(residual).norm();
           }
           const std::span values = items.attributes.columns[selection.cap->attribute][item];

@@ -144,6 +144,25 @@ TEST_F(LadderTest, AShortAnswerRanksAllThatALightCapSkips) {
   }
 }
 
+// The threshold bears these exclusions, but so many hits would fail the tally.
+TEST_F(LadderTest, AShortAnswerThatLiesTooDeepForTheTallyIsStrictAtOnce) {
+  TestIndex::Options options{.dealing = Dealing::kAtRandom};
+  AddColumn(options.attributes, "creator", pb::Attribute::INT64, std::vector<std::vector<Value>>(kItems));
+  TestIndex index(Gaussians(kItems, 8, 1), options);
+  const Matrix users = Gaussians(60, 8, 2);
+  const Selection selection{.cap = kCap};
+  int second_rounds = 0;
+  for (Query query : QueriesOf(users)) {
+    const std::vector<int64_t> page = index.Search({&query, 1})[0].ids;
+    query.excluded = std::span(page).first(90);
+    query.selection = &selection;
+    index.cost = {};
+    index.Search({&query, 1});
+    second_rounds += index.cost.queries > 1 ? 1 : 0;
+  }
+  EXPECT_LE(second_rounds, 1);
+}
+
 // The mean recall of a short answer allows for one loose round only.
 TEST_F(LadderTest, ShortCountsHaveNone) {
   const std::vector<int64_t> ranking = Ranking(0);

@@ -73,6 +73,34 @@ float Load(const LossTable& table, std::span<const Forecast> finds, int extra) {
   return (sum + worst) / 2;
 }
 
+// What is tallied in a round whose answer passes all finds of `head`, each so many times its weight.
+class TallyForecast {
+ public:
+  TallyForecast(const LossTable& table, const Sample::Cut& head, const AnswerScope& scope, double margin)
+      : table_(table), fatal_(FatalFor(scope.count)) {
+    finds_.reserve(head.best.size());
+    for (const Sample::Find& find : head.best) {
+      finds_.push_back({DepthOf(find, head.threshold), DepthOf(find, find.score),
+                        static_cast<float>(find.weight * scope.covered_share * margin)});
+    }
+  }
+
+  ChanceCounts At(int extra) const {
+    std::array<float, 256> hits{};
+    for (const auto [need, has, own] : finds_)
+      hits[table_.Code(std::min(need + extra, kDepths - 1), has)] += own;
+    ChanceCounts counts;
+    std::ranges::transform(hits, counts.begin(), [](float own) { return std::lrint(own); });
+    counts[table_.Worst(extra)] += fatal_;
+    return counts;
+  }
+
+ private:
+  const LossTable& table_;
+  uint32_t fatal_;
+  std::vector<Forecast> finds_;
+};
+
 }  // namespace
 
 std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& cut, uint32_t count,
@@ -108,36 +136,31 @@ std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& 
   return std::nullopt;
 }
 
-// A rung is chosen so that the answer nearly always ends above it. This takes the tally itself, of the finds
-// that the answer would then pass.
-std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cut& rung, uint32_t count,
-                                        uint32_t groups, double covered_share) {
-  if (groups < kLeastGroups) return std::nullopt;
-  HeadCount all;
-  for (const Sample::Find& find : rung.best) all.Add(find.weight);
-  const double head = all.estimate() * kHeadOfRung;
-  if (head * covered_share > static_cast<double>(MostRungHead(count))) return std::nullopt;
-  thread_local std::vector<Forecast> finds;
-  finds.clear();
-  for (double above = 0; const Sample::Find& find : rung.best) {
-    if (above >= head) break;
-    above += find.weight;
-    finds.push_back({DepthOf(find, rung.threshold), DepthOf(find, find.score),
-                     static_cast<float>(find.weight * covered_share * kMarginOfRung)});
-  }
+// A rung is chosen so that the answer nearly always ends above it.
+std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cut& rung,
+                                        const AnswerScope& scope) {
+  if (scope.groups < kLeastGroups) return std::nullopt;
+  double all = 0;
+  for (const Sample::Find& find : rung.best) all += find.weight;
+  if (all * kHeadOfRung * scope.covered_share > static_cast<double>(MostRungHead(scope.count)))
+    return std::nullopt;
+  size_t head = 0;
+  for (double above = 0; above < all * kHeadOfRung; ++head) above += rung.best[head].weight;
+  const TallyForecast tally(table, {.threshold = rung.threshold, .best = rung.best.first(head)}, scope,
+                            kMarginOfRung);
   const auto fails = [&](int extra) {
-    std::array<float, 256> hits{};
-    for (const auto [need, has, own] : finds)
-      hits[table.Code(std::min(need + extra, kDepths - 1), has)] += own;
-    ChanceCounts counts;
-    std::ranges::transform(hits, counts.begin(), [](float own) { return static_cast<uint32_t>(own + 0.5F); });
-    counts[table.Worst(extra)] += FatalFor(count);
-    return RoughLossBound(counts, FatalFor(count), groups) > kRungChance;
+    return RoughLossBound(tally.At(extra), FatalFor(scope.count), scope.groups) > kRungChance;
   };
   if (!fails(0)) return 0;
   if (fails(kMostExtraDepth)) return std::nullopt;
   const auto depths = std::views::iota(1, kMostExtraDepth + 1);
   return *std::ranges::partition_point(depths, fails);
+}
+
+bool LikelyTallies(const LossTable& table, const Sample::Cut& head, const AnswerScope& scope,
+                   uint8_t extra_depth) {
+  const ChanceCounts counts = TallyForecast(table, head, scope, 1).At(extra_depth);
+  return LossBoundWithin(counts, FatalFor(scope.count), scope.groups, LooseChanceFor(scope.count));
 }
 
 }  // namespace genpin

@@ -15,9 +15,20 @@ namespace genpin {
 std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& cut, uint32_t count,
                                      uint32_t groups, double crowding);
 
-// The same for a rung of the ladder, whose tally has all items down to the answer's last. So much of the
-// catalog is in reach.
-std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cut& rung, uint32_t count,
-                                        uint32_t groups, double covered_share);
+// An answer of `count` from so many groups, which hold that share of the catalog.
+struct AnswerScope {
+  uint32_t count;
+  uint32_t groups;
+  double covered_share;
+};
+
+// The same for a rung of the ladder, whose tally has all items down to the answer's last.
+std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cut& rung,
+                                        const AnswerScope& scope);
+
+// Whether a plain loose round at `head.threshold` is likely to pass, if its tally has all that those finds
+// stand for.
+bool LikelyTallies(const LossTable& table, const Sample::Cut& head, const AnswerScope& scope,
+                   uint8_t extra_depth);
 
 }  // namespace genpin

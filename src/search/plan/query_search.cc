@@ -4,7 +4,6 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "search/plan/capped_cut.h"
-#include "search/plan/forecast.h"
 #include "search/plan/ladder.h"
 #include "search/plan/own_best.h"
 
@@ -15,6 +14,10 @@ namespace {
 constexpr uint32_t kGrowth = 4;
 // If exclusions leave a threshold this margin, a second round is still rare.
 constexpr double kDeviationsAfterExclusions = 2;
+// The margin of a plain round's extra depth covers so many.
+constexpr int kExcludedFindsBorne = 2;
+// The margin in a forecast of where an answer ends.
+constexpr double kDeviationsOfAHead = 1;
 // The margin of a threshold usually bears exclusions of this share of the count, which then need no ladder.
 constexpr double kUsuallyBorne = 0.05;
 // A guess, as a multiple of the count. A wrong one costs another search of the sample.
@@ -80,10 +83,14 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
 
 std::optional<size_t> QuerySearch::FindsNeeded(std::span<const Sample::Find> finds, Sample::Goal goal) const {
   const auto eligible = [&](int64_t id) { return !Excludes(id); };
-  goal.deviations = kDeviationsAfterExclusions;
   const std::optional<Cap> cap = selection_ ? selection_->whole_cap() : std::nullopt;
   if (!cap) return FindsFor(goal, finds, eligible);
   return FindsUnderCap(finds, goal, *cap, catalog_.searcher.sample().attributes().attributes(), eligible);
+}
+
+AnswerScope QuerySearch::ScopeOf(uint32_t shards) const {
+  const Searcher& searcher = catalog_.searcher;
+  return {wanted(), searcher.GroupsIn(shards), static_cast<double>(shards) / searcher.shards()};
 }
 
 // The share of the tiles was fitted to the tower's vectors, and to their kLeastAnswer best items of the whole
@@ -117,7 +124,7 @@ bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal, bool ranks_ca
   // The finds are then only those of no tier, and the cap leaves only a share of them.
   if (tiered()) return left.AtLeast(kDeviationsAfterExclusions) >= all.AtLeast(goal.deviations);
   // Where a cap skips much and the sample meets exclusions, some value is likely to run out of spares.
-  return (ranks_capped || !capped()) && FindsNeeded(cut.best, goal);
+  return (ranks_capped || !capped()) && FindsNeeded(cut.best, {{goal.items, kDeviationsAfterExclusions}});
 }
 
 // Exclusions may hold earlier answers, which know something of the seed. So they only decide whether this
@@ -142,21 +149,30 @@ std::optional<QuerySearch::Round> QuerySearch::PlainRound(Sample::Goal goal, uin
       ExtraDepthFor(searcher.loss_table(), round.cut, wanted(), searcher.GroupsIn(shards), crowding);
   if (!extra) return excludes_any() ? std::nullopt : std::optional(Round{round.cut});
   round.extra_depth = *extra;
+  if (!round.ranks_capped) return round;
+  // Exclusions make its tally longer than that forecast knew.
+  const std::span finds = round.cut.best;
+  const auto excluded = [&](const Sample::Find& find) { return Excludes(find.id); };
+  if (std::ranges::count_if(finds, excluded) <= kExcludedFindsBorne) return round;
+  const size_t head = FindsNeeded(finds, {{goal.items, kDeviationsOfAHead}}).value_or(finds.size());
+  if (!LikelyTallies(searcher.loss_table(), {.threshold = round.cut.threshold, .best = finds.first(head)},
+                     ScopeOf(shards), *extra))
+    return std::nullopt;
   return round;
 }
 
 std::optional<QuerySearch::Round> QuerySearch::RoundOnLadder(Sample::Goal goal, uint32_t shards) {
   const Searcher& searcher = catalog_.searcher;
   const auto search = [&](Sample::Goal deeper) { return CutAt(deeper, Counted::kAll); };
-  const auto finds_needed = [&](std::span<const Sample::Find> finds) { return FindsNeeded(finds, goal); };
+  const auto finds_needed = [&](std::span<const Sample::Find> finds) {
+    return FindsNeeded(finds, {{goal.items, kDeviationsAfterExclusions}});
+  };
   const double likely_depth =
       (capped() ? kUsualDepthOfACap : 1) + (static_cast<double>(excluded_ids()) / wanted());
   const std::optional<Sample::Cut> rung = FindRung({goal, search, likely_depth, finds_needed});
   if (!rung) return std::nullopt;
   if (selection_) selection_->Adopt(searcher.sample(), *rung);
-  const std::optional<uint8_t> extra =
-      ExtraDepthOfRung(searcher.loss_table(), *rung, wanted(), searcher.GroupsIn(shards),
-                       static_cast<double>(shards) / searcher.shards());
+  const std::optional<uint8_t> extra = ExtraDepthOfRung(searcher.loss_table(), *rung, ScopeOf(shards));
   if (!extra) return Round{*rung};
   return Round{*rung, Caution::kLoose, *extra, /*on_ladder=*/true, /*ranks_capped=*/true};
 }

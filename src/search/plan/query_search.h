@@ -12,6 +12,7 @@
 #include "base/id_set.h"
 #include "search/plan/certificate.h"
 #include "search/plan/directions.h"
+#include "search/plan/forecast.h"
 #include "search/plan/searcher.h"
 #include "search/plan/selection_plan.h"
 #include "search/plan/setback.h"
@@ -96,8 +97,9 @@ class QuerySearch {
     kEligible,  // likewise, of those that are not excluded
   };
   Sample::Cut CutAt(Sample::Goal goal, Counted counted);
-  // How many of the finds, best first, nearly always leave the goal after the exclusions and the cap.
+  // How many of the finds, best first, leave the goal after the exclusions and the cap.
   std::optional<size_t> FindsNeeded(std::span<const Sample::Find> finds, Sample::Goal goal) const;
+  AnswerScope ScopeOf(uint32_t shards) const;
   // Under --mean-recall, if the query is like those that it was fitted to.
   std::optional<Sample::Cut> FittedCut(Sample::Goal goal);
   // Whether the cut, which took no notice of the exclusions, will do in spite of them.
