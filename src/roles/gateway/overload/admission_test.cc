@@ -100,6 +100,59 @@ class Cluster {
   std::deque<Request> leaving_;
 };
 
+// One gateway before a replica whose pass takes 60 ms, and as long again for each 32 queries in it. So passes
+// of 128 answer 427 requests a second.
+class LongPasses : public testing::Test {
+ protected:
+  struct Rates {
+    double answered = 0;
+    double refused = 0;
+  };
+
+  Rates Run(int seconds, int each_second) {
+    Rates rates;
+    for (const int end = now_ + (1000 * seconds); now_ < end; ++now_) {
+      for (due_ += each_second; due_ >= 1000; due_ -= 1000) rates.refused += admission_.Admit(1, {}) ? 0 : 1;
+      for (; admission_.held() > 0 && admission_.HasRoom(); admission_.Start(1)) scanned_.push_back({now_, turns_});
+      rates.answered += Scan();
+      if (now_ % 10 != 0) continue;
+      admission_.Step({.waiting = admission_.held() > 0});
+      if (!admission_.overloaded()) continue;
+      rates.refused += static_cast<double>(admission_.held());
+      admission_.Drop(admission_.held());
+    }
+    return {rates.answered / seconds, rates.refused / seconds};
+  }
+
+ private:
+  int Scan() {
+    const auto queries = std::ssize(scanned_);
+    turns_ += 1 / (60 * (1 + (static_cast<double>(queries) / 32)));
+    int answered = 0;
+    for (; !scanned_.empty() && scanned_.front().second + 1 <= turns_; scanned_.pop_front(), ++answered) {
+      const Duration took = milliseconds(now_ - scanned_.front().first);
+      admission_.Observe(took * queries / (queries + 32), false, took);
+      admission_.Finish(1);
+    }
+    return answered;
+  }
+
+  Admission admission_;
+  int now_ = 0;
+  int due_ = 0;  // thousandths of a request
+  double turns_ = 0;
+  std::deque<std::pair<int, double>> scanned_;  // when each joined, by the clock and by the turns
+};
+
+TEST_F(LongPasses, NothingIsRefusedAtSevenTenthsOfThePeak) { EXPECT_EQ(Run(60, 300).refused, 0); }
+
+TEST_F(LongPasses, AnOverloadFillsThemAndPasses) {
+  Run(5, 1300);
+  EXPECT_GT(Run(30, 1300).answered, 400);
+  Run(2, 300);
+  EXPECT_EQ(Run(30, 300).refused, 0);
+}
+
 TEST(Admission, AStepFromIdleIsNotRefused) {
   Cluster cluster;
   cluster.Run(1000, 0, 200);
