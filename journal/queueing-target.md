@@ -19,7 +19,7 @@ For plain requests we found no cause. On one to four cores at 2M items, scanning
 |---|---|
 | Usually | 10 ms, as before |
 | While requests are refused | What is left of 26 ms, from 3 to 10. The least window shrinks with it. |
-| An idle cluster takes over 30 ms | About four times the excess, which makes passes of up to 128, within a quarter of the deadline |
+| An idle cluster takes over 30 ms | Four times that, which makes passes of 128, within a quarter of the deadline |
 
 It is shortened only in overload, because a late answer is better than none until something has to be refused anyway. A request that waits for room is refused once its time left is less than an idle cluster takes.
 
@@ -28,7 +28,10 @@ It is shortened only in overload, because a late answer is better than none unti
 | Seen | Cause | Now |
 |---|---|---|
 | A replica that answers 150/s in 17 ms was taken for one with long passes, and had 5 to 15% in time in overload. | A pass grows about as the root of its queries, so the part that the replica does not call queueing grows with the load too, to nearly three times an empty pass. | The idle latency rises only by rounds that hardly queued, or else to a third of what was seen. |
-| The median then stayed at 49 ms. | The least window was what starts in 25 ms, and a light connection may have twice that. | It shrinks with the target. |
+| In a simulation of passes of 60 ms, a gateway that started in an overload answered 72 a second where 427 were to be had, and went on refusing at 300/s. | Even its least window queued too long to count as idle. | Rounds count too while the least window under a short target is all that is in flight. |
+| It then answered 320, and 361 after the next row's changes. | The idle latency rose by the round and not by the clock, so learning it took 10 s. | It takes about 4 s, in which most requests are refused. |
+| Found by reading: passes would fill slowly, and not up to 128. | The window grew only within 20 ms of a round's end, but long passes end their frames together. And the target was four times only the excess over 30 ms. | News lasts for two targets. The two changes were not tried apart. |
+| The small replica's median stayed at 49 ms. | The least window was what starts in 25 ms, and a light connection may have twice that. | It shrinks with the target. |
 
 We reasoned through two other ways to know an empty pass, and built neither. A fit of the slices' times to their queries finds the tangent, whose intercept is half of the present pass at any load.
 And a larger `queued` from the replica would make gateways of 0.7.0 refuse more during an upgrade.

@@ -15,6 +15,7 @@ constexpr Duration kTarget = QueueingTarget::kUsual;
 constexpr double kGain = 0.005;
 constexpr double kFastestChange = 1.25;
 constexpr int kStepsOfGoodNews = 2;
+constexpr int kMostStepsForOneNews = 20;
 // A gateway that admits a smaller share than the others allows a longer queue, so they end up alike.
 constexpr double kMillisecondsForEachHalving = 1.5;
 
@@ -76,8 +77,12 @@ void Admission::Observe(Duration queueing, bool costly, Duration took) {
 }
 
 void Admission::Step(const Signs& signs) {
-  if (ordinary_.observations > 0)
-    target_.Observe(ordinary_.observed / ordinary_.observations, ordinary_.unqueued / ordinary_.observations);
+  if (const int rounds = ordinary_.observations; rounds > 0) {
+    const bool at_floor = static_cast<double>(ordinary_.in_flight) <= kFastestChange * Floor();
+    // The news stands for the steps that waited for it too.
+    for (int step = 0; step <= std::min(ordinary_.steps_without_news, kMostStepsForOneNews); ++step)
+      target_.Observe(ordinary_.observed / rounds, ordinary_.unqueued / rounds, at_floor && pressure_ > 1);
+  }
   for (Class* one : {&ordinary_, &costly_}) {
     one->unqueued = {};
     const bool news = one->observations > 0 || one->in_flight == 0 || signs.stalled;
@@ -120,7 +125,8 @@ void Admission::Steer(Duration queueing) {
   if (slack < 0 && ((!overloaded_ && steps_over_ < kStepsInPeriod) || in_flight > kFastestChange * window))
     return;
   // A shared scan that is swamped finishes nothing at all, so no news is not good news.
-  if (slack >= 0 && ordinary_.steps_without_news > kStepsOfGoodNews) return;
+  // But long passes end their frames together, and far apart.
+  if (slack >= 0 && ordinary_.steps_without_news * std::min(pressure_, 1.) > kStepsOfGoodNews) return;
   // Work that waits for a silent shard or a distant one needs room, and is no load.
   const bool idle = !overloaded_ && queueing < kTarget / 2;
   const double gain = kGain * target_.Responsiveness();
