@@ -5,7 +5,7 @@
 The window was steered so that requests queued for 10 ms, whatever else they took. That suits passes of 10 to 15 ms, and failed on both sides.
 
 - **With somewhat longer passes,** an overload was answered with a median of 35 to 48 ms. Requests were refused, and the rest were late all the same.
-- **With long passes,** as on one replica of 40M items, a tenth was refused at half of the peak. A replica puts q / (q + 32) of a pass of q queries down to queueing. If reading alone takes 60 ms, 10 ms of queueing is five queries, and the window kept it so.
+- **With long passes,** as on one replica of 40M items, a tenth was refused at half of the peak. A replica puts q / (q + 32) of a pass of q queries down to queueing. If reading alone takes 60 ms, 10 ms of queueing is five queries, so the window fell to its least, of 16 to 64.
   But a query costs half as much in a pass of 128 as in one of 32, and no refusal could bring an answer within 40 ms.
 
 That replica's threads were also only 60% busy in overload. For a feed the [costly class](usual-work.md) would explain that: its least window was one or two requests, so the replica stood idle while the gateway had them.
@@ -52,9 +52,10 @@ As in [usual-work](usual-work.md), and as noisy. Each is one run of 4 s in overl
 | The second | 367, 112, 49 |
 | **And the least window shrinks** (the search had become cheaper meanwhile) | 488, 372, 34 |
 
-The third case was tried only in the simulation `LongPasses`, whose passes of 128 answer 427 requests a second. Nothing is refused at 300/s, and an overload gets over 400.
+The third case was tried only in the simulation `LongPasses`, whose passes of 128 answer 427 requests a second. After one quiet second nothing is refused at 390/s, and an overload gets over 400.
 
 ## What is left
 
+- A gateway that starts straight into a high load on long passes has seen no empty one. In the simulation it refused 850 requests at 390/s while it learned that, and none at 300/s.
 - A cluster that is slow for over 3 s under load counts as one with long passes until its load eases for a moment. Meanwhile it answers late where it could refuse.
 - **Stolen time** was not changed for, and we could not measure it. With 5% stolen, four fifths of a rate had 83 to 95% in time, and the whole rate without it 40 to 95%. A slice on a stolen core holds up its frames, and no other thread may scan it again, since hits would count twice.

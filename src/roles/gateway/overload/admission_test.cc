@@ -113,7 +113,8 @@ class LongPasses : public testing::Test {
     Rates rates;
     for (const int end = now_ + (1000 * seconds); now_ < end; ++now_) {
       for (due_ += each_second; due_ >= 1000; due_ -= 1000) rates.refused += admission_.Admit(1, {}) ? 0 : 1;
-      for (; admission_.held() > 0 && admission_.HasRoom(); admission_.Start(1)) scanned_.push_back({now_, turns_});
+      for (; admission_.held() > 0 && admission_.HasRoom(); admission_.Start(1))
+        scanned_.push_back({now_, turns_});
       rates.answered += Scan();
       if (now_ % 10 != 0) continue;
       admission_.Step({.waiting = admission_.held() > 0});
@@ -144,7 +145,10 @@ class LongPasses : public testing::Test {
   std::deque<std::pair<int, double>> scanned_;  // when each joined, by the clock and by the turns
 };
 
-TEST_F(LongPasses, NothingIsRefusedAtSevenTenthsOfThePeak) { EXPECT_EQ(Run(60, 300).refused, 0); }
+TEST_F(LongPasses, NothingIsRefusedThatFullerPassesWouldAnswer) {
+  Run(1, 10);  // Without a quiet moment, it takes some seconds of refusals to learn what an empty pass takes.
+  EXPECT_EQ(Run(60, 390).refused, 0);
+}
 
 TEST_F(LongPasses, AnOverloadFillsThemAndPasses) {
   Run(5, 1300);

@@ -14,8 +14,8 @@ class QueueingTarget {
   // With a usual pass and the gateway's own work, it leaves room for the spread within 40 ms.
   static constexpr Duration kUsual = std::chrono::milliseconds(10);
 
-  // Call about every 10 ms while rounds end, with the mean time that they queued, and took besides. The load is
-  // `least` if refusing more would not lighten it.
+  // Call about every 10 ms while rounds end, with the mean time that they queued, and took besides. The load
+  // is `least` if refusing more would not lighten it.
   void Observe(Duration queueing, Duration unqueued, bool least = false);
   // What a request takes in an idle cluster. Zero until one has been observed.
   Duration least_latency() const { return least_; }
