@@ -63,7 +63,8 @@ The guess that sharing a frame would by itself save a fifth was wrong. What is l
 ## The test of all fields
 
 Earlier features broke mostly where they met others. So `tools/all_fields.py` came first: it draws each field apart from the rest, and takes seen lists from earlier answers.
-Its first run found a false alarm in the checker. While the capped attribute of a returned item is being changed, that item may hold a place that the checker thought was owed to another. The checker now allows one such place for each such item.
+Its runs found a false alarm in the checker. While the capped attribute of a returned item is being changed, that item counted for no value, so the checker thought that its place was owed to another.
+A first mend only excused a short answer, and later sources then seemed to lose recall. Now nothing is owed of a value that such items may have filled.
 
 ## The gateway's CPU outside the search
 

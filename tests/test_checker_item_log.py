@@ -113,3 +113,13 @@ def test_a_cap_goes_by_the_new_value(model):
         {"eligibility"},
         set(),
     )
+
+
+def test_nothing_is_owed_of_a_value_that_changing_items_may_have_filled(model):
+    def broken(most, lacking):
+        return model.broken(450, 6, lacking, cap={"attribute": "uploaded", "most": most})
+
+    model.change(model.ids[30:60], 200, 300, 6, uploaded=1)
+    model.change(model.ids[:30], 400, 500, 7, uploaded=1)
+    assert broken(30, model.ids[30:60]) == set()
+    assert broken(31, model.ids[30:60]) == broken(30, model.ids[30:90]) == {"recall"}

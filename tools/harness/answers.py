@@ -220,8 +220,4 @@ def _check_length(
         more[rows] = False
         if cap:
             more = cap.keeps(np.concatenate([rows, np.flatnonzero(more)]))[len(rows) :]
-        # An item whose value is being changed may have taken the place of one that is owed.
-        taken = cap.unsettled(rows) if cap else 0
-        require(
-            more.sum() <= taken, "length", f"{len(rows)} items of {count}, with {more.sum()} more eligible"
-        )
+        require(not more.any(), "length", f"{len(rows)} items of {count}, with {more.sum()} more eligible")

@@ -1,6 +1,7 @@
 """The items' attributes as the export states them, and what conditions and caps mean."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -53,13 +54,13 @@ class Column:
     def passes(self, condition: Condition, rows: np.ndarray) -> np.ndarray:
         passing = np.ones(len(rows), bool)
         if condition.any_of:
-            passing &= self._has(rows, self._among(condition.any_of))
+            passing &= self.has(rows, self._among(condition.any_of))
         if condition.none_of:
-            passing &= ~self._has(rows, self._among(condition.none_of))
+            passing &= ~self.has(rows, self._among(condition.none_of))
         if (low := condition.min) is not None:
-            passing &= self._has(rows, lambda values: values >= self._exactly(low, math.ceil))
+            passing &= self.has(rows, lambda values: values >= self._exactly(low, math.ceil))
         if (high := condition.max) is not None:
-            passing &= self._has(rows, lambda values: values <= self._exactly(high, math.floor))
+            passing &= self.has(rows, lambda values: values <= self._exactly(high, math.floor))
         return np.where(self.counts[rows] == 0, condition.allow_missing, passing)
 
     def groups(self, rows: np.ndarray) -> np.ndarray:
@@ -76,7 +77,7 @@ class Column:
         numbers = [self.codes.get(value, -1) if isinstance(value, str) else value for value in listed]
         return lambda values: np.isin(values, np.array(numbers, np.int64))
 
-    def _has(self, rows: np.ndarray, test: Callable[[np.ndarray], np.ndarray]) -> np.ndarray:
+    def has(self, rows: np.ndarray, test: Callable[[np.ndarray], np.ndarray]) -> np.ndarray:
         """Whether any of each row's values meets the test."""
         found, starts, counts = np.zeros(len(rows), bool), self.starts[rows], self.counts[rows]
         for member in range(counts.max(initial=0)):
@@ -140,6 +141,22 @@ class History:
         """As a Column's. A row whose value is changing is in none."""
         settled = self._column.groups(self._after(in_force[0], rows))
         return np.where(self.changing(rows, in_force), NO_GROUP, settled)
+
+    def perhaps_full(
+        self, held: np.ndarray, most: int, in_force: range
+    ) -> Callable[[np.ndarray], np.ndarray]:
+        """Tells the rows whose value `held` may have filled, by counting one whose value is changing."""
+        column, holders = self._column, defaultdict[int, set[int]](set)
+        changing = set(held[self.changing(held, in_force)].tolist())
+        for changes in in_force if changing else ():
+            values = self._after(changes, held)
+            valued = column.counts[values] > 0
+            for row, value in zip(
+                held[valued].tolist(), column.values[column.starts[values[valued]]].tolist()
+            ):
+                holders[value].add(row)
+        full = [value for value, rows in holders.items() if len(rows) >= most and rows & changing]
+        return lambda rows: column.has(self._after(in_force[0], rows), lambda values: np.isin(values, full))
 
     def _after(self, changes: int, rows: np.ndarray) -> np.ndarray:
         values = self._newest[rows]

@@ -11,7 +11,6 @@ NO_GROUP = -1
 @dataclass
 class RowCap:
     groups: Callable[[np.ndarray], np.ndarray]  # Numbers the values of these rows, from 0 or as NO_GROUP.
-    changing: Callable[[np.ndarray], np.ndarray]  # Which rows are in no group since their value is changing.
     most: int
     earlier: np.ndarray  # the rows that earlier sources have taken
 
@@ -19,9 +18,6 @@ class RowCap:
         """Which of these rows, best first, are in the capped list."""
         groups = self.groups(np.concatenate([self.earlier, rows]))
         return np.asarray((groups == NO_GROUP) | (_places(groups) < self.most))[len(self.earlier) :]
-
-    def unsettled(self, rows: np.ndarray) -> int:
-        return int(self.changing(np.concatenate([self.earlier, rows])).sum())
 
     def bars(self, rows: np.ndarray, best_rows: np.ndarray, best_scores: np.ndarray) -> np.ndarray:
         """For each row, the last score of its value in a capped list, if that value is full there."""

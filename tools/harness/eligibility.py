@@ -71,9 +71,8 @@ def cap_of(reference: Reference, exchange: Exchange) -> RowCap | None:
     """An item whose value is being changed counts for no value, and is not owed."""
     if (cap := exchange.request.cap) is None:
         return None
-    history, in_force = reference.attributes[cap.attribute], _in_force(reference, exchange)
-    groups, changing = (partial(test, in_force=in_force) for test in (history.groups, history.changing))
-    return RowCap(groups, changing, cap.most, reference.known_rows(exchange.request.earlier))
+    groups = partial(reference.attributes[cap.attribute].groups, in_force=_in_force(reference, exchange))
+    return RowCap(groups, cap.most, reference.known_rows(exchange.request.earlier))
 
 
 def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:
@@ -116,8 +115,13 @@ def _log_rules(reference: Reference, exchange: Exchange, in_force: range) -> Ite
             "one generation", "an item was served before it was added to this run", early, beyond_position
         )
     if reference.changes and (cap := exchange.request.cap):
-        changing = partial(reference.attributes[cap.attribute].changing, in_force=in_force)
-        yield Rule("eligibility", "", lambda rows: np.zeros(len(rows), bool), changing)
+        history = reference.attributes[cap.attribute]
+        held = reference.known_rows(np.concatenate([exchange.request.earlier, exchange.response.item_ids]))
+        for excuse in (
+            partial(history.changing, in_force=in_force),
+            history.perhaps_full(held, cap.most, in_force),
+        ):
+            yield Rule("eligibility", "", lambda rows: np.zeros(len(rows), bool), excuse)
 
 
 def _among(sorted_rows: np.ndarray) -> RowTest:
