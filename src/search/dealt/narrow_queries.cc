@@ -1,5 +1,7 @@
 #include "search/dealt/narrow_queries.h"
 
+#include <algorithm>
+
 namespace genpin {
 
 void NarrowQueries::Find(const AttributeIndex& attributes, std::span<const ScanReader> readers,
@@ -8,10 +10,16 @@ void NarrowQueries::Find(const AttributeIndex& attributes, std::span<const ScanR
   firsts_.clear();
   narrow_.clear();
   wanted_.assign(end_tile - first_tile, 0);
+  size_t all_from = end_tile;  // those from here on are wanted too
   const auto is_narrow = [&](const Filter& filter) {
     size_t tile = attributes.NextPossible(filter, first_tile, end_tile);
     // A wide filter nearly always ends here. To take a narrow one for wide only costs time.
     if (tile == first_tile) return false;
+    // The newest items' tiles come last, and are not worth testing one by one.
+    if (2 * (end_tile - tile) <= wanted_.size()) {
+      all_from = std::min(all_from, tile);
+      return true;
+    }
     for (own_.clear(); tile < end_tile; tile = attributes.NextPossible(filter, tile + 1, end_tile))
       own_.push_back(tile);
     if (2 * own_.size() > wanted_.size()) return false;
@@ -25,7 +33,7 @@ void NarrowQueries::Find(const AttributeIndex& attributes, std::span<const ScanR
   }
   tiles_.clear();
   for (size_t tile = first_tile; count_ > 0 && tile < end_tile; ++tile) {
-    if (wanted_[tile - first_tile] != 0) tiles_.push_back(tile);
+    if (tile >= all_from || wanted_[tile - first_tile] != 0) tiles_.push_back(tile);
   }
 }
 
