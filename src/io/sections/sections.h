@@ -70,6 +70,9 @@ enum class SectionId : uint32_t {
   // (search/codes/rank_messages.h), unless its replica is from before 0.7.
   kCountAhead = 344 | kByQuery,
   kAhead = 345 | kByQuery,
+  // In a scan, an empty entry. The answer has the TopCounts of one shard's added items
+  // (search/filter/top_counts.h), unless its replica is from before 0.8.
+  kAddedCounts = 400 | kByQuery,
 };
 
 // Those that this build takes into Frame::sections.
@@ -77,7 +80,7 @@ inline constexpr std::array kFeatureSections = {
     SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,  SectionId::kPosition,
     SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds, SectionId::kSiblings,
     SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows,    SectionId::kCountAhead,
-    SectionId::kAhead,         SectionId::kNoShards};
+    SectionId::kAhead,         SectionId::kNoShards,    SectionId::kAddedCounts};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

@@ -13,6 +13,7 @@
 #include "io/net/timer.h"
 #include "io/sections/position.h"
 #include "roles/replica/added/added_shards.h"
+#include "roles/replica/added_counts.h"
 #include "roles/replica/look_ups.h"
 
 namespace genpin {
@@ -154,6 +155,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   }
   scan.job->SetTakedowns(takedowns.ids, takedowns.version == request.terms.takedown_version);
   reply.sections = WithFoundItems(std::move(reply.sections), request.sections, scan.targets);
+  reply.sections = WithAddedCounts(std::move(reply.sections), request.sections, *scan.targets.front().shard);
   scan.done = [this, channel, reply = std::move(reply),
                from = PositionIn(request.sections, SectionId::kChangedFrom)](QueuedScan& done) mutable {
     if (from > 0) reply.sections = WithChangedIds(reply.sections, done, from);

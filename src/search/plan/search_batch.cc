@@ -31,6 +31,14 @@ std::vector<std::vector<std::string_view>> RowsByQuery(std::span<const ScanReply
   return rows;
 }
 
+void NoteAddedCounts(std::span<const ScanReply> replies, const Searcher& searcher) {
+  std::vector<std::string_view> counts;
+  for (const ScanReply& reply : replies) {
+    for (const QueryEntry& entry : reply.sections.Entries(SectionId::kAddedCounts)) counts.push_back(entry.bytes);
+  }
+  if (!counts.empty()) searcher.stand_ins().NoteAdded(counts, searcher.shards(), BootClock::now());
+}
+
 }  // namespace
 
 Answer PartOf(const Answer& whole, const Source& source) {
@@ -89,6 +97,7 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
   std::string request;
   request.reserve(open_.size() * (sizeof(QueryHeader) + (catalog_.searcher.dim() * sizeof(float))));
   SectionsBuilder sections;
+  const Instant now = BootClock::now();
   planned_ = 0;
   for (const uint32_t i : open_) {
     if (i < planning_seconds_.size()) planning_seconds_[i] = 0;
@@ -104,6 +113,8 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
         sections.AddEntry(SectionId::kSiblings, {planned_, own});
       if (const std::string own = search.ForReplicas(); !own.empty())
         sections.AddEntry(SectionId::kSelection, {planned_, own});
+      if (search.selects() && catalog_.searcher.stand_ins().ClaimAsking(now))
+        sections.AddEntry(SectionId::kAddedCounts, {planned_, ""});
       for (uint32_t own = 0; own < directions.sent().size() && std::ranges::binary_search(wanting_rows_, i);
            ++own)
         sections.AddEntry(SectionId::kHitRows, {planned_ + own, ""});
@@ -121,6 +132,7 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
 
 SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
                                          absl::FunctionRef<void(size_t, const Answer&)> on_answer) {
+  NoteAddedCounts(replies, catalog_.searcher);
   std::vector<bool> covered(catalog_.searcher.shards());
   std::vector<std::string_view> usable;
   for (const ScanReply& reply : replies) {

@@ -11,6 +11,7 @@
 #include "search/codes/loss_table.h"
 #include "search/plan/sample.h"
 #include "search/plan/sample_mask.h"
+#include "search/plan/stand_ins.h"
 
 namespace genpin {
 
@@ -43,6 +44,7 @@ class Searcher {
     usual_end_level_ = usual_end_level;
   }
   const Sample& sample() const { return sample_; }
+  StandIns& stand_ins() const { return stand_ins_; }
   // For both, see SampleMask.
   void NoteTakedownsMet(size_t items) const { mask_.NoteMet(items); }
   SampleMask::Mask MaskFor(const std::shared_ptr<const IdSet>& taken_down) const {
@@ -65,6 +67,7 @@ class Searcher {
   Sample sample_;
   double sampled_share_;
   mutable SampleMask mask_;
+  mutable StandIns stand_ins_{sample_};
 };
 
 }  // namespace genpin
