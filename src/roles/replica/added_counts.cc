@@ -15,8 +15,9 @@ TopCounts OfAMeanShard(AddedParts parts) {
   std::vector<TopCounts::Entry> entries;
   for (const std::shared_ptr<const AddedPart>& part : parts) {
     const float share = 1 / static_cast<float>(part->shards().size());
-    TopCounts::Pick(part->data().attributes().Current()->attributes(), 1 + (kPicks * part->data().size() / items),
-                    [&](size_t) { return share; }, entries);
+    TopCounts::Pick(
+        part->data().attributes().Current()->attributes(), 1 + (kPicks * part->data().size() / items),
+        [&](size_t) { return share; }, entries);
   }
   return TopCounts(std::move(entries));
 }

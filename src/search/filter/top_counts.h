@@ -1,5 +1,5 @@
-// About how many items have at least a given value, for each attribute that takes ranges. It is as precise for
-// the highest few as for all, and errs low.
+// About how many items have at least a given value, for each attribute that takes ranges. It is as precise
+// for the highest few as for all, and errs low.
 #pragma once
 
 #include <cstdint>

@@ -93,7 +93,8 @@ TEST_P(Uploads, ThatAreFarWorseThanTheirStandInsTakeThreeRounds) {
 TEST_P(Uploads, WidenOneConditionByTheirNumberInItsRange) {
   EXPECT_EQ(stand_ins().For({{.min = kItems}}), std::nullopt);
   Report();
-  const Filter wider = stand_ins().For({{.min = kItems / 2}, {.min = kItems + 5000, .max = kItems + 15'000}}).value();
+  const Filter wider =
+      stand_ins().For({{.min = kItems / 2}, {.min = kItems + 5000, .max = kItems + 15'000}}).value();
   EXPECT_EQ(wider[0].min, kItems / 2);
   EXPECT_NEAR(kItems - wider[1].min, 10'000, 1500);
   EXPECT_EQ(stand_ins().For({{.min = 100, .max = kItems - 1}}), std::nullopt);

@@ -52,7 +52,8 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
       limit_(wanted() + listed() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
   if (query.selection != nullptr && !query.selection->empty())
-    selection_.emplace(*query.selection, wanted(), listed(), catalog.takedowns() > 0, earlier_);
+    selection_.emplace(*query.selection, catalog.searcher.stand_ins(), wanted(), listed(),
+                       catalog.takedowns() > 0, earlier_);
   if (earlier_.most > 0 && selection_ && selection_->capped()) surplus_ = kSurplusUnderAUsedCap;
   if (min_per_vector_ == 0) return;
   directions_.SeekOwnBest(static_cast<double>(min_per_vector_) / wanted());

@@ -34,7 +34,8 @@ std::vector<std::vector<std::string_view>> RowsByQuery(std::span<const ScanReply
 void NoteAddedCounts(std::span<const ScanReply> replies, const Searcher& searcher) {
   std::vector<std::string_view> counts;
   for (const ScanReply& reply : replies) {
-    for (const QueryEntry& entry : reply.sections.Entries(SectionId::kAddedCounts)) counts.push_back(entry.bytes);
+    for (const QueryEntry& entry : reply.sections.Entries(SectionId::kAddedCounts))
+      counts.push_back(entry.bytes);
   }
   if (!counts.empty()) searcher.stand_ins().NoteAdded(counts, searcher.shards(), BootClock::now());
 }

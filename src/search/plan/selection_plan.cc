@@ -13,6 +13,8 @@ namespace {
 // Replicas may not yet know of the latest takedowns.
 constexpr uint32_t kRoomForTakedowns = 8;
 constexpr uint32_t kGrowth = 4;
+// If so many have too few hits, the added items are unlike their stand-ins.
+constexpr int kRoundsWithStandIns = 2;
 // Every slice of every shard looks each listed value up. Testing the hits is cheaper for a longer list than
 // this, unless fewer than one in so many items pass it.
 constexpr size_t kMostMaskedValues = 8;
@@ -46,9 +48,10 @@ uint32_t Saturated(double number) { return static_cast<uint32_t>(std::min<double
 
 }  // namespace
 
-SelectionPlan::SelectionPlan(const Selection& selection, size_t wanted, size_t excluded, bool any_taken_down,
-                             Earlier earlier)
+SelectionPlan::SelectionPlan(const Selection& selection, const StandIns& stand_ins, size_t wanted,
+                             size_t excluded, bool any_taken_down, Earlier earlier)
     : selection_(selection),
+      stand_ins_(stand_ins),
       wanted_(wanted),
       earlier_(earlier),
       duties_{.cap_room = static_cast<uint32_t>(excluded + (any_taken_down ? kRoomForTakedowns : 0)),
@@ -62,11 +65,14 @@ const Eligibility& SelectionPlan::Filtered(const Sample& sample, const Eligibili
 }
 
 Eligibility SelectionPlan::ApplyFilter(const Sample& sample, const Eligibility& eligible) {
-  SampleFiltering filtering(sample, eligible, selection_.filter);
+  const std::optional<Filter> wider =
+      filterings_++ < kRoundsWithStandIns ? stand_ins_.For(selection_.filter) : std::nullopt;
+  const Filter& filter = wider ? *wider : selection_.filter;
+  SampleFiltering filtering(sample, eligible, filter);
   size_t masked = 0;
   // A range reads a mask for each of its digits.
   for (const bool ranges : {false, true}) {
-    for (const Condition& condition : selection_.filter) {
+    for (const Condition& condition : filter) {
       if (!IsLongBlockList(condition) && condition.has_range() == ranges) filtering.Add(condition);
     }
     masked = filtering.Run();

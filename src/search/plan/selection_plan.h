@@ -10,6 +10,7 @@
 #include "search/plan/by_value.h"
 #include "search/plan/directions.h"
 #include "search/plan/earlier_items.h"
+#include "search/plan/stand_ins.h"
 
 namespace genpin {
 
@@ -22,9 +23,10 @@ struct ScanPrice {
 // One thread at a time.
 class SelectionPlan {
  public:
-  // `selection` must outlive this, and fit the sample's schema. The gateway may drop `excluded` ids.
-  SelectionPlan(const Selection& selection, size_t wanted, size_t excluded, bool any_taken_down,
-                Earlier earlier);
+  // The first two must outlive this, and `selection` fit the sample's schema. The gateway may drop `excluded`
+  // ids.
+  SelectionPlan(const Selection& selection, const StandIns& stand_ins, size_t wanted, size_t excluded,
+                bool any_taken_down, Earlier earlier);
 
   bool capped() const { return selection_.cap.has_value(); }
   uint32_t cap() const { return capped() ? selection_.cap->most : 0; }
@@ -87,6 +89,8 @@ class SelectionPlan {
   Eligibility Without(std::span<const Value> full, const Sample& sample, const Eligibility& eligible);
 
   const Selection& selection_;
+  const StandIns& stand_ins_;
+  int filterings_ = 0;  // of the sample, one a round
   size_t wanted_;
   Earlier earlier_;
   ScanDuties duties_;

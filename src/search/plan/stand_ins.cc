@@ -14,13 +14,14 @@ constexpr double kLeastShare = 0.2;
 
 TopCounts CountsOf(const Sample& sample) {
   std::vector<TopCounts::Entry> entries;
-  TopCounts::Pick(sample.attributes().attributes(), kPicks, [&](size_t item) { return sample.weight(item); },
-                  entries);
+  TopCounts::Pick(
+      sample.attributes().attributes(), kPicks, [&](size_t item) { return sample.weight(item); }, entries);
   return TopCounts(std::move(entries));
 }
 
 double InRange(const TopCounts& counts, const Condition& condition) {
-  const double above = condition.max == INT64_MAX ? 0 : counts.AtLeast(condition.attribute, condition.max + 1);
+  const double above =
+      condition.max == INT64_MAX ? 0 : counts.AtLeast(condition.attribute, condition.max + 1);
   return std::max(0., counts.AtLeast(condition.attribute, condition.min) - above);
 }
 
@@ -39,7 +40,8 @@ void StandIns::NoteAdded(std::span<const std::string_view> counts, uint32_t shar
   size_t replies = 0;
   for (const std::string_view bytes : counts) replies += TopCounts::Parse(bytes, entries) ? 1 : 0;
   if (replies == 0) return;
-  for (TopCounts::Entry& entry : entries) entry.items *= static_cast<float>(shards) / static_cast<float>(replies);
+  for (TopCounts::Entry& entry : entries)
+    entry.items *= static_cast<float>(shards) / static_cast<float>(replies);
   auto added = entries.empty() ? nullptr : std::make_shared<const TopCounts>(std::move(entries));
   next_asking_ = now + kCountLife;
   const absl::MutexLock lock(mutex_);

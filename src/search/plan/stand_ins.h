@@ -1,6 +1,6 @@
-// The sample has no added item, so it says nothing of a request for the latest uploads. Replicas report how many
-// of those there are. The sample is then searched with the filter's `min` lowered until as many more of the
-// generation's items pass, and these stand in for the uploads. See journal/parts-of-the-catalog.md.
+// The sample has no added item, so it says nothing of a request for the latest uploads. Replicas report how
+// many of those there are. The sample is then searched with the filter's `min` lowered until as many more of
+// the generation's items pass, and these stand in for the uploads. See journal/parts-of-the-catalog.md.
 //
 // That only sets a threshold, and knows nothing of the seed. If the uploads are unlike their stand-ins, the
 // request has more hits than it needs, or takes another round.
