@@ -24,9 +24,9 @@ TopCounts OfAMeanShard(AddedParts parts) {
 
 }  // namespace
 
-Sections WithAddedCounts(Sections reply, const Sections& request, const ServedShard& shard) {
+Sections WithAddedCounts(Sections reply, const Sections& request, const AddedShards* added) {
   if (!request.Find(SectionId::kAddedCounts)) return reply;
-  const std::string counts = shard.added == nullptr ? "" : OfAMeanShard(shard.added->view()->parts).Bytes();
+  const std::string counts = added == nullptr ? "" : OfAMeanShard(added->view()->parts).Bytes();
   SectionsBuilder more;
   more.Join(reply, 0);
   for (const QueryEntry& entry : request.Entries(SectionId::kAddedCounts))

@@ -3,11 +3,12 @@
 #pragma once
 
 #include "io/sections/sections.h"
-#include "roles/replica/served_shard.h"
 
 namespace genpin {
 
-// `reply`, and an answer for each entry of the request's SectionId::kAddedCounts.
-Sections WithAddedCounts(Sections reply, const Sections& request, const ServedShard& shard);
+class AddedShards;
+
+// `reply`, and an answer for each entry of the request's SectionId::kAddedCounts. `added` may be null.
+Sections WithAddedCounts(Sections reply, const Sections& request, const AddedShards* added);
 
 }  // namespace genpin

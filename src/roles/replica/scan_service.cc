@@ -155,7 +155,8 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   }
   scan.job->SetTakedowns(takedowns.ids, takedowns.version == request.terms.takedown_version);
   reply.sections = WithFoundItems(std::move(reply.sections), request.sections, scan.targets);
-  reply.sections = WithAddedCounts(std::move(reply.sections), request.sections, *scan.targets.front().shard);
+  reply.sections =
+      WithAddedCounts(std::move(reply.sections), request.sections, scan.targets.front().shard->added.get());
   scan.done = [this, channel, reply = std::move(reply),
                from = PositionIn(request.sections, SectionId::kChangedFrom)](QueuedScan& done) mutable {
     if (from > 0) reply.sections = WithChangedIds(reply.sections, done, from);

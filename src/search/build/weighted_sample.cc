@@ -178,7 +178,9 @@ Items WeightedSample::Finish(std::span<const int64_t> ids, const Attributes& att
 
 void WeightedSample::CutIntoRuns(Items& sample) const {
   std::vector<Part> parts = partition_.Of(chosen_);
-  std::vector<size_t> counts(partition_.lists.size());
+  // A sample that is split by value too gives plain requests lower thresholds.
+  for (Part& part : parts) part = part >= partition_.first_recent ? 1 : 0;
+  std::array<size_t, 2> counts{};
   for (const Part part : parts) ++counts[part];
   for (size_t& count : counts) count /= kSampleListItems;
   const MatrixView rows = ViewOf(sample.rows.float32(), sample.dim);

@@ -25,7 +25,7 @@ class WeightedSample {
   void Draw(size_t count, uint64_t seed);
   void Collect(size_t first, MatrixView rows);
 
-  // The arguments are of the whole catalog. The sample has lists of its own, in which no parts mix.
+  // The arguments are of the whole catalog. The sample has lists of its own, in which recent items lie apart.
   Items Finish(std::span<const int64_t> ids, const Attributes& attributes) &&;
 
  private:

@@ -65,7 +65,7 @@ class Uploads : public testing::TestWithParam<Dealing> {
     return index_.cost;
   }
 
-  StandIns& stand_ins() const { return index_.search.searcher->stand_ins(); }
+  UploadStandIns& stand_ins() const { return index_.search.searcher->stand_ins(); }
 
   const Matrix users_ = Gaussians(kUsers, kDim, 2);
   Matrix uploads_;

@@ -44,7 +44,7 @@ class Searcher {
     usual_end_level_ = usual_end_level;
   }
   const Sample& sample() const { return sample_; }
-  StandIns& stand_ins() const { return stand_ins_; }
+  UploadStandIns& stand_ins() const { return stand_ins_; }
   // For both, see SampleMask.
   void NoteTakedownsMet(size_t items) const { mask_.NoteMet(items); }
   SampleMask::Mask MaskFor(const std::shared_ptr<const IdSet>& taken_down) const {
@@ -67,7 +67,7 @@ class Searcher {
   Sample sample_;
   double sampled_share_;
   mutable SampleMask mask_;
-  mutable StandIns stand_ins_{sample_};
+  mutable UploadStandIns stand_ins_{sample_};
 };
 
 }  // namespace genpin

@@ -48,7 +48,7 @@ uint32_t Saturated(double number) { return static_cast<uint32_t>(std::min<double
 
 }  // namespace
 
-SelectionPlan::SelectionPlan(const Selection& selection, const StandIns& stand_ins, size_t wanted,
+SelectionPlan::SelectionPlan(const Selection& selection, const UploadStandIns& stand_ins, size_t wanted,
                              size_t excluded, bool any_taken_down, Earlier earlier)
     : selection_(selection),
       stand_ins_(stand_ins),

@@ -25,7 +25,7 @@ class SelectionPlan {
  public:
   // The first two must outlive this, and `selection` fit the sample's schema. The gateway may drop `excluded`
   // ids.
-  SelectionPlan(const Selection& selection, const StandIns& stand_ins, size_t wanted, size_t excluded,
+  SelectionPlan(const Selection& selection, const UploadStandIns& stand_ins, size_t wanted, size_t excluded,
                 bool any_taken_down, Earlier earlier);
 
   bool capped() const { return selection_.cap.has_value(); }
@@ -89,7 +89,7 @@ class SelectionPlan {
   Eligibility Without(std::span<const Value> full, const Sample& sample, const Eligibility& eligible);
 
   const Selection& selection_;
-  const StandIns& stand_ins_;
+  const UploadStandIns& stand_ins_;
   int filterings_ = 0;  // of the sample, one a round
   size_t wanted_;
   Earlier earlier_;

@@ -27,15 +27,15 @@ double InRange(const TopCounts& counts, const Condition& condition) {
 
 }  // namespace
 
-StandIns::StandIns(const Sample& sample) : own_(CountsOf(sample)) {}
+UploadStandIns::UploadStandIns(const Sample& sample) : own_(CountsOf(sample)) {}
 
-bool StandIns::ClaimAsking(Instant now) {
+bool UploadStandIns::ClaimAsking(Instant now) {
   Instant due = next_asking_.load(std::memory_order_relaxed);
   return now >= due && next_asking_.compare_exchange_strong(due, now + kUntilAskingAgain);
 }
 
 // Added items are spread evenly over the shards.
-void StandIns::NoteAdded(std::span<const std::string_view> counts, uint32_t shards, Instant now) {
+void UploadStandIns::NoteAdded(std::span<const std::string_view> counts, uint32_t shards, Instant now) {
   std::vector<TopCounts::Entry> entries;
   size_t replies = 0;
   for (const std::string_view bytes : counts) replies += TopCounts::Parse(bytes, entries) ? 1 : 0;
@@ -49,7 +49,7 @@ void StandIns::NoteAdded(std::span<const std::string_view> counts, uint32_t shar
 }
 
 // Only one condition is widened, or else the same added items would count twice.
-std::optional<Filter> StandIns::For(const Filter& filter) const {
+std::optional<Filter> UploadStandIns::For(const Filter& filter) const {
   const absl::ReaderMutexLock lock(mutex_);
   if (added_ == nullptr) return std::nullopt;
   std::optional<size_t> widened;

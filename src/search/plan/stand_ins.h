@@ -21,9 +21,9 @@
 namespace genpin {
 
 // Thread-safe.
-class StandIns {
+class UploadStandIns {
  public:
-  explicit StandIns(const Sample& sample);
+  explicit UploadStandIns(const Sample& sample);
 
   // Whether the caller is to ask the replicas for SectionId::kAddedCounts.
   bool ClaimAsking(Instant now);

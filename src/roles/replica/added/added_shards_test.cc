@@ -15,6 +15,7 @@
 #include "io/store/deadline.h"
 #include "roles/node/files/disk_cache.h"
 #include "roles/replica/added/item_follower.h"
+#include "roles/replica/added_counts.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_packer.h"
@@ -22,6 +23,7 @@
 #include "rollout/items/segment_chain.h"
 #include "rollout/record/store/recoveries.h"
 #include "search/build/build.h"
+#include "search/filter/top_counts.h"
 #include "search/filter/unreadable.h"
 #include "search/format/description.h"
 #include "search/fresh/prices.h"
@@ -165,6 +167,24 @@ TEST_F(AddedShardsTest, ReplacedValuesLeaveTheDiskWithoutALoad) {
   CHECK_OK(Advance(restarted));
   EXPECT_EQ(Held(restarted), Due(Ids(200, 20), 60, own));
   EXPECT_EQ(segments_read, 0);
+}
+
+TEST_F(AddedShardsTest, AGatewayThatAsksLearnsHowManyAShardHasOfEachValue) {
+  AddedShards added(reader, manifest, own);
+  Write("run", Ids(1000, 4000), 1);
+  Write("run", Ids(5000, 2000), 2);
+  ASSERT_TRUE(Advance(added).ok());
+  EXPECT_TRUE(WithAddedCounts({}, {}, &added).all().empty());
+  SectionsBuilder request;
+  request.AddEntry(SectionId::kAddedCounts, {3, ""});
+  const Sections reply = WithAddedCounts({}, std::move(request).Build(), &added);
+  const std::vector<QueryEntry> answers = reply.Entries(SectionId::kAddedCounts);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].query, 3);
+  std::vector<TopCounts::Entry> entries;
+  ASSERT_TRUE(TopCounts::Parse(answers[0].bytes, entries));
+  EXPECT_NEAR(TopCounts(entries).AtLeast(0, 2) * kShards, 2000, 400);
+  EXPECT_NEAR(TopCounts(entries).AtLeast(0, 1) * kShards, 6000, 400);
 }
 
 TEST_F(AddedShardsTest, FindsTheIdsWhoseAttributesAnAdditionDidNotSet) {
