@@ -45,6 +45,9 @@ So the goal of 0.3 is not shown. The lists and the peaks were not timed apart. I
 
 Lists by language spare a main request its looks. They leave its 5,400 hits, and the pairs that lead to those, which are then most of its cost.
 
+At 2M items they lose. Each language then has 8 or a few more lists, so residuals are long, and 64 groups bear less. With AVX2 in passes of 16, 19% of main requests were strict in place of 8%,
+and they sieved 87,000 pairs in place of 43,000. We had tuned at 40M alone, and made the flag the feed benchmark's default too soon. No size between the two was measured.
+
 Three settings were changed together in one more build. Their effects fall on different counts:
 
 | Setting | Effect | Kept |

@@ -49,7 +49,9 @@ def add_flags(parser: argparse.ArgumentParser, feed: bool = False) -> None:
             "--aged", type=int, default=0, metavar="MINUTES", help="of the feed's writes before"
         )
         parser.add_argument(
-            "--partition-by", default="language", help="for a feed's index, if the program can; '' for none"
+            "--partition-by",
+            default="",
+            help="for a feed's index, if the program can; `language` pays at 40M",
         )
     parser.add_argument("--items", type=int, default=2_000_000)
     parser.add_argument("--seed", default="0", help="of the workload: a number, or 'fresh' to draw one")

@@ -243,8 +243,9 @@ const Command kIndex(20, [](CLI::App& app) {
           [arguments](const std::string& name) { arguments->build.dealing = kDealings.at(name); },
           "How items go to shards; by default, as is cheaper for first pages with guaranteed recall")
       ->check(CLI::IsMember(kDealings));
-  // At 40M items, a feed's request then costs a quarter less. It is off because requests without such a
-  // filter cost more. Turn it on if most filter by that attribute. See journal/parts-of-the-catalog.md.
+  // At 40M items, a feed's request then costs an eighth to a third less. It is off because requests without
+  // such a filter cost more. Turn it on if most filter by that attribute, and the catalog is about that
+  // large: at 2M items it loses. See journal/parts-of-the-catalog.md.
   build
       .add_option_function<std::string>(
           "--partition-by", [arguments](const std::string& name) { arguments->partition_by = name; },
