@@ -17,7 +17,8 @@
 They are noisy, but agree with [an earlier series](../request-path.md) in which the yield mattered most. So the fix had to leave short turns alone.
 
 **Fix.** Yields that return within a millisecond are free, as those to the network do. Longer ones are paid from a credit (`YieldCredit`). A thread earns a 32nd of the time that it scans, and four times what the kernel takes from it unasked.
-So an equal neighbour still gets most of its turns between slices, and a batch job a few percent. Beside one, the median was 10 ms, and 12 without. This rule was not part of the series above.
+So an equal neighbour still gets most of its turns between slices, and a batch job a few percent. Beside one, the median was 10 ms, and 12 without.
+In three more alternated runs of the feed on those six cores, the median at 800/s was 21, 26 and 22 ms with this rule, and 26, 18 and 42 with every yield. So any difference lies within the noise, and none was sought on 32 cores.
 
 **Test.** `ScanQueueTest.ANeighbourOfTheLowestPriorityDoesNotGetMostOfItsCore`, which compares CPU times, and the tests of `YieldCredit`.
 
