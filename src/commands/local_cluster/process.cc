@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <map>
 
 #include "absl/cleanup/cleanup.h"
@@ -71,6 +72,17 @@ void AwaitExit(std::vector<pb::LocalNode*>& nodes, absl::Duration timeout) {
   }
 }
 
+// Go runs a thread for each core of the machine, and they spin in search of work after each of etcd's many
+// short tasks. Here those cores are the replicas'. See journal/writes-in-the-tail.md.
+std::vector<char*> EnvironmentOf(const pb::LocalNode& node) {
+  static std::string few_threads = "GOMAXPROCS=2";
+  std::vector<char*> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) entries.push_back(*entry);
+  if (node.role() == kEtcdRole && std::getenv("GOMAXPROCS") == nullptr) entries.push_back(few_threads.data());
+  entries.push_back(nullptr);
+  return entries;
+}
+
 void SetDescriptors(const std::string& log, std::vector<int> inherited, posix_spawn_file_actions_t& actions) {
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
@@ -107,7 +119,8 @@ absl::Status Spawn(pb::LocalNode& node, const std::vector<int>& inherited_descri
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
 
   pid_t pid = 0;
-  if (const int error = posix_spawnp(&pid, argv[0], &actions, &attributes, argv.data(), environ)) {
+  if (const int error =
+          posix_spawnp(&pid, argv[0], &actions, &attributes, argv.data(), EnvironmentOf(node).data())) {
     const char* const hint = error == ENOENT ? ", which must be beside genpin or on PATH" : "";
     return absl::ErrnoToStatus(error, absl::StrCat("cannot start ", node.name(), " with ", words[0], hint));
   }
