@@ -30,3 +30,13 @@ The first version had that stack in every program, and the compiler then kept th
 
 `tools/all_fields.py` makes a quarter of its conditions an `either`, up to four deep. With seed 0, all 1,815 answers passed brute force, through writes, a canary, a lost shard and a rollback. The worst recall was 0.993.
 The independent record draws and judges them too.
+
+## Cost
+
+Three branches that each pass a random 8%, against one range that passes 24%, in `scan_lab` with passes of 32 on a crowded Zen 5. These are medians of seven turns on the replicas, and the goal was 1.2.
+
+| 2M | 4 shards of 40M |
+|---|---|
+| 1.13 (worst 1.32) | 1.20 (worst 1.49) |
+
+Ranges in branches are never [rough](masks.md), so at 40M each reads all of its 20 digits.

@@ -17,8 +17,8 @@ constexpr size_t kLine = 64;
 constexpr size_t kLeastSievedUnfetched = 40;
 // Likewise for the strict sieve, which turns the tile first.
 constexpr size_t kLeastSifted = 32;
-// A pair that is sieved singly reads as much memory as so many lines of codes.
-constexpr size_t kLinesForAPair = 4;
+// A pair that is sieved singly waits for memory as long as so many scattered lines of codes do.
+constexpr size_t kLinesForAPair = 2;
 // For each query and tile. A pass begins with this guess.
 constexpr size_t kUsualWork = 36;
 constexpr size_t kPage = 4096;
