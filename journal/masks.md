@@ -47,7 +47,7 @@ A directory of their leading bits and packed lists of places took the place of a
 | **All nine** | **105** | **105** |
 
 **That misses the goal of 100.** About half is the values themselves, which stay 8 bytes each because a column hands out spans of them. Narrower values need a column that decodes, and would reach about 80 by arithmetic.
-Packing the places, and the starts of lists by block, would give 5. A shard in runs still keeps its file, with the columns as they were stored.
+Packing the places, and the starts of lists by block, would give 5. Only a shard that is dealt at random compacts its columns. One in runs keeps its file anyway, and compacting there only raised its price, until a test's rollout of long lists no longer fitted.
 
 The price that a node reserves is 274 bytes for the feed's ten attributes, which take 111. It includes the scratch, and an index does not record how many values differ within a shard.
 

@@ -37,6 +37,7 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
   }
   // The rows of a tile then lie together.
   RETURN_IF_ERROR(items.Reorder(tiles.Renumber()));
+  for (Column& column : items.attributes.columns) column = column.Compacted();
   return std::make_unique<DealtShard>(std::move(items), std::move(rotations), std::move(tiles),
                                       std::move(strips), std::move(rules));
 }
@@ -51,7 +52,6 @@ DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles t
       rules_(std::move(rules)),
       lists_(ViewOf(items_.centroids, items_.dim)),
       attributes_(AttributeIndex{items_.attributes, tiles_.places().items(), tiles_.places().every_item()}) {
-  items_.attributes = attributes_.Current()->attributes();  // which are compacted
   // Probes read so little that setting out on a slice would be a tenth of their time.
   const size_t slice = rules_->probed() ? 4 * kSliceTiles : kSliceTiles;
   for (uint32_t group = 0; group < rotations_.size(); ++group) {

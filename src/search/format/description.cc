@@ -27,6 +27,17 @@ bool Fits(const Items& items, const pb::IndexDescription& index) {
          std::ranges::equal(items.attributes.schema, index.attributes(), Alike);
 }
 
+// Of the compacted columns of so many items, if all their lists differ.
+uint64_t ListBytes(const pb::IndexDescription& index, uint64_t items) {
+  const double share = static_cast<double>(items) / static_cast<double>(std::max<uint64_t>(1, index.items()));
+  uint64_t bytes = 0;
+  for (const pb::Attribute& attribute : index.attributes()) {
+    const auto values = static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
+    if (attribute.list()) bytes += (std::min(items, values) * sizeof(uint32_t)) + (values * sizeof(Value));
+  }
+  return bytes;
+}
+
 // As in ValuePlaces: each of few values may have masks, and of many values only a common one.
 uint64_t MaskAndListBytes(uint64_t values, uint64_t distinct, uint64_t places) {
   constexpr uint64_t kFewValues = 64;
@@ -61,7 +72,7 @@ class DealtSizes {
     const uint64_t place = (axes_ / 4) + 15 + (probed ? (((axes_ + 127) / 128 * 32) + (axes_ / 8) + 4) : 0);
     const uint64_t for_lists = 2 * (lists_ + 64) * index_.dim() * sizeof(float);
     const uint64_t item = RowBytes(index_) + sizeof(int64_t) + kIdPlaceBytes;
-    return (items_ * item) + AttributeBytes(index_, items_) + (places_ * place) +
+    return (items_ * item) + AttributeBytes(index_, items_) + ListBytes(index_, items_) + (places_ * place) +
            (5 * groups_ * RotationBytes(index_)) + for_lists;
   }
 
@@ -137,10 +148,8 @@ uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
   for (const pb::Attribute& attribute : index.attributes()) {
     const auto values = static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
     const uint64_t distinct = std::min(values, attribute.distinct());
-    // The compacted column, whose lists may all differ, and the masks of which items have a value.
-    const uint64_t lists = attribute.list() ? std::min(items, values) : 0;
-    bytes += packed(items, std::max(lists, distinct)) + (distinct * sizeof(Value)) + (places / 4);
-    if (attribute.list()) bytes += (lists * sizeof(uint32_t)) + (values * sizeof(Value));
+    // The distinct values, each item's number among them or among the lists, and the masks of which have any.
+    bytes += (distinct * sizeof(Value)) + packed(items, attribute.list() ? items : distinct) + (places / 4);
     if (TakesRanges(attribute)) bytes += packed(places, distinct);
     if (TakesLists(attribute))
       bytes += (2 * distinct) + packed(distinct, values) + MaskAndListBytes(values, distinct, places);

@@ -27,9 +27,7 @@ class Shard final : public LoadedShard {
       : items_(std::move(items)),
         tiles_(std::move(tiles)),
         codebook_(std::move(codebook)),
-        attributes_(AttributeIndex{items_.attributes, tiles_.items(), tiles_.every_item()}) {
-    items_.attributes = attributes_.Current()->attributes();  // which are compacted
-  }
+        attributes_(AttributeIndex{items_.attributes, tiles_.items(), tiles_.every_item()}) {}
 
   uint32_t number() const override { return items_.shard; }
   size_t dim() const override { return items_.dim; }

@@ -41,8 +41,7 @@ AttributeIndex::AttributeIndex(Attributes attributes, std::span<const uint32_t> 
   }
   places_ = std::make_shared<const std::vector<uint32_t>>(std::move(places));
   for (size_t number = 0; const pb::Attribute& attribute : attributes_.schema) {
-    Column& column = attributes_.columns[number];
-    column = column.Compacted();
+    const Column& column = attributes_.columns[number];
     columns_[number] = std::make_shared<const ColumnIndex>(attribute, column, *places_, tiles_);
     if (TakesRanges(attribute)) peaks_[number] = Raised(TilePeaks(tiles_), column, *places_);
     ++number;

@@ -119,6 +119,9 @@ class Masks : public testing::Test {
 TEST_F(Masks, AgreeWithTheDefinitionOfAFilter) {
   const AttributeIndex index(attributes_, items_, every_item_);
   OnEveryTarget([&] { ExpectTheDefinition(index, attributes_); });
+  Attributes compacted = attributes_;
+  for (Column& column : compacted.columns) column = column.Compacted();
+  ExpectTheDefinition(AttributeIndex(compacted, items_, every_item_), attributes_);
 }
 
 TEST_F(Masks, ALongListIsLookedUpOnceForEachIndexWhateverItsSlices) {
