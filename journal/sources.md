@@ -36,6 +36,10 @@ When a source does go round again, the later ones' replies are kept, and only th
 **A mistake.** At first a source's allowance for strict rounds halved only when its replies were judged. A second reading of the proof found two gaps: dropped replies had used their share too, and the seed decides how many rounds an earlier source takes, and so which
 shards and copies a later one meets. The allowance now halves with every round of the request.
 
+**Still open.** Planning ignores the values that settled sources have filled. With a cap on few values, such as 40 of each language, a later source finds most of them full and asks for four times more in each round, and the sources do so one after another.
+That is the likely reason why one of 40,000 drawn requests, with six sources under such a cap, ran out of time in all six attempts on three crowded cores (`tools/all_fields.py --seed 114 --rate 300`). Its rounds were not counted.
+The mend would be to mask the full values in a further round, as a filter does.
+
 ## What a page costs
 
 The aim was at most 0.8 of the separate requests, and **it is missed**. Those requests share no cap and do not exclude each other's answers, so they do less than the page.
