@@ -29,7 +29,7 @@ Since a rung is a share of one search's finds, its extra depth can be forecast f
 The older forecast was a table fitted to 11 fatal losses. For 51 we compute the tally itself. The exact one is too slow to try at several depths, but a Poisson count for each group bounds it, and then the groups' losses are independent.
 That takes a few microseconds, and is within a factor of two from 50 fatal losses on. It also serves as the certificate's first try.
 
-`experiments/ladder/` plays the real gateway against each query's true best items, with chances computed as a replica would. It has 1,216 requests at 40M, and 4,096 at 2M. These were tuned on, so the rates are a little optimistic.
+`experiments/ladder/` plays the real gateway against each query's true best items, with chances computed as a replica would. It has 1,216 requests at 40M, and 4,096 at 2M. These were tuned on. On 3,400 other requests at 2M, the real scan sent 0.35% round again, and on the tuned ones 0.32%.
 
 | Share of the rung's finds, and their factor | Mean extra depth, 40M | Failed tallies | 2M | Failed tallies |
 |---|---|---|---|---|
@@ -52,12 +52,14 @@ Dropping the allowance for rounding saved 8% of the hits, but tripled the second
 The table states no chance under 3.7e-7, so one group of 128 fails for all of its items 5e-5 of the time. The head must then be so short that one group seldom holds f of it: about 0.6 G f items, whatever the extra depth.
 That is 3,900 for a count of 1,000 from 128 groups, and half as many from 64. Users who have seen 20,000 of their best therefore stay strict, and gain nothing here.
 
+At 2M strict bars matter less than we had guessed. With AVX2, making 35% of the requests strict in place of 8% cost 1.09 times as much, and dropping all extra depth gained nothing that we could measure. The time there goes into the hits: 23,000 rows are tested for a request.
+
 ## Counts of 200 and 400
 
 | Requests of `main` with another count | Strict, 40M | 2M | Second rounds, 40M | 2M |
 |---|---|---|---|---|
 | 400, on the ladder | 36% | 34% | 0.3% | 1.0% |
-| 200 | 85% | 94% | 0.2% | 0.2% |
+| 200 | about 85% | 93% | about 0.2% | 0.4% |
 
 **Counts up to 200 can have no ladder.** They share their rounds, and a count of 1 is promised a mean recall of 0.95. One loose round uses 0.049 of that, and a choice among several would add their means. Their heads of 550 are too long anyway.
 
@@ -70,7 +72,7 @@ Requests for fresh videos have heads of about 240, and lost for another reason: 
 | The same for 1.15, **1.3** and 1.5 times the count, as `kRoomForExclusions` | 10%, 5%, 2% | 0 |
 | And up to a depth of 2.2 in place of 1.6 | 3.6% | 0 |
 
-We first tried that on fresh requests alone. On `main` with a count of 200 it sent 16% round again, since the extra depth's forecast does not see exclusions. The choice between loose and strict may see them, and now forecasts the tally too.
+We first tried that on fresh requests alone. On `main` with a count of 200 it sent 16% round again, since the extra depth's forecast does not see exclusions. The choice between loose and strict may see them, and now forecasts the tally too, once the sample has met three of them.
 
 ## Planning and merging
 
@@ -92,3 +94,18 @@ A hit still takes 22 bytes, so a request gets about 70 kB back. The tally needs 
 
 A strict round's length halves with each round, because each may meet other shards. It used to halve when a round was settled. But a source's replies can be dropped or wait, so the seed could choose which round got the full length. It now halves with each round of the request.
 
+## Totals
+
+`bench/scan/run` against 0.7.0, on three cores of a crowded Zen 5, in three alternated turns of 384 queries. Under 1% of the time was stolen, but turns differ by a fifth. These include what lists for recent items, compact attributes and smaller rows had gained by then.
+At 40M four shards were scanned, so second rounds are not counted. Costs are multiples of that release's plain request, with the worst turn in brackets.
+
+| Requests of `main` | Replicas, 0.7.0 | With the ladder | Strict | Planning, µs |
+|---|---|---|---|---|
+| 40M, passes of 32 | 4.7 | 2.2 (2.3) | 80% → 3% | 1,320 → 760 |
+| 40M, passes of 128 | 6.8 | 3.9 (4.3) | 84% → 3% | 1,300 → 810 |
+| 2M with AVX2, passes of 32 | 5.9 | 4.5 (4.8) | 82% → 7% | 600 → 380 |
+
+A merge of 16 simulated replies takes about 140 µs at 40M.
+
+Against brute force at 2M, the worst recall of 7,496 answers to `main` was 0.999, and 1,400 to `fresh` were exact. On planted catalogs of copies with 60 seeds, 3,600 pages each excluded the real earlier ones. 883 were on the ladder, and none lacked more than 5 of its 400 or 600 items.
+With the tally and the extra depth switched off, two of the three catalogs broke the floor within 15 seeds.
