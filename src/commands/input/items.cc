@@ -11,6 +11,7 @@
 #include "commands/input/item_columns.h"
 #include "commands/input/table_files.h"
 #include "search/format/limits.h"
+#include "search/math/kernels.h"
 
 namespace genpin {
 namespace {
@@ -196,7 +197,8 @@ absl::Status FileItems::Read(size_t first, size_t count, float* out) const {
   if (stamp != stamp_) return Changed();
   RETURN_IF_ERROR(read);
   for (size_t row = first; row < first + count; ++row, out += dim()) {
-    if (AllFinite({out, dim()})) continue;
+    // The first test is the quicker, and fails for large values too.
+    if (std::isfinite(Dot(out, out, dim())) || AllFinite({out, dim()})) continue;
     return absl::InvalidArgumentError(absl::StrFormat(
         "%s: row %d (id %d) has a value that is NaN or infinite in float32; fix or drop the row",
         name_.string(), row, ids_.values[row]));

@@ -5,6 +5,7 @@
 
 #include "base/parallel_try.h"
 #include "base/status.h"
+#include "hwy/contrib/sort/vqsort.h"
 #include "search/codes/exact_rows.h"
 #include "search/codes/shapes.h"
 #include "search/codes/tiles.h"
@@ -45,11 +46,20 @@ absl::StatusOr<std::vector<Residual>> Measure(const Items& items,
 // The first list of the window of a tile whose first lane is from `list`.
 size_t WindowOf(size_t list) { return list / (kWindow / 2) * (kWindow / 2); }
 
+// The longest come first in a list, and of equal ones the first items.
+void SortByListAndLength(std::span<uint32_t> items, std::span<const Residual> residuals) {
+  std::vector<hwy::uint128_t> keys(items.size());
+  std::ranges::transform(items, keys.begin(), [&](uint32_t item) {
+    return hwy::uint128_t{.lo = item, .hi = (uint64_t{residuals[item].list} << 32U) | OrderedBits(-residuals[item].radius)};
+  });
+  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+  std::ranges::transform(keys, items.begin(), [](hwy::uint128_t key) { return static_cast<uint32_t>(key.lo); });
+}
+
 // Appends one group's places.
 void Arrange(std::vector<uint32_t> members, size_t block_lists, std::span<const Residual> residuals,
              std::vector<uint32_t>& places) {
-  std::ranges::stable_sort(
-      members, {}, [&](uint32_t item) { return std::pair(residuals[item].list, -residuals[item].radius); });
+  SortByListAndLength(members, residuals);
   std::vector<std::span<const uint32_t>> lanes;
   for (const uint32_t& item : members) {
     const bool fits = !lanes.empty() && lanes.back().size() < kLaneItems &&

@@ -80,7 +80,7 @@ class DealtSizes {
   // place, or later the attributes in their new order. A thread makes a rotation.
   LoadScratch Scratch() const {
     const uint64_t rest = file_ - std::min(file_, items_ * RowBytes(index_));
-    return {.once = rest + std::max(((axes_ / 4) + 40) * places_, rest),
+    return {.once = rest + std::max(((axes_ / 4) + 48) * places_, rest),
             .each_thread = 6 * RotationBytes(index_)};
   }
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr hn::ScalableTag<float> kFloats;
 constexpr hn::Rebind<hwy::float16_t, decltype(kFloats)> kHalves;
+constexpr hn::RebindToUnsigned<decltype(kHalves)> kBits;
 constexpr size_t kLanes = hn::MaxLanes(kFloats);
 
 void CopyFloats(const Floats& floats, float* out) {
@@ -25,10 +26,21 @@ void CopyFloats(const Floats& floats, float* out) {
   });
 }
 
+// The vector from `at` on, with zeros past the end.
+HWY_INLINE auto LoadFrom(const float* values, size_t at, size_t size) {
+  return at + kLanes <= size ? hn::LoadU(kFloats, values + at) : hn::LoadN(kFloats, values + at, size - at);
+}
+
+template <class Vector>
+HWY_INLINE void StoreFrom(Vector bits, uint16_t* out, size_t at, size_t size) {
+  if (at + kLanes <= size) return hn::StoreU(bits, kBits, out + at);
+  hn::StoreN(bits, kBits, out + at, size - at);
+}
+
 bool AreHalves(const float* values, size_t size) {
   constexpr float kLargestHalf = 65504;
   for (size_t i = 0; i < size; i += kLanes) {
-    const auto some = hn::LoadN(kFloats, values + i, size - i);
+    const auto some = LoadFrom(values, i, size);
     // Where the conversion is emulated, it gives larger numbers the bits of infinities.
     const auto finite = hn::Clamp(some, hn::Set(kFloats, -kLargestHalf), hn::Set(kFloats, kLargestHalf));
     if (!hn::AllTrue(kFloats, hn::Eq(some, hn::PromoteTo(kFloats, hn::DemoteTo(kHalves, finite)))))
@@ -38,20 +50,18 @@ bool AreHalves(const float* values, size_t size) {
 }
 
 void StoreSplit(const float* values, size_t size, uint16_t* out) {
-  constexpr hn::RebindToUnsigned<decltype(kHalves)> kBits;
   for (size_t i = 0; i < size; i += kLanes) {
     const auto some =
-        hn::BitCast(hn::RebindToUnsigned<decltype(kFloats)>(), hn::LoadN(kFloats, values + i, size - i));
-    hn::StoreN(hn::TruncateTo(kBits, hn::ShiftRight<16>(some)), kBits, out + i, size - i);
-    hn::StoreN(hn::TruncateTo(kBits, some), kBits, out + size + i, size - i);
+        hn::BitCast(hn::RebindToUnsigned<decltype(kFloats)>(), LoadFrom(values, i, size));
+    StoreFrom(hn::TruncateTo(kBits, hn::ShiftRight<16>(some)), out, i, size);
+    StoreFrom(hn::TruncateTo(kBits, some), out + size, i, size);
   }
 }
 
 void StoreHalves(const float* values, size_t size, uint16_t* out) {
-  constexpr hn::RebindToUnsigned<decltype(kHalves)> kBits;
   for (size_t i = 0; i < size; i += kLanes) {
-    const auto some = hn::DemoteTo(kHalves, hn::LoadN(kFloats, values + i, size - i));
-    hn::StoreN(hn::BitCast(kBits, some), kBits, out + i, size - i);
+    const auto some = hn::DemoteTo(kHalves, LoadFrom(values, i, size));
+    StoreFrom(hn::BitCast(kBits, some), out, i, size);
   }
 }
 

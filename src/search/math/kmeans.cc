@@ -42,7 +42,9 @@ Centroids Centroids::Train(MatrixView points, size_t count) {
     RowMajor<double> sums = RowMajor<double>::Zero(rows.rows(), rows.cols());
     std::vector<double> sizes(rows.rows());
     for (Eigen::Index i = 0; const Nearest& nearest : Centroids(rows).AssignAll(points)) {
-      sums.row(nearest.centroid) += points.row(i++).cast<double>();
+      // Eigen's cast goes through the stack, and takes longer than finding the centroid.
+      double* const sum = sums.row(nearest.centroid).data();
+      std::transform(sum, sum + sums.cols(), points.row(i++).data(), sum, std::plus<double>());
       ++sizes[nearest.centroid];
     }
     for (Eigen::Index i = 0; i < rows.rows(); ++i) {
