@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/codes/exact_rows.cc"
@@ -179,11 +180,13 @@ HWY_NOINLINE size_t TestRows(const ExactTest& test, const T* rows, Dim dim, std:
       const T* const own = row(i);
       const float* const query = test.vectors[pairs[i].query];
       thresholds[lane] = test.thresholds[pairs[i].query];
+      // Two sums take turns, since each product would else wait for the last.
       Vector sum = hn::Zero(kFloats);
+      Vector other = hn::Zero(kFloats);
 #pragma GCC unroll 16
       for (size_t at = 0; at < dim; at += kLanes)
-        sum = AddBounds(LoadPart(query, at, dim), own, at, dim, sum);
-      sums[lane] = sum;
+        sum = std::exchange(other, AddBounds(LoadPart(query, at, dim), own, at, dim, sum));
+      sums[lane] = hn::Add(sum, other);
     }
     const Vector most =
         hn::Add(SumEach([&](size_t lane) HWY_ATTR { return sums[lane]; }), hn::Set(kFloats, test.error));
