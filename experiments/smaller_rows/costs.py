@@ -30,7 +30,9 @@ def measure(export: Export, shards: int, directory: Path) -> str:
         seconds = {"build": built - began, "publish": children_seconds() - built}
         seconds["load"] = replica.cpu_seconds() - idle
         sizes = {"held": replica.memory() - empty, "peak": Footprint.of(replica).peak_memory - empty}
-        sizes["stored"] = stored_bytes(cluster) - sum(f.stat().st_size for f in export.directory.glob("tower.*"))
+        sizes["stored"] = stored_bytes(cluster) - sum(
+            f.stat().st_size for f in export.directory.glob("tower.*")
+        )
     shutil.rmtree(directory)
     times = [f"{name} {1e6 * value / items:.2f} us" for name, value in seconds.items()]
     return ", ".join(times + [f"{name} {value / items:.0f} B" for name, value in sizes.items()])
@@ -46,7 +48,9 @@ def main() -> None:
     with TemporaryDirectory() as scratch:
         for _ in range(args.turns):
             for program.GENPIN in args.programs:
-                print(program.GENPIN, measure(Export(args.export), args.shards, Path(scratch) / "c"), flush=True)
+                print(
+                    program.GENPIN, measure(Export(args.export), args.shards, Path(scratch) / "c"), flush=True
+                )
 
 
 if __name__ == "__main__":

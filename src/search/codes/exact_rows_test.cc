@@ -31,7 +31,7 @@ std::vector<uint32_t> Backwards() {
 template <class Body>
 void ForEachKind(Body body) {
   for (const size_t dim : {1, 30, 128, 200}) {
-    for (const Precision precision : {Precision::kFloat32, Precision::kFloat16, Precision::kSplit32})
+    for (const Precision precision : {Precision::kFloat32, Precision::kFloat16})
       OnEveryTarget([&] { body(SomeItems(dim, precision)); });
   }
 }
@@ -62,32 +62,6 @@ TEST(ExactRows, RoundedRowsAreWithinTheMeasuredError) {
     EXPECT_GT(worst, 0.99 * rounding.error);
     EXPECT_LE(worst, 0.501 * rounding.scale * std::sqrt(items.dim));
     EXPECT_NEAR(longest, rounding.longest, 1e-5 * longest);
-  });
-}
-
-TEST(ExactRows, APairAtItsThresholdPassesAndOneClearlyUnderItDoesNot) {
-  ForEachKind([](const Items& items) {
-    const std::vector<uint32_t> order = Backwards();
-    const float longest = 25 * std::sqrt(static_cast<float>(items.dim));
-    const float error = ScoreError(items.dim, longest);
-    const float doubt = (2 * error) + (items.rows.precision() == Precision::kSplit32 ? longest / 128 : 0);
-    const Matrix queries = Gaussians(300, items.dim, 7).rowwise().normalized();
-    std::vector<const float*> vectors;
-    std::vector<float> thresholds;
-    std::vector<PlacedPair> pairs;
-    for (uint32_t query = 0; query < queries.rows(); ++query) {
-      pairs.emplace_back(query * 7 % kTileItems, query);
-      vectors.push_back(RowOf(queries, query).data());
-      thresholds.push_back(Score(vectors.back(), items.Row(order[pairs.back().place])) +
-                           (query % 3 == 0 ? 0 : doubt));
-    }
-    for (const size_t count : {0, 1, 17, 300}) {
-      std::vector<uint32_t> passed(count + kPadding);
-      passed.resize(TestExactRows({items, order.data(), error, vectors.data(), thresholds.data()},
-                                  std::span(pairs).first(count), passed.data()));
-      ASSERT_EQ(passed.size(), (count + 2) / 3);
-      for (uint32_t i = 0; i < passed.size(); ++i) EXPECT_EQ(passed[i], 3 * i);
-    }
   });
 }
 

@@ -19,7 +19,7 @@ constexpr hn::ScalableTag<double> kDoubles;
 constexpr size_t kLanes = hn::MaxLanes(kDoubles);
 
 void Subtract(const Floats& floats, const float* centroid, double* out) {
-  WithValues(floats, [=, size = floats.size()](auto row) HWY_ATTR {
+  WithValues(floats, [=, size = floats.size()](const auto* row) HWY_ATTR {
     constexpr hn::Rebind<float, decltype(kDoubles)> kFloats;
     const auto apart = [](auto a, auto b) HWY_ATTR {
       return hn::Sub(hn::PromoteTo(kDoubles, a), hn::PromoteTo(kDoubles, b));

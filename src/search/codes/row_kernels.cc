@@ -85,9 +85,6 @@ template <size_t kBlocks>
 HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, const int32_t* blocks,
                                std::span<const Key> visitors, Pair* kept) {
   const size_t width = test.width;
-  const uint8_t* const coming =
-      test.coming != nullptr ? static_cast<const uint8_t*>(test.coming) : test.rows + (64 * width);
-  const size_t stride = 4 * kSweptRows * test.spread;
   alignas(64) std::array<int32_t, kBlocks * kLanes> starts;
   starts.fill(INT32_MIN / 2);  // so that the unused lanes seldom stop the loop
   for (size_t i = 0; i < visitors.size(); ++i) starts[i] = test.starts[QueryOf(visitors[i])];
@@ -96,7 +93,6 @@ HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, co
     const uint64_t hidden = (hidden_items.words[item / 64] >> (item % 64)) & kAll;
     if (hidden == kAll) continue;
     const uint8_t* rows = test.rows + (item * width);
-    const uint8_t* ahead = coming + (item * width * test.spread);
     // Or GCC keeps the starts in registers that the loop needs.
     asm volatile("" : "+m"(starts));
     Ints sums[kBlocks * kSweptRows];
@@ -104,9 +100,8 @@ HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, co
     for (size_t i = 0; i < kBlocks * kSweptRows; ++i)
       sums[i] = hn::Load(kInts, &starts[i / kSweptRows * kLanes]);
 #pragma GCC unroll 1
-    for (size_t at = 0; at == 0 || at < width; at += 4, ahead += stride) {
-      __builtin_prefetch(ahead);
-      __builtin_prefetch(ahead + (stride / 2));
+    for (size_t at = 0; at == 0 || at < width; at += 4) {
+      __builtin_prefetch(rows + (64 * width) + (at * kSweptRows));
       Ints queries[kBlocks];
 #pragma GCC unroll 3
       for (size_t block = 0; block < kBlocks; ++block)

@@ -53,10 +53,6 @@ struct RowTest {
   // By query.
   const int8_t* const* queries;
   const int32_t* starts;
-  // If the rows are rounded from others as a sweep goes, it fetches those: from here on, `spread` bytes for
-  // each that it reads.
-  const void* coming = nullptr;
-  size_t spread = 1;
 };
 
 // Moves to the front the pairs whose margin is not negative, and returns how many. `margins` gets those, or

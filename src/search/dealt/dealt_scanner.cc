@@ -14,7 +14,7 @@ namespace {
 
 constexpr size_t kLine = 64;
 // Fewer pairs are sieved singly, if the kernel would have to wait for the whole tile.
-constexpr size_t kLeastSievedUnfetched = 40;
+constexpr size_t kLeastSievedUnfetched = 48;
 // Likewise for the strict sieve, which turns the tile first.
 constexpr size_t kLeastSifted = 32;
 // A pair that is sieved singly waits for memory as long as so many scattered lines of codes do.
@@ -22,7 +22,7 @@ constexpr size_t kLinesForAPair = 2;
 // For each query and tile. A pass begins with this guess.
 constexpr size_t kUsualWork = 36;
 constexpr size_t kPage = 4096;
-// The pages of so many tiles are touched at once, for the reason that row_queue.h gives.
+// The pages of so many tiles are touched at once, for the reason that sure_tests.h gives.
 constexpr size_t kTouchedTiles = 8;
 
 }  // namespace
@@ -56,7 +56,7 @@ class DealtScanner::Pass {
     usual_lines_ = std::min(tile_lines(), 32 * crowds_.in_crowds());
     usual_work_ = kUsualWork * crowds_.in_crowds();
     plans_.resize(crowds_.all().size());
-    singles_.Start(shard, crowds_);
+    singles_.Start(*tiles_);
     sure_.Start(shard, readers_, attributes_->attributes());
     for (size_t run = first_run; run < end_run;) {
       DealtShard::Stretch stretch = shard.Run(run);

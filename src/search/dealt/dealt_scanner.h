@@ -1,8 +1,8 @@
 // The scan of a dealt shard. For each tile and each query, items pass four tests, each dearer and rarer:
 //   1. a look at some of their codes, unless so many would pass that it is cheaper to sweep the tile;
 //   2. the sieve, which reads all of their codes;
-//   3. a hard bound, from their products in float32, or at 8 bits in a sweep;
-//   4. their score, summed in float64.
+//   3. a hard bound, from their residuals at 8 bits;
+//   4. their score, from their vectors as exported.
 // The first two may lose an item that reaches the threshold. With loose bars, each hit states that chance.
 #pragma once
 

@@ -10,8 +10,9 @@
 namespace genpin {
 
 // ShardLoadBytes and ScratchToLoad count on these.
-static_assert(sizeof(Fit) + sizeof(Residual) == 10 && kWindow == 32);
-static_assert(CodeBytes(128) + Strips::BytesForAnItem(128) == 52 && ItemCodes::BytesForAnItem(128) == 44);
+static_assert(sizeof(Fit) + sizeof(Residual) == 14 && kWindow == 32);
+static_assert(CodeBytes(128) == 32 && Strips::BytesForAnItem(128) == 20 &&
+              ItemCodes::BytesForAnItem(128) == 44);
 
 absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDescription& index,
                                                              const pb::SearchSettings& settings,
@@ -35,7 +36,7 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
   if (rules->probed()) {
     ASSIGN_OR_RETURN(strips, Strips::Build(tiles, items));
   }
-  // The rows of a tile then lie together.
+  // Like items then lie together, and the rest of the file is freed.
   RETURN_IF_ERROR(items.Reorder(tiles.Renumber()));
   for (Column& column : items.attributes.columns) column = column.Compacted();
   return std::make_unique<DealtShard>(std::move(items), std::move(rotations), std::move(tiles),

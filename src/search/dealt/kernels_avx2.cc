@@ -568,7 +568,7 @@ size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, 
 
 }  // namespace
 
-const DealtKernels kAvx2DealtKernels{Turn, Plan, LookAt, List, SieveAll, 12};
+const DealtKernels kAvx2DealtKernels{Turn, Plan, LookAt, List, SieveAll, 56};
 
 }  // namespace genpin
 // NOLINTEND(portability-simd-intrinsics)

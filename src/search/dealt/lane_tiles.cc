@@ -36,7 +36,7 @@ absl::StatusOr<std::vector<Residual>> Measure(const Items& items,
       const float radius = coded.Radius(item);
       all[item] = {radius,
                    static_cast<int16_t>(std::ceil((kLevelsPerE * std::log(double{radius})) + kMargin)),
-                   static_cast<uint16_t>(items.runs[item])};
+                   static_cast<uint16_t>(items.runs[item]), item};
     }
     return absl::OkStatus();
   }));
@@ -50,10 +50,12 @@ size_t WindowOf(size_t list) { return list / (kWindow / 2) * (kWindow / 2); }
 void SortByListAndLength(std::span<uint32_t> items, std::span<const Residual> residuals) {
   std::vector<hwy::uint128_t> keys(items.size());
   std::ranges::transform(items, keys.begin(), [&](uint32_t item) {
-    return hwy::uint128_t{.lo = item, .hi = (uint64_t{residuals[item].list} << 32U) | OrderedBits(-residuals[item].radius)};
+    return hwy::uint128_t{
+        .lo = item, .hi = (uint64_t{residuals[item].list} << 32U) | OrderedBits(-residuals[item].radius)};
   });
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
-  std::ranges::transform(keys, items.begin(), [](hwy::uint128_t key) { return static_cast<uint32_t>(key.lo); });
+  std::ranges::transform(keys, items.begin(),
+                         [](hwy::uint128_t key) { return static_cast<uint32_t>(key.lo); });
 }
 
 // Appends one group's places.
@@ -86,6 +88,29 @@ void Arrange(std::vector<uint32_t> members, size_t block_lists, std::span<const 
   pad(kTileItems);
 }
 
+// `own` are zero.
+void SplitByItem(std::span<const Codes> codes, uint8_t* own) {
+  const size_t bytes = CodeBytes(codes.size());
+  for (size_t lane = 0; lane < kTileLanes; ++lane, own += kLaneItems * bytes) {
+    for (size_t first = 0; first < codes.size(); first += kCodeRun) {
+      std::array<uint8_t, kCodeRun> highs;
+      std::array<uint8_t, kCodeRun> lows;
+      for (size_t i = 0; i < kCodeRun; ++i) {
+        highs[i] = reinterpret_cast<const uint8_t*>(&codes[first + i].high)[lane];
+        lows[i] = reinterpret_cast<const uint8_t*>(&codes[first + i].low)[lane];
+      }
+      const uint8_t unit = 1U << CodeShift(first);
+      for (size_t item = 0; item < kLaneItems; ++item) {
+        uint8_t* const run = own + (item * bytes) + CodeByte(first);
+        const uint8_t bit = 1U << item;
+#pragma GCC unroll 1
+        for (size_t i = 0; i < kCodeRun; ++i)
+          run[i] |= ((highs[i] & bit) != 0 ? 2 * unit : 0) | ((lows[i] & bit) != 0 ? unit : 0);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const Rotation> rotations,
@@ -113,12 +138,17 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
   const size_t count = tiles.firsts_.back();
   tiles.tile_rows_.resize(count);
   tiles.stride_ = sizeof(LaneTile) + (rotations.front().axes() * sizeof(Codes));
+  tiles.width_ = ByteWidth(items.dim);
+  tiles.code_bytes_ = CodeBytes(rotations.front().axes());
   const size_t tile_bytes = (count + kSpareTiles) * tiles.stride_;
   ASSIGN_OR_RETURN(
       tiles.memory_,
-      Pages::Allocate(tile_bytes + (places.size() * (sizeof(Fit) + sizeof(Residual) + sizeof(uint32_t)))));
+      Pages::Allocate(tile_bytes + (places.size() * (tiles.width_ + tiles.code_bytes_ + sizeof(Fit) +
+                                                     sizeof(Residual) + sizeof(uint32_t)))));
   std::span memory = tiles.memory_.bytes();
   tiles.tiles_ = Carve<char>(memory, tile_bytes);
+  tiles.rows_ = Carve<uint8_t>(memory, places.size() * tiles.width_);
+  tiles.own_codes_ = Carve<uint8_t>(memory, places.size() * tiles.code_bytes_);
   tiles.fits_ = Carve<Fit>(memory, places.size());
   tiles.residuals_ = Carve<Residual>(memory, places.size());
   const std::span kept = Carve<uint32_t>(memory, places.size());
@@ -133,12 +163,13 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
     tiles.Fill(tile, members, items, coded);
     return absl::OkStatus();
   }));
-  const Eigen::VectorXd lengths = ViewOf(items.centroids, items.dim).cast<double>().rowwise().norm();
-  for (const auto& [list, rounding] : tiles.tile_rows_) {
-    const float longest = static_cast<float>(lengths[list]) + rounding.longest + rounding.error;
-    tiles.score_error_ = std::max(tiles.score_error_, ScoreError(items.dim, longest));
-  }
   return tiles;
+}
+
+std::vector<uint32_t> LaneTiles::Renumber() {
+  std::vector<uint32_t> before = places_.Renumber();
+  for (size_t place = 0; place < residuals_.size(); ++place) residuals_[place].item = places_.items()[place];
+  return before;
 }
 
 void LaneTiles::DescribeLanes(size_t number, std::span<const uint32_t> members) {
@@ -176,9 +207,12 @@ void LaneTiles::Fill(size_t number, std::span<const uint32_t> members, const Ite
   auto& tile = reinterpret_cast<LaneTile&>(tiles_[number * stride_]);
   coded.Fill(members, tile.radius, {reinterpret_cast<Codes*>(&tile + 1), CodeAxes(items.dim)},
              &fits_[number * kTileItems]);
+  SplitByItem({tile.codes(), CodeAxes(items.dim)}, &own_codes_[number * kTileItems * code_bytes_]);
   auto& [list, rounding] = tile_rows_[number];
-  rounding = MeasureRounding(
-      {items, members.data(), places_.every_item().HiddenIn(number), &items.centroids[list * items.dim]});
+  const TileResiduals residuals{items, members.data(), places_.every_item().HiddenIn(number),
+                                &items.centroids[list * items.dim]};
+  rounding = MeasureRounding(residuals);
+  RoundRows(residuals, rounding.scale, &rows_[number * kTileItems * width_]);
   // For the residuals' cast to float32, and the sums that compare their products.
   rounding.error += static_cast<float>(items.dim + 32) * 0x1p-23F * rounding.longest;
 }

@@ -24,9 +24,10 @@ struct Residual {
   float radius;  // rounded up
   int16_t size;
   uint16_t list;
+  uint32_t item;  // Places has that too, but here it comes with the same fetch.
 };
 
-// A sweep rounds a tile's rows to 8 bits, as residuals from the centroid of one of its lists.
+// A tile's rows at 8 bits are residuals from the centroid of one of its lists.
 struct TileRows {
   uint32_t list = 0;
   TileRounding rounding;
@@ -52,12 +53,14 @@ class LaneTiles {
             &fits_[tile * kTileItems],
             At(tile).radius};
   }
+  // The residuals at 8 bits, from that place on.
+  const uint8_t* Rows(size_t place) const { return &rows_[place * width_]; }
   const TileRows& RowsIn(size_t tile) const { return tile_rows_[tile]; }
-  // The ScoreError of the longest item.
-  float score_error() const { return score_error_; }
+  const uint8_t* OwnCodes(size_t place) const { return &own_codes_[place * code_bytes_]; }
 
   const Places& places() const { return places_; }
-  std::vector<uint32_t> Renumber() { return places_.Renumber(); }
+  // As Places::Renumber.
+  std::vector<uint32_t> Renumber();
   const Residual& ResidualAt(size_t place) const { return residuals_[place]; }
   // By list, the greatest size of an item. A window's worth of padding follows.
   std::span<const int16_t> list_sizes() const { return list_sizes_; }
@@ -68,12 +71,15 @@ class LaneTiles {
   void DescribeLanes(size_t number, std::span<const uint32_t> members);
 
   size_t stride_ = 0;
-  float score_error_ = 0;
+  size_t width_ = 0;
+  size_t code_bytes_ = 0;
   std::vector<size_t> firsts_;
   std::vector<int16_t> list_sizes_;
   std::vector<TileRows> tile_rows_;
   Pages memory_;
   std::span<char> tiles_;
+  std::span<uint8_t> rows_;
+  std::span<uint8_t> own_codes_;
   std::span<Fit> fits_;
   std::span<Residual> residuals_;
   Places places_;

@@ -17,6 +17,13 @@ inline constexpr size_t kWindow = 32;
 // Depths, over which a look passes e times as many items.
 inline constexpr double kFade = 7;
 
+// Each item's codes are also kept by themselves, so that sieving one need not read the tile. A byte has those
+// of four axes that lie this far apart.
+inline constexpr size_t kCodeRun = 32;
+constexpr size_t CodeByte(size_t axis) { return (axis / (4 * kCodeRun) * kCodeRun) + (axis % kCodeRun); }
+constexpr int CodeShift(size_t axis) { return static_cast<int>(axis / kCodeRun % 4 * 2); }
+constexpr size_t CodeBytes(size_t axes) { return CodeByte(axes - 1) + 1; }
+
 // Its codes follow it in memory.
 struct alignas(128) LaneTile {
   // The lanes of one list.

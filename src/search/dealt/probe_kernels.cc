@@ -13,6 +13,7 @@
 #include "hwy/foreach_target.h"
 // After foreach_target.h:
 #include "hwy/highway.h"
+#include "search/dealt/own_codes-inl.h"
 #include "search/math/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -248,30 +249,11 @@ HWY_NOINLINE void ListItems(const Strips& strips, std::span<const Probe> probes,
   items.resize(next - items.data());
 }
 
-// The sum of weight times code, for the codes of one item (strips.h).
-HWY_INLINE int WeighOwnCodes(const uint8_t* codes, const int8_t* weights, size_t axes) {
-  constexpr hn::CappedTag<uint8_t, kCodeRun> kCodes;
-  constexpr hn::RebindToSigned<decltype(kCodes)> kWeights;
-  constexpr hn::Repartition<int16_t, decltype(kCodes)> kSums;
-  auto sum = hn::Zero(kSums);
-  const auto add = [&](size_t axis) HWY_ATTR {
-    const auto bytes = hn::BitCast(kSums, hn::LoadU(kCodes, codes + CodeByte(axis)));
-    const auto own =
-        hn::And(hn::BitCast(kCodes, hn::ShiftRightSame(bytes, CodeShift(axis))), hn::Set(kCodes, 3));
-    sum = hn::Add(sum, hn::SatWidenMulPairwiseAdd(kSums, own, hn::LoadU(kWeights, weights + axis)));
-  };
-  constexpr size_t kLeast = CodeAxes(1);
-#pragma GCC unroll 8
-  for (size_t axis = 0; axis < kLeast; axis += hn::MaxLanes(kCodes)) add(axis);
-  for (size_t axis = kLeast; axis < axes; axis += hn::MaxLanes(kCodes)) add(axis);
-  return hn::ReduceSum(kSums, sum);
-}
-
-HWY_NOINLINE void TestCodes(const Strips& strips, size_t axes, const ProbeTerms* queries,
+HWY_NOINLINE void TestCodes(const LaneTiles& tiles, size_t axes, const ProbeTerms* queries,
                             std::vector<ProbedItem>& items) {
   const size_t ahead = std::min<size_t>(items.size(), 32);
   const auto fetch = [&, bytes = static_cast<ptrdiff_t>(CodeBytes(axes))](size_t i) HWY_ATTR {
-    FetchSoon(strips.OwnCodes(items[std::min(i, items.size() - 1)].place), bytes);
+    FetchSoon(tiles.OwnCodes(items[std::min(i, items.size() - 1)].place), bytes);
   };
   for (size_t i = 0; i < ahead; ++i) fetch(i);
   size_t kept = 0;
@@ -279,7 +261,7 @@ HWY_NOINLINE void TestCodes(const Strips& strips, size_t axes, const ProbeTerms*
     fetch(i++);
     const ProbeTerms& query = queries[item.query];
     const auto* const weights = reinterpret_cast<const int8_t*>(query.tables + (4 * axes));
-    const int sum = WeighOwnCodes(strips.OwnCodes(item.place), weights, axes);
+    const int sum = WeighOwnCodes(tiles.OwnCodes(item.place), weights, axes);
     items[kept] = item;
     kept += static_cast<size_t>(item.rise < query.least_rise) |
             static_cast<size_t>(sum >= query.codes_base + (kRiseOfCodes * item.rise));
@@ -287,8 +269,9 @@ HWY_NOINLINE void TestCodes(const Strips& strips, size_t axes, const ProbeTerms*
   items.resize(kept);
 }
 
-size_t RunProbes(const Strips& strips, const ProbeTerms* queries, std::span<const Probe> probes,
-                 std::span<const uint32_t> coming, std::vector<ProbedItem>& items) {
+size_t RunProbes(const Strips& strips, const LaneTiles& tiles, const ProbeTerms* queries,
+                 std::span<const Probe> probes, std::span<const uint32_t> coming,
+                 std::vector<ProbedItem>& items) {
   thread_local std::vector<uint16_t> passed;
   passed.resize(std::max(passed.size(), probes.size() + kStripItems));
   constexpr std::integral_constant<size_t, kStripItems * Strips::BytesForAnItem(1)>
@@ -300,7 +283,7 @@ size_t RunProbes(const Strips& strips, const ProbeTerms* queries, std::span<cons
   }
   ListItems(strips, probes, passed.data(), items);
   const size_t tested = items.size();
-  TestCodes(strips, 8 * (strips.stride() - sizeof(Strip)) / kStripItems, queries, items);
+  TestCodes(tiles, 8 * (strips.stride() - sizeof(Strip)) / kStripItems, queries, items);
   return tested;
 }
 
@@ -374,9 +357,10 @@ void ListProbes(const Strips& strips, size_t first_list, size_t end_list, std::s
   HWY_DYNAMIC_DISPATCH(ListProbes)(strips, first_list, end_list, queries, first_query, block);
 }
 
-size_t RunProbes(const Strips& strips, const ProbeTerms* queries, std::span<const Probe> probes,
-                 std::span<const uint32_t> coming, std::vector<ProbedItem>& passed) {
-  return HWY_DYNAMIC_DISPATCH(RunProbes)(strips, queries, probes, coming, passed);
+size_t RunProbes(const Strips& strips, const LaneTiles& tiles, const ProbeTerms* queries,
+                 std::span<const Probe> probes, std::span<const uint32_t> coming,
+                 std::vector<ProbedItem>& passed) {
+  return HWY_DYNAMIC_DISPATCH(RunProbes)(strips, tiles, queries, probes, coming, passed);
 }
 
 }  // namespace genpin

@@ -75,7 +75,8 @@ struct ProbedItem {
 };
 // Sets `passed` to the items that pass the `probes`. Meanwhile it fetches the `coming` strips.
 // Returns how many items took the second test.
-size_t RunProbes(const Strips& strips, const ProbeTerms* queries, std::span<const Probe> probes,
-                 std::span<const uint32_t> coming, std::vector<ProbedItem>& passed);
+size_t RunProbes(const Strips& strips, const LaneTiles& tiles, const ProbeTerms* queries,
+                 std::span<const Probe> probes, std::span<const uint32_t> coming,
+                 std::vector<ProbedItem>& passed);
 
 }  // namespace genpin

@@ -50,10 +50,10 @@ TEST(Probes, PassMostItemsThatReachAndFewOthersOnAnyProcessor) {
       ListProbes(strips, 0, kLists, {&terms, 1}, 0, block);
       EXPECT_TRUE(std::ranges::equal(block.probes, block.strips, {}, &Probe::strip));
       std::vector<ProbedItem> passed;
-      RunProbes(strips, &terms, block.probes, block.strips, passed);
+      RunProbes(strips, tiles, &terms, block.probes, block.strips, passed);
       std::set<uint32_t> found;
       for (const ProbedItem item : passed)
-        EXPECT_TRUE(found.insert(tiles.places().items()[item.place]).second);
+        EXPECT_TRUE(found.insert(tiles.ResidualAt(item.place).item).second);
       return found;
     };
     const auto reach = static_cast<int16_t>(std::ceil(-kLevelsPerE * std::log(0.5)));

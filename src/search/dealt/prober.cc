@@ -38,7 +38,8 @@ void Prober::Scan(const DealtShard& shard, size_t first_tile, size_t end_tile,
 
 void Prober::Advance() {
   stats_.lines += waiting_.probes.size() * (shard_->strips().stride() - sizeof(Strip)) / sizeof(Bits);
-  stats_.sieved += RunProbes(shard_->strips(), terms_.data(), waiting_.probes, coming_.strips, passed_);
+  stats_.sieved +=
+      RunProbes(shard_->strips(), shard_->tiles(), terms_.data(), waiting_.probes, coming_.strips, passed_);
   for (const auto [place, query, rise] : passed_) {
     if (eligible_[query] == nullptr || eligible_[query]->Admits(place / kTileItems, place % kTileItems))
       next_.Test(place, query);

@@ -1,6 +1,5 @@
-// The loose sieve for the tiles that have few pairs. One item's codes lie in all lines of its tile, and its
-// row in a few. So this tests the rows first, and sieves only what is left. The hits are then the kernel's,
-// whatever the crowd.
+// The loose sieve for the tiles that have few pairs. It passes the same as the kernel, from each item's own
+// codes.
 #pragma once
 
 #include <cstdint>
@@ -11,16 +10,13 @@
 
 namespace genpin {
 
-// One thread's working memory.
+// One thread's working memory. Pairs wait for a burst, as in SureTests.
 class SingleSieve {
  public:
   // `next` outlives this, and gets what passes.
   explicit SingleSieve(SureTests& next) : next_(next) {}
 
-  void Start(const DealtShard& shard, const Crowds& crowds) {
-    tiles_ = &shard.tiles();
-    queue_.Start(shard, crowds);
-  }
+  void Start(const LaneTiles& tiles) { tiles_ = &tiles; }
   // `pairs` are as in VisitRoom.
   void Add(size_t tile, const Crowds::Placed& crowd, const TilePlan& plan, std::span<const uint32_t> pairs);
   // Call before the crowds are rotated again.
@@ -29,13 +25,14 @@ class SingleSieve {
  private:
   struct Waiting {
     const Crowds::Placed* crowd;
+    uint32_t place;
+    uint8_t query;
     uint8_t cut;
   };
 
   SureTests& next_;
   const LaneTiles* tiles_ = nullptr;
-  RowQueue queue_;
-  std::vector<Waiting> waiting_;  // for each of its pairs
+  std::vector<Waiting> waiting_;
 };
 
 }  // namespace genpin

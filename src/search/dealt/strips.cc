@@ -15,29 +15,6 @@ namespace {
 // unit of that cosine counts for so much size. See journal/probes.md.
 constexpr float kWorthOfLeaning = 56;
 
-// `own` are zero.
-void SplitByItem(std::span<const Codes> codes, uint8_t* own) {
-  const size_t bytes = CodeBytes(codes.size());
-  for (size_t lane = 0; lane < kTileLanes; ++lane, own += kLaneItems * bytes) {
-    for (size_t first = 0; first < codes.size(); first += kCodeRun) {
-      std::array<uint8_t, kCodeRun> highs;
-      std::array<uint8_t, kCodeRun> lows;
-      for (size_t i = 0; i < kCodeRun; ++i) {
-        highs[i] = reinterpret_cast<const uint8_t*>(&codes[first + i].high)[lane];
-        lows[i] = reinterpret_cast<const uint8_t*>(&codes[first + i].low)[lane];
-      }
-      const uint8_t unit = 1U << CodeShift(first);
-      for (size_t item = 0; item < kLaneItems; ++item) {
-        uint8_t* const run = own + (item * bytes) + CodeByte(first);
-        const uint8_t bit = 1U << item;
-#pragma GCC unroll 1
-        for (size_t i = 0; i < kCodeRun; ++i)
-          run[i] |= ((highs[i] & bit) != 0 ? 2 * unit : 0) | ((lows[i] & bit) != 0 ? unit : 0);
-      }
-    }
-  }
-}
-
 }  // namespace
 
 absl::StatusOr<Strips> Strips::Build(const LaneTiles& tiles, const Items& items) {
@@ -58,16 +35,9 @@ absl::StatusOr<Strips> Strips::Build(const LaneTiles& tiles, const Items& items)
   strips.list_worths_.assign(places.size() + kWindow, INT16_MIN);
   strips.worths_.resize(count + kWindow);
   strips.stride_ = kStripItems * BytesForAnItem(items.dim);
-  strips.code_bytes_ = CodeBytes(CodeAxes(items.dim));
-  const size_t own_bytes = tiles.places().items().size() * strips.code_bytes_;
-  ASSIGN_OR_RETURN(strips.memory_, Pages::Allocate((count * strips.stride_) + own_bytes));
+  ASSIGN_OR_RETURN(strips.memory_, Pages::Allocate(count * strips.stride_));
   std::span memory = strips.memory_.bytes();
   strips.strips_ = Carve<uint8_t>(memory, count * strips.stride_);
-  strips.own_codes_ = Carve<uint8_t>(memory, own_bytes);
-  RETURN_IF_ERROR(ParallelTry(tiles.places().items().size() / kTileItems, [&](size_t tile) {
-    SplitByItem(tiles.Sieved(tile).codes, &strips.own_codes_[tile * kTileItems * strips.code_bytes_]);
-    return absl::OkStatus();
-  }));
   RETURN_IF_ERROR(ParallelTry(places.size(), [&](size_t list) {
     if (places[list].empty()) return absl::OkStatus();
     return strips.Fill(tiles, items, list, places[list], RowOf(directions, list));
@@ -83,7 +53,7 @@ absl::Status Strips::Fill(const LaneTiles& tiles, const Items& items, size_t num
   std::vector<std::pair<float, uint32_t>> ranked;  // worths and places
   for (const uint32_t place : places) {
     const Residual& residual = tiles.ResidualAt(place);
-    items.Row(tiles.places().items()[place]).CopyTo(unit.data());
+    items.Row(residual.item).CopyTo(unit.data());
     unit -= ViewOf(items.centroids, items.dim).row(residual.list);
     Normalise(Flat(unit), unit.data());
     ranked.emplace_back(
@@ -107,7 +77,7 @@ absl::Status Strips::Fill(const LaneTiles& tiles, const Items& items, size_t num
     // The two differ by at most a list and the padding before it.
     if (PlaceOf(slot / kStripItems, item) != place)
       return absl::FailedPreconditionError("a shard has millions of like items; build the index with more");
-    FillSigns(OwnCodes(place), slot++);
+    FillSigns(tiles.OwnCodes(place), slot++);
   }
   return absl::OkStatus();
 }

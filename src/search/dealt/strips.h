@@ -14,13 +14,6 @@ namespace genpin {
 
 inline constexpr size_t kStripItems = 2 * kLaneItems;
 
-// Probes read no tile, so each item's codes are also kept by themselves. A byte has those of four axes that
-// lie this far apart.
-inline constexpr size_t kCodeRun = 32;
-constexpr size_t CodeByte(size_t axis) { return (axis / (4 * kCodeRun) * kCodeRun) + (axis % kCodeRun); }
-constexpr int CodeShift(size_t axis) { return static_cast<int>(axis / kCodeRun % 4 * 2); }
-constexpr size_t CodeBytes(size_t axes) { return CodeByte(axes - 1) + 1; }
-
 // The high bits of its items' codes follow it in memory. For each eight axes, they have a byte for each item.
 struct alignas(64) Strip {
   static constexpr int kRatioUnit = 64;
@@ -44,8 +37,6 @@ class Strips {
   static constexpr size_t BytesForAnItem(size_t dim) {
     return (CodeAxes(dim) / 8) + (sizeof(Strip) / kStripItems);
   }
-
-  const uint8_t* OwnCodes(size_t place) const { return &own_codes_[place * code_bytes_]; }
 
   struct List {
     uint32_t first;
@@ -79,13 +70,11 @@ class Strips {
   void FillSigns(const uint8_t* codes, size_t slot);
 
   size_t stride_ = 0;
-  size_t code_bytes_ = 0;
   std::vector<List> lists_;
   std::vector<int16_t> list_worths_;
   std::vector<int16_t> worths_;
   Pages memory_;
   std::span<uint8_t> strips_;
-  std::span<uint8_t> own_codes_;
 };
 
 }  // namespace genpin

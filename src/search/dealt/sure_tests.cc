@@ -1,7 +1,6 @@
 #include "search/dealt/sure_tests.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "search/scan/scoring_burst.h"
 
@@ -9,8 +8,6 @@ namespace genpin {
 namespace {
 
 constexpr size_t kBurst = 128;
-// So few queries had better test their rows one by one than have the tile rounded.
-constexpr size_t kMostUnswept = 2;
 // Jobs get their hits at the end of a pass. With this many for each query they get them at once, so that
 // thresholds can rise.
 constexpr size_t kMostFoundEach = 32;
@@ -27,7 +24,6 @@ void SureTests::Start(const DealtShard& shard, std::span<const ScanReader> reade
   swept_tile_ = needs_list_ = SIZE_MAX;
   found_.resize(std::max(found_.size(), readers.size()));
   sweeper_.Forget();
-  waiting_.Start(shard, crowds_);
   for (size_t i = 0; i < crowds_.size; ++i) {
     const BloomFilter own = readers[crowds_.members[i].reader].job->seen(crowds_.members[i].query);
     if (own.empty()) continue;
@@ -44,69 +40,92 @@ RowTest SureTests::RowTestOf(size_t number) {
   FindStarts({needs_.data(), crowds_.size},
              {crowds_.inverse_scales.data(), crowds_.errors.data(), crowds_.sums.data(), 1}, tile.rounding,
              starts_.data());
-  return {bytes_.data(), width_, crowds_.bytes.data(), starts_.data()};
+  return {tiles_->Rows(number * kTileItems), width_, crowds_.bytes.data(), starts_.data()};
 }
 
 void SureTests::Test(size_t tile, std::span<Pair> pairs) {
+  stats_.rows += pairs.size();
   const size_t first = tile * kTileItems;
-  if (tile != swept_tile_) {
-    for (const Pair pair : pairs) Test(first + pair.item, pair.query);
+  if (tile != swept_tile_ && pairs.size() < std::max(2 * kBurst, 4 * crowds_.size)) {
+    for (const Pair pair : pairs) candidates_.emplace_back(first + pair.item, pair.query);
+    if (candidates_.size() >= 2 * kBurst) TestWaitingRows();
     return;
   }
-  stats_.rows += pairs.size();
+  if (tile != swept_tile_) FetchRows(first, pairs);
   for (const Pair pair : pairs.first(TestPairs(RowTestOf(tile), pairs, nothing_, nullptr)))
-    Wait(first + pair.item, pair.query);
+    AddContender(first + pair.item, pair.query);
+}
+
+void SureTests::FetchRows(size_t first, std::span<const Pair> pairs) const {
+  const auto width = static_cast<ptrdiff_t>(width_);
+  if (pairs.size() >= kTileItems) return FetchSoon(tiles_->Rows(first), width * ptrdiff_t{kTileItems});
+  for (const Pair pair : pairs) FetchSoon(tiles_->Rows(first + pair.item), width);
 }
 
 void SureTests::Test(size_t place, size_t query) {
   ++stats_.rows;
-  Wait(place, query);
+  candidates_.emplace_back(place, query);
+  if (candidates_.size() >= 2 * kBurst) TestWaitingRows();
 }
 
-void SureTests::Wait(size_t place, size_t query) {
-  waiting_.Add(place, query);
-  if (waiting_.full()) TestWaitingRows();
-}
-
-void SureTests::SweepSingly(size_t tile, std::span<const Key> queries) {
-  for (size_t word = 0; word < kTileItems / 64; ++word) {
-    for (const Key query : queries) {
-      for (uint64_t rest = ~masks_.Hidden(query, tile).words[word]; rest != 0; rest &= rest - 1)
-        Wait((tile * kTileItems) + (64 * word) + std::countr_zero(rest), query);
-    }
-  }
-}
-
-// It goes a part at a time, so that the next part's rows arrive while one is swept.
 void SureTests::Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries) {
-  constexpr size_t kPartWords = 2;
   stats_.sweeps += queries.size();
-  if (queries.size() <= kMostUnswept && tile != swept_tile_) return SweepSingly(tile, queries);
-  const bool rounded = std::exchange(swept_tile_, tile) == tile;
-  const Items& all = shard_->items();
-  const uint32_t* const items = &tiles_->places().items()[tile * kTileItems];
-  const auto& [list, rounding] = tiles_->RowsIn(tile);
-  bytes_.resize(kTileItems * width_);
-  RowTest test = RowTestOf(tile);
-  test.spread = BytesOf(all.rows.precision());
-  test.coming = all.Row(std::min(all.size() - 1, items[0] + (64 * kPartWords))).bytes().data();
-  for (size_t word = 0; word < hidden.words.size(); word += kPartWords) {
-    Bits others;
-    others.words.fill(UINT64_MAX);
-    std::copy_n(&hidden.words[word], kPartWords, &others.words[word]);
-    if (!rounded)
-      RoundRows({all, items, others, &all.centroids[list * all.dim]}, rounding.scale, bytes_.data());
-    for (size_t done = 0; done < queries.size(); done += Sweeper::kMostAtOnce) {
-      for (const Pair pair :
-           std::span(swept_.get(), sweeper_.Sweep(test, others, queries, done, swept_.get()))) {
-        if (masks_.Admits(pair.query, tile, pair.item)) Wait((tile * kTileItems) + pair.item, pair.query);
-      }
+  swept_tile_ = tile;
+  const RowTest test = RowTestOf(tile);
+  for (size_t first = 0; first < queries.size(); first += Sweeper::kMostAtOnce) {
+    for (const Pair pair :
+         std::span(swept_.get(), sweeper_.Sweep(test, hidden, queries, first, swept_.get()))) {
+      if (masks_.Admits(pair.query, tile, pair.item))
+        AddContender((tile * kTileItems) + pair.item, pair.query);
     }
   }
 }
 
 void SureTests::TestWaitingRows() {
-  waiting_.Test([&](size_t, PlacedPair pair) { AddContender(pair.place, pair.query); });
+  // A burst's places must lie so close together that a Pair can number them.
+  constexpr int64_t kMostApart = INT16_MAX;
+  for (std::span left = candidates_; !left.empty();) {
+    size_t count = 1;
+    while (count < std::min(kBurst, left.size()) &&
+           std::abs(int64_t{left[count].place} - left[0].place) <= kMostApart)
+      ++count;
+    TestRows(std::exchange(left, left.subspan(count)).first(count));
+  }
+  candidates_.clear();
+}
+
+// The kernels take each candidate for a query of its own, since the tiles differ.
+void SureTests::TestRows(std::span<const Candidate> some) {
+  for (const auto [place, query] : some) {
+    FetchSoon(tiles_->Rows(place), static_cast<ptrdiff_t>(width_));
+    __builtin_prefetch(&crowds_.scores[query][tiles_->RowsIn(place / kTileItems).list]);
+  }
+  std::array<const int8_t*, kBurst> bytes;
+  std::array<float, kBurst> needs;
+  std::array<float, kBurst> inverse_scales;
+  std::array<float, kBurst> errors;
+  std::array<int32_t, kBurst> sums;
+  std::array<int32_t, kBurst + kPadding> starts;
+  std::array<Pair, kBurst + kPadding> pairs;
+  const size_t first_place = std::ranges::min(some, {}, &Candidate::place).place;
+  for (uint16_t i = 0; const auto [place, query] : some) {
+    // As if all were of one tile, whose scale and length are 1.
+    const auto& [list, rounding] = tiles_->RowsIn(place / kTileItems);
+    const float inverse_scale = 1 / rounding.scale;
+    needs[i] = (crowds_.NeedOf(query, list) - rounding.error) * inverse_scale;
+    errors[i] = crowds_.errors[query] * (rounding.longest * inverse_scale);
+    bytes[i] = crowds_.bytes[query];
+    inverse_scales[i] = crowds_.inverse_scales[query];
+    sums[i] = crowds_.sums[query];
+    pairs[i] = {static_cast<uint16_t>(place - first_place), i};
+    ++i;
+  }
+  FindStarts(std::span(needs).first(some.size()), {inverse_scales.data(), errors.data(), sums.data(), 1},
+             {.scale = 1, .longest = 1}, starts.data());
+  const RowTest test{tiles_->Rows(first_place), width_, bytes.data(), starts.data()};
+  for (const Pair pair :
+       std::span(pairs).first(TestPairs(test, {pairs.data(), some.size()}, nothing_, nullptr)))
+    AddContender(some[pair.query].place, some[pair.query].query);
 }
 
 void SureTests::AddContender(size_t place, uint32_t query) {
@@ -116,7 +135,7 @@ void SureTests::AddContender(size_t place, uint32_t query) {
   if (contenders_.size() > kBurst / 4) ScoreContenders();
 }
 
-// A rare one would have missed the threshold, so the count is on the cautious side.
+// A few of them would have missed the threshold, so the count is on the cautious side.
 void SureTests::DropSeen() {
   if (seen_.empty()) return;
   const std::span some = std::span(contenders_).subspan(unseen_);
@@ -143,7 +162,7 @@ void SureTests::ScoreContenders() {
   for (const Candidate& contender : contenders_) __builtin_prefetch(&tiles_->ResidualAt(contender.place));
   ScoringBurst burst;
   for (const auto [place, query] : contenders_)
-    burst.Add(crowds_.vectors[query], crowds_.thresholds[query], tiles_->places().items()[place]);
+    burst.Add(crowds_.vectors[query], crowds_.thresholds[query], tiles_->ResidualAt(place).item);
   const std::span hits = burst.Run(shard_->items());
   for (const ScoringBurst::Reached& hit : hits) {
     const auto [place, query] = contenders_[hit.number];

@@ -1,17 +1,17 @@
-// The last two tests of the scan of a dealt shard, which lose nothing: a bound on the product with the
-// exported row, and the score. A sweep first rounds the tile's rows to 8 bits, to take many queries at once.
+// The last two tests of the scan of a dealt shard, which lose nothing: the rows at 8 bits, and the score.
 #pragma once
 
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "search/dealt/row_queue.h"
+#include "search/dealt/crowds.h"
 #include "search/filter/tiled/pass_masks.h"
 
 namespace genpin {
 
-// One thread's working memory. Pairs wait for a burst, as in RowQueue.
+// One thread's working memory. In a virtual machine, a fetch that misses the TLB holds up the core for the
+// whole walk, unless others follow at once. So pairs wait until there are many, and are fetched in bursts.
 class SureTests {
  public:
   // All three outlive this. A pair's query is its number among the `crowds`.
@@ -29,12 +29,15 @@ class SureTests {
   void Finish();
 
  private:
-  using Candidate = PlacedPair;
+  struct Candidate {
+    uint32_t place;
+    uint32_t query;
+  };
 
   RowTest RowTestOf(size_t tile);
-  void Wait(size_t place, size_t query);
+  void FetchRows(size_t first, std::span<const Pair> pairs) const;
   void TestWaitingRows();
-  void SweepSingly(size_t tile, std::span<const Key> queries);
+  void TestRows(std::span<const Candidate> some);
   void AddContender(size_t place, uint32_t query);
   void DropSeen();
   void ScoreContenders();
@@ -50,8 +53,7 @@ class SureTests {
   const Attributes* attributes_ = nullptr;
   size_t width_ = 0;
 
-  size_t swept_tile_ = 0;  // whose rows are in `bytes_`
-  hwy::AlignedVector<uint8_t> bytes_;
+  size_t swept_tile_ = 0;  // whose rows are in the cache
   size_t needs_list_ = 0;  // whose centroid the needs allow for
   ByQuery<float> needs_;
   ByQuery<int32_t> starts_;
@@ -60,8 +62,8 @@ class SureTests {
   // Only what is used of it is ever touched.
   std::unique_ptr<Pair[]> swept_ =
       std::make_unique_for_overwrite<Pair[]>((Sweeper::kMostAtOnce * kTileItems) + kPadding);
-  RowQueue waiting_;
-  std::vector<Candidate> contenders_;               // wait for their scores
+  std::vector<Candidate> candidates_;               // wait for their rows
+  std::vector<Candidate> contenders_;               // and for their vectors
   std::vector<std::vector<ScanJob::Found>> found_;  // by reader
   size_t found_count_ = 0;
   struct Seen {

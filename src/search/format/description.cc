@@ -67,9 +67,10 @@ class DealtSizes {
   DealtSizes(const pb::IndexDescription& index, uint32_t shard)
       : index_(index), file_(index.shards(static_cast<int>(shard)).bytes()) {}
 
-  // A place has its codes, a fit, a residual, its item and a few bits. Probes take half as many codes again.
+  // A place has its codes twice, a row of bytes, a fit, a residual, its item and a few bits.
   uint64_t Held(bool probed) const {
-    const uint64_t place = (axes_ / 4) + 15 + (probed ? (((axes_ + 127) / 128 * 32) + (axes_ / 8) + 4) : 0);
+    const uint64_t place = (axes_ / 4) + ((axes_ + 127) / 128 * 32) + ByteWidth(index_.dim()) + 19 +
+                           (probed ? (axes_ / 8) + 4 : 0);
     const uint64_t for_lists = 2 * (lists_ + 64) * index_.dim() * sizeof(float);
     const uint64_t item = RowBytes(index_) + sizeof(int64_t) + kIdPlaceBytes;
     return (items_ * item) + AttributeBytes(index_, items_) + ListBytes(index_, items_) + (places_ * place) +

@@ -32,9 +32,7 @@ bool Fits(const Sampling& sampling, const Items& items) {
 }
 
 // Row i becomes what row order[i] was. Each cycle of that permutation is moved on by one.
-// It is written at that `precision`, and was float32 if that is kSplit32.
-void Permute(std::span<const uint32_t> order, size_t dim, Precision precision, std::byte* rows) {
-  const size_t row_bytes = dim * BytesOf(precision);
+void Permute(std::span<const uint32_t> order, size_t row_bytes, std::byte* rows) {
   constexpr size_t kAhead = 12;
   constexpr size_t kBetweenRests = 4096;
   const auto row = [&](size_t item) { return rows + (item * row_bytes); };
@@ -47,12 +45,7 @@ void Permute(std::span<const uint32_t> order, size_t dim, Precision precision, s
     std::copy_n(row(first), row_bytes, spare.data());
     for (size_t item = first; !moved[item]; item = order[item], ahead = order[ahead]) {
       for (size_t at = 0; at < row_bytes; at += ABSL_CACHELINE_SIZE) __builtin_prefetch(row(ahead) + at);
-      const std::byte* const from = order[item] == first ? spare.data() : row(order[item]);
-      if (precision == Precision::kSplit32) {
-        Narrow({reinterpret_cast<const float*>(from), dim}, precision, row(item));
-      } else {
-        std::copy_n(from, row_bytes, row(item));
-      }
+      std::copy_n(order[item] == first ? spare.data() : row(order[item]), row_bytes, row(item));
       moved[item] = true;
       if (++count % kBetweenRests == 0) RestInBackground();
     }
@@ -98,8 +91,8 @@ absl::Status Items::Reorder(std::span<const uint32_t> order) {
     kept.row_pages = std::make_shared<Pages>(std::move(pages));
   }
   const std::span bytes = kept.row_pages->bytes().first(rows.bytes().size());
-  kept.rows = {bytes, rows.precision() == Precision::kFloat16 ? Precision::kFloat16 : Precision::kSplit32};
-  Permute(order, dim, kept.rows.precision(), bytes.data());
+  Permute(order, dim * BytesOf(rows.precision()), bytes.data());
+  kept.rows = {bytes, rows.precision()};
   std::vector<int64_t> in_order(order.size());
   std::ranges::transform(order, in_order.begin(), [&](uint32_t item) { return ids[item]; });
   kept.ids = kept.Keep(std::move(in_order));

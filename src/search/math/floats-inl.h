@@ -35,39 +35,11 @@ HWY_INLINE hn::Vec<Tag> LoadFloats(Tag tag, const hwy::float16_t* values, size_t
   return hn::PromoteTo(tag, hn::BitCast(hn::Rebind<hwy::float16_t, Tag>(), bits));
 }
 
-// Stands for a pointer into a row of Precision::kSplit32.
-struct SplitValues {
-  SplitValues operator+(size_t count) const { return {upper + count, lower + count}; }
-
-  const uint16_t* upper;
-  const uint16_t* lower;
-};
-// What the `upper` halves alone stand for, with or without a `count`.
-template <class Tag, class... Count>
-HWY_INLINE hn::Vec<Tag> LoadUpper(Tag tag, const uint16_t* upper, Count... count) {
-  constexpr hn::Rebind<uint16_t, Tag> kHalves;
-  constexpr hn::RebindToUnsigned<Tag> kBits;
-  if constexpr (sizeof...(count) == 0) {
-    return hn::BitCast(tag, hn::ShiftLeft<16>(hn::PromoteTo(kBits, hn::LoadU(kHalves, upper))));
-  } else {
-    return hn::BitCast(tag, hn::ShiftLeft<16>(hn::PromoteTo(kBits, hn::LoadN(kHalves, upper, count...))));
-  }
-}
-template <class Tag, class... Count>
-HWY_INLINE hn::Vec<Tag> LoadFloats(Tag tag, SplitValues values, Count... count) {
-  const auto lower = hn::BitCast(hn::RebindToUnsigned<Tag>(), LoadUpper(tag, values.lower, count...));
-  return hn::Or(LoadUpper(tag, values.upper, count...), hn::BitCast(tag, hn::ShiftRight<16>(lower)));
-}
-
 // Calls `body` with a pointer to the values, of their own type.
 template <class Body>
 HWY_INLINE auto WithValues(Floats values, const Body& body) {
   if (values.precision() == Precision::kFloat16)
     return body(reinterpret_cast<const hwy::float16_t*>(values.bytes().data()));
-  if (values.precision() == Precision::kSplit32) {
-    const auto* const halves = reinterpret_cast<const uint16_t*>(values.bytes().data());
-    return body(SplitValues{halves, halves + values.size()});
-  }
   return body(reinterpret_cast<const float*>(values.bytes().data()));
 }
 

@@ -19,7 +19,7 @@ constexpr hn::RebindToUnsigned<decltype(kHalves)> kBits;
 constexpr size_t kLanes = hn::MaxLanes(kFloats);
 
 void CopyFloats(const Floats& floats, float* out) {
-  WithValues(floats, [out, size = floats.size()](auto values) HWY_ATTR {
+  WithValues(floats, [out, size = floats.size()](const auto* values) HWY_ATTR {
     size_t i = 0;
     for (; i + kLanes <= size; i += kLanes) hn::StoreU(LoadFloats(kFloats, values + i), kFloats, out + i);
     if (i < size) hn::StoreN(LoadFloats(kFloats, values + i, size - i), kFloats, out + i, size - i);
@@ -49,15 +49,6 @@ bool AreHalves(const float* values, size_t size) {
   return true;
 }
 
-void StoreSplit(const float* values, size_t size, uint16_t* out) {
-  for (size_t i = 0; i < size; i += kLanes) {
-    const auto some =
-        hn::BitCast(hn::RebindToUnsigned<decltype(kFloats)>(), LoadFrom(values, i, size));
-    StoreFrom(hn::TruncateTo(kBits, hn::ShiftRight<16>(some)), out, i, size);
-    StoreFrom(hn::TruncateTo(kBits, some), out + size, i, size);
-  }
-}
-
 void StoreHalves(const float* values, size_t size, uint16_t* out) {
   for (size_t i = 0; i < size; i += kLanes) {
     const auto some = hn::DemoteTo(kHalves, LoadFrom(values, i, size));
@@ -66,7 +57,7 @@ void StoreHalves(const float* values, size_t size, uint16_t* out) {
 }
 
 float Score(const float* query, const Floats& floats) {
-  return WithValues(floats, [query, size = floats.size()](auto row) HWY_ATTR {
+  return WithValues(floats, [query, size = floats.size()](const auto* row) HWY_ATTR {
     constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
     constexpr hn::Half<decltype(kFloats)> kSome;
     constexpr size_t kStep = kLanes / 2;
@@ -97,7 +88,6 @@ namespace genpin {
 
 HWY_EXPORT(CopyFloats);
 HWY_EXPORT(AreHalves);
-HWY_EXPORT(StoreSplit);
 HWY_EXPORT(StoreHalves);
 HWY_EXPORT(Score);
 
@@ -124,8 +114,6 @@ Precision PrecisionOf(std::span<const float> values) {
 void Narrow(std::span<const float> values, Precision precision, std::byte* out) {
   if (precision == Precision::kFloat32) {
     std::ranges::copy(std::as_bytes(values), out);
-  } else if (precision == Precision::kSplit32) {
-    HWY_DYNAMIC_DISPATCH(StoreSplit)(values.data(), values.size(), reinterpret_cast<uint16_t*>(out));
   } else {
     HWY_DYNAMIC_DISPATCH(StoreHalves)(values.data(), values.size(), reinterpret_cast<uint16_t*>(out));
   }

@@ -11,13 +11,7 @@
 
 namespace genpin {
 
-enum class Precision : uint8_t {
-  kFloat32,
-  kFloat16,
-  // Float32, in rows that each have the upper 16 bits of all values and then the lower. Half of a row then
-  // bounds its score. Only a view of one whole row can be read.
-  kSplit32,
-};
+enum class Precision : uint8_t { kFloat32, kFloat16 };
 constexpr size_t BytesOf(Precision precision) { return precision == Precision::kFloat16 ? 2 : 4; }
 
 // A view of such numbers, like a span. Every function gives what it would give for their float32 values.
@@ -59,7 +53,7 @@ class Floats {
 
 // The narrowest that holds all of them exactly.
 Precision PrecisionOf(std::span<const float> values);
-// Writes them at a precision that holds them. For kSplit32 they are one row.
+// Writes them at a precision that holds them.
 void Narrow(std::span<const float> values, Precision precision, std::byte* out);
 
 // The product of a query and a row, summed in float64. So it errs by a rounding of the result, where Dot errs
