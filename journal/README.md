@@ -28,6 +28,13 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [filter-costs](filter-costs.md) | Why do seen lists, long lists and caps cost so much, and what helped? |
 | [filter-memory](filter-memory.md) | Where did filters wait for memory, and why were their thresholds too low? |
 | [filter-passes](filter-passes.md) | Why do filters and seen lists cost more on a cluster? |
+| [ladder](ladder.md) | How does a request with a long seen list stay on the loose path? |
+| [checking-the-ladder](checking-the-ladder.md) | What did a second reader find in that proof, and in 222,000 planted pages? |
+| [parts-of-the-catalog](parts-of-the-catalog.md) | How do requests for fresh items, or for a few languages, pass most of the catalog over? |
+| [masks](masks.md) | What made masks cheaper, and attributes smaller? |
+| [either](either.md) | How does a filter say "or"? |
+| [sources](sources.md) | How does one request fill a page from several sources? |
+| [smaller-rows](smaller-rows.md) | How few bytes can an item take without rounding, and what makes a load cheaper? |
 | [several-vectors](several-vectors.md) | How does one search serve several vectors, liked items and explanations? |
 | [added-parts](added-parts.md) | What do added items cost a scan, and how are they grouped? |
 | [matrix-unit](matrix-unit.md) | What do sweeps gain on Intel's matrix unit? |
@@ -56,6 +63,9 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [hedge-storms](hedge-storms.md) | Why did hedges prolong a hiccup? |
 | [earlier-fault-figures](earlier-fault-figures.md) | What did faults near the peak cost at earlier commits? |
 | [fair-queue](fair-queue.md) | Who waits, and who is refused, under overload? |
+| [usual-work](usual-work.md) | What is a costly request? |
+| [queueing-target](queueing-target.md) | How long may started requests queue? |
+| [writes-in-the-tail](writes-in-the-tail.md) | What do takedowns, changes, uploads and a load cost the requests beside them? |
 | [costly-share](costly-share.md) | How much of a replica do costly frames get? |
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
 | [client-budget](client-budget.md) | How is memory charged to connections, whom does a gateway close, and when did a request arrive? |

@@ -852,6 +852,9 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2709](B2709-repeated-route-changes-parted-the-regions.md) | Changes of a route that were delivered again gave users other arms |
 | [B2710](B2710-the-local-s3-store-lost-writes-in-a-power-cut.md) | The local S3 store lost confirmed changes in a power cut |
 | [B2711](B2711-bound-at-end-of-int64.md) | A `min` of 2^63 - 1 missed that value |
+| [B2712](B2712-seen-lists-never-avoided-a-sick-replica.md) | Requests with a seen list never avoided a sick replica |
+| [B2713](B2713-a-slow-tower-left-nothing-in-time.md) | With a real tower, overload left almost nothing in time |
+| [B2714](B2714-the-scan-gave-its-core-to-any-neighbour.md) | The scan gave its core to a neighbour of the lowest priority |
 | [B2715](B2715-later-additions-held-beside-another-model.md) | Once another model had staged a generation, every upload held a rollout |
 | [B2716](B2716-minio-refused-partitions.md) | On MinIO, no input could be a partition |
 | [B2717](B2717-folder-marker-stopped-build.md) | A folder's marker without a slash stopped a build from S3 |
@@ -862,3 +865,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2803](B2803-finishing-again-changed-the-id.md) | Finishing a checkpoint again changed its id |
 | [B2804](B2804-same-items-as-with-features.md) | `same_items_as` compared only a sample of items that have features |
 | [B2840](B2840-old-time-took-serial-dates.md) | After the upgrade, an old store's time took a spreadsheet's dates as seconds |
+| [B3120](B3120-a-test-took-hedges-for-a-failed-rest.md) | A test took hedges for a lagging copy's failure to rest |
+| [B3140](B3140-rollback-to-the-mended-export-lifted-the-mark.md) | A rollback to the mended export lifted the faulty one's mark |
+| [B3141](B3141-lost-lineup-renumbered-versions.md) | A lost lineup renumbered a route's versions |
+| [B3142](B3142-backup-of-a-damaged-log-was-called-whole.md) | A backup of a damaged item log was called whole |
+| [B3143](B3143-resumed-backup-trusted-its-files.md) | A repeated backup trusted the files of the failed one |
+| [B3144](B3144-backup-in-an-upgrade-lost-a-keep.md) | A backup in the midst of an upgrade lost another model's `keep` |
+| [B3145](B3145-next-keep-hid-a-lost-one.md) | The next `keep` hid that one was lost |
+| [B3146](B3146-replica-slept-through-a-restore.md) | A replica that slept through a restore answered from the lost log |
+| [B3147](B3147-killed-backup-kept-its-hold.md) | A killed backup kept its hold after it was repeated |
