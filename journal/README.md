@@ -128,6 +128,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 
 | Running and checking | The question |
 |---|---|
+| [feed-figures](feed-figures.md) | What did the work on a feed's requests gain in a running cluster, and what lost? |
 | [feed-workload](feed-workload.md) | What does a feed send, and what does 0.7.0 make of it? |
 | [limits-without-a-fix](limits-without-a-fix.md) | Which bugs can no change to genpin fix? |
 | [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |

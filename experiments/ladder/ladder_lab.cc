@@ -8,10 +8,10 @@
 
 #include "absl/strings/str_format.h"
 #include "base/threads.h"
+#include "knob.h"
 #include "requests.h"
 #include "search/fit/fit.h"
 #include "search/format/description.h"
-#include "knob.h"
 #include "search/scan/selected_hits.h"
 
 namespace genpin {
@@ -146,8 +146,8 @@ void Play(const Searcher& searcher, std::span<const Query> queries, const Heads&
     for (size_t cause = 0; cause < setbacks.size(); ++cause)
       sums[absl::StrCat(kSetbackNames[cause], "%")] += 100 * setbacks[cause];
     if (KNOB(VERBOSE, 0) > 0)
-      absl::PrintF("Q %d %d %g %d %d %d %d %d %g\n", i, queries[i].excluded.size(), all, loose, header.extra_depth,
-                   setbacks[0], setbacks[2], setbacks[3], head);
+      absl::PrintF("Q %d %d %g %d %d %d %d %d %g\n", i, queries[i].excluded.size(), all, loose,
+                   header.extra_depth, setbacks[0], setbacks[2], setbacks[3], head);
   });
   for (const auto& [name, sum] : sums) absl::PrintF(" %s %.3f", name, sum / queries.size());
   std::cout << std::endl;

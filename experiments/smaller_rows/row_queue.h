@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "search/dealt/crowds.h"
 #include "search/codes/exact_rows.h"
+#include "search/dealt/crowds.h"
 
 namespace genpin {
 
@@ -29,7 +29,8 @@ class RowQueue {
   std::span<const PlacedPair> pairs() const { return pairs_; }
   // How many of the first pairs it is time to test. Mostly none.
   size_t Due() const { return pairs_.size() >= kMost ? pairs_.size() : arrived_ >= kBurst ? arrived_ : 0; }
-  // Tests so many of the first pairs, and returns the numbers of those whose scores may reach their thresholds.
+  // Tests so many of the first pairs, and returns the numbers of those whose scores may reach their
+  // thresholds.
   std::span<const uint32_t> Test(size_t count);
   // Forgets them.
   void Drop(size_t count);

@@ -27,7 +27,8 @@ struct LabPage {
 };
 
 void Run(const Path& directory, const Path& histories, const Path& file, size_t shards) {
-  const auto settings = FitSearch(directory, ReadArray<float>(histories), {}, [](auto...) {}).value().settings();
+  const auto settings =
+      FitSearch(directory, ReadArray<float>(histories), {}, [](auto...) {}).value().settings();
   const LocalSearch search = LocalSearch::Open(directory, settings, shards).value();
   const size_t dim = search.searcher->dim();
   std::deque<LabPage> pages;
@@ -40,8 +41,8 @@ void Run(const Path& directory, const Path& histories, const Path& file, size_t 
     for (const v1::Source& source : page.request.sources()) {
       const std::span all(page.vectors);
       page.selections.push_back(SelectionOf(page.request, search.searcher->schema(), source).value());
-      page.sources.push_back(
-          {source.like_item_ids().empty() ? all.first(dim) : all.subspan(dim), source.count(), &page.selections.back()});
+      page.sources.push_back({source.like_item_ids().empty() ? all.first(dim) : all.subspan(dim),
+                              source.count(), &page.selections.back()});
     }
   }
   for (int turn = 0; turn < 4; ++turn) {
@@ -67,9 +68,10 @@ void Run(const Path& directory, const Path& histories, const Path& file, size_t 
       }
     }
     const double each = 1e6 / pages.size();
-    std::cout << absl::StrFormat("separate: plan %.0f us, scan %.0f; sources: plan %.0f, scan %.0f; ratio %.2f\n",
-                                 planning[0] * each, scanning[0] * each, planning[1] * each, scanning[1] * each,
-                                 (planning[1] + scanning[1]) / (planning[0] + scanning[0]));
+    std::cout << absl::StrFormat(
+        "separate: plan %.0f us, scan %.0f; sources: plan %.0f, scan %.0f; ratio %.2f\n", planning[0] * each,
+        scanning[0] * each, planning[1] * each, scanning[1] * each,
+        (planning[1] + scanning[1]) / (planning[0] + scanning[0]));
   }
 }
 

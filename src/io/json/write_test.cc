@@ -25,6 +25,7 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   response.set_training_run("\"ä\\\n");
   response.add_applied_fields(12);
   response.add_vector_index(15);
+  response.add_source_index(7);
   response.add_item_vectors(0.5F);
   response.mutable_explanation()->set_reason(v1::Explanation::CAPPED);
   response.set_partial(true);

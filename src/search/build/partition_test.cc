@@ -21,8 +21,8 @@ constexpr Value kNow = 1'800'000'000;
 
 void Add(Attributes& attributes, std::string_view name, const std::function<Values(Value)>& of_item,
          pb::Attribute::Type type = pb::Attribute::INT64, bool list = false) {
-  std::vector<Values> values;
-  for (size_t item = 0; item < kItems; ++item) values.push_back(of_item(static_cast<Value>(item)));
+  std::vector<Values> values(kItems);
+  for (size_t item = 0; item < kItems; ++item) values[item] = of_item(static_cast<Value>(item));
   AddColumn(attributes, name, type, values, list);
 }
 
@@ -34,7 +34,7 @@ Partition Chosen(const Attributes& attributes, const PartitionRules& rules, size
   EXPECT_EQ(std::reduce(partition.lists.begin(), partition.lists.end()), lists);
   EXPECT_LT(std::ranges::max(partition.of_item), partition.lists.size());
   const std::vector<Part> sampled = partition.Of(sample);
-  for (Part part = 0; part < partition.lists.size(); ++part) EXPECT_THAT(sampled, testing::Contains(part));
+  for (size_t part = 0; part < partition.lists.size(); ++part) EXPECT_THAT(sampled, testing::Contains(part));
   return partition;
 }
 

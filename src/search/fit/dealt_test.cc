@@ -89,7 +89,8 @@ TEST_F(DealtTest, NearDuplicatesKeepTheirOrderAtEitherPrecision) {
     const Matrix users = items.topRows(5);
     for (Eigen::Index row = 5; row < 4'000; ++row) {
       items.row(row) = items.row(row % 5);
-      items(row, row % 128) = 1 + (static_cast<float>(row / 128) * (halves ? 0x1p-10F : 0x1p-23F));
+      const Eigen::Index steps = row / 128;
+      items(row, row % 128) = 1 + (static_cast<float>(steps) * (halves ? 0x1p-10F : 0x1p-23F));
     }
     TestIndex index(items, {.shards = 2, .dealing = Dealing::kAtRandom});
     ASSERT_EQ(index.description.float16_rows(), halves);

@@ -48,7 +48,7 @@ TEST(JsonCall, CountsFeaturesAndValuesBeforeParsingAndNotWithinStrings) {
   std::string features = R"("a": {"strings": ["\"{)" + std::string(300'000, ',') + R"("]})";
   for (int i = 1; i < 4096; ++i) absl::StrAppend(&features, ",\"", i, "\": {}");
   std::string rest = R"(}, "cap": {}, "filter": [{})";
-  for (int i = 1; i < 64; ++i) rest += ",{}";
+  for (int i = 1; i < 2 * 256; ++i) rest += ",{}";  // as many as all conditions and their branches
   rest += "]}";
   EXPECT_EQ(Post(gateway, R"({"features": {)" + features + rest).status, 200);
   EXPECT_THAT(Post(gateway, R"({"features": {"b": {}, )" + features + rest).body,
