@@ -19,6 +19,9 @@ The checker passed 10,020 answers of each full run, with a worst recall of 0.999
 
 So the sustained rate is 2.4 times what it was, and an answer takes 1.39 times less CPU. The goals were 5,000 a second and 2.5 times less.
 
+Plain requests kept their cost. 481b4d8b and b35d2d80 took three turns each at `bench/run --hosts 4 --rate 10000 --seed 2186726952 --seconds 30 --sample 2000`, and all six sustained it with the checker clean.
+They took 2,242 to 2,309 µs a request before, and 2,227 to 2,278 after. That is below the peak, where spare time goes into shorter passes.
+
 ## On the way
 
 These are single runs with seed 460913. Each pair of rows with one letter shared a machine. Machines differ by a tenth, so compare only those.
