@@ -1,20 +1,27 @@
 """The feed workload on an operator host: which one was shared, and the writes that have been made."""
 
 import json
+import tarfile
 import time
 from pathlib import Path
 
 from plan import PORTS, Plan
 
 from genpin import Writer
-from harness.feed.workload import Feed
-from harness.feed.writers import Writers
+from harness.feed.workload import GENERATIONS, Feed
+from harness.feed.writers import LONGEST_RUN_S, Writers
 from harness.timeline import Timeline
 
 
-def choose(directory: Path, items: int, seed: int, lines: int, aged_s: int) -> Feed:
-    (directory / "feed.json").write_text(json.dumps([items, seed, lines, aged_s]))
-    return Feed(directory.resolve() / "data", items, seed, lines, aged_s)
+def choose(directory: Path, items: int, seed: int, lines: int, aged_s: int, generation: int | None) -> Feed:
+    held = [generation] if generation else GENERATIONS
+    (directory / "feed.json").write_text(json.dumps([items, seed, lines, aged_s, held]))
+    return _read(directory)
+
+
+def _read(directory: Path) -> Feed:
+    items, seed, lines, aged_s, held = json.loads((directory / "feed.json").read_text())
+    return Feed(directory.resolve() / "data", items, seed, lines, aged_s, tuple(held))
 
 
 def forget(directory: Path) -> None:
@@ -22,8 +29,27 @@ def forget(directory: Path) -> None:
 
 
 def chosen(directory: Path) -> Feed | None:
-    path = directory / "feed.json"
-    return Feed(directory.resolve() / "data", *json.loads(path.read_text())) if path.exists() else None
+    return _read(directory) if (directory / "feed.json").exists() else None
+
+
+def _pack(plan: Plan, directory: Path, name: str, folder: Path) -> None:
+    archive = directory / f"{name}.tar"
+    with tarfile.open(archive, "w") as packed:
+        packed.add(folder, folder.relative_to(directory.resolve()))
+    plan.put(archive.name, archive)
+    archive.unlink()
+
+
+def share_uploads(plan: Plan, directory: Path, feed: Feed) -> None:
+    _pack(plan, directory, "uploads", feed.uploads(feed.aged_s + LONGEST_RUN_S).directory)
+
+
+def fetch_writes(plan: Plan, directory: Path) -> None:
+    """What the first operator has written. The timeline names files, so all have the same `directory`."""
+    for name in "uploads.tar", "writes.tar":
+        with tarfile.open(archive := plan.get(name, directory / name)) as packed:
+            packed.extractall(directory, filter="data")
+        archive.unlink()
 
 
 def write(plan: Plan, directory: Path, until: float) -> None:
@@ -44,6 +70,7 @@ def write(plan: Plan, directory: Path, until: float) -> None:
         finally:
             timeline.write(writes / "timeline.json")
             progress.write_text(json.dumps({"done_s": writers.done_s, "failures": writers.failures}))
+    _pack(plan, directory, "writes", writes)
     print(writers, *writers.failures[:3], sep="\n")
 
 

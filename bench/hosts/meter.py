@@ -1,6 +1,7 @@
 """What one host spends during a run, second by second."""
 
 import os
+import re
 import ssl
 import time
 import urllib.request
@@ -28,8 +29,34 @@ def _process(pid: int | None, forked: bool = False) -> tuple[float, int]:
 
 
 def _machine() -> dict[str, float]:
-    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return {"machine": (user + nice + system + irq + softirq) / _TICKS, "stolen": steal / _TICKS}
+    user, nice, system, _, disk, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    kernel = system + irq + softirq
+    ticks = {"machine": user + nice + kernel, "kernel": kernel, "disk": disk, "stolen": steal}
+    return {name: count / _TICKS for name, count in ticks.items()}
+
+
+def _traffic() -> dict[str, list[int]]:
+    """Bytes and packets received, and then sent, by interface."""
+    rows = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    return {row[0]: [int(row[column]) for column in (1, 2, 9, 10)] for row in rows if row[0] != "lo"}
+
+
+class _Readiness:
+    """When the host's nodes last said that a part of each generation was ready."""
+
+    def __init__(self, servers: list[Server]) -> None:
+        logs = (server.data.with_suffix(".log") for server in servers)
+        self._read = {log: log.stat().st_size for log in logs if log.exists()}
+        self.times: dict[str, float] = {}
+
+    def follow(self) -> None:
+        for log, done in self._read.items():
+            with log.open("rb") as lines:
+                lines.seek(done)
+                text = lines.read()
+            self._read[log] += len(text)
+            for generation in re.findall(rb"generation (\d+) is ready", text):
+                self.times[generation.decode()] = time.time()
 
 
 def _processor() -> str:
@@ -60,7 +87,7 @@ def _metrics(plan: Plan, servers: list[Server]) -> dict[str, float]:
 def measure(plan: Plan, servers: list[Server], start: float, seconds: int) -> dict[str, Any]:
     """`cpu` has a list of CPU seconds for each role, and for the machine as a whole."""
     time.sleep(max(0, start - time.time()))
-    first_metrics = _metrics(plan, servers)
+    first_metrics, first_traffic, readiness = _metrics(plan, servers), _traffic(), _Readiness(servers)
     cpu: dict[str, list[float]] = {}
     memory: dict[str, int] = {}
     before: dict[str, float] = {}
@@ -74,11 +101,18 @@ def measure(plan: Plan, servers: list[Server], start: float, seconds: int) -> di
         for name in before:
             cpu.setdefault(name, []).append(round(max(0, now[name] - before[name]), 2))
         before = now
+        readiness.follow()
+    traffic = {
+        name: [(last - first) / seconds for first, last in zip(first_traffic[name], counts)]
+        for name, counts in _traffic().items()
+    }
     metrics = {"first": first_metrics, "last": _metrics(plan, servers)}
     return {
         "cores": os.cpu_count(),
         "processor": _processor(),
         "cpu": cpu,
         "memory": memory,
+        "traffic": max(traffic.values(), default=[0, 0, 0, 0]),
+        "ready": readiness.times,
         "metrics": metrics,
     }

@@ -8,18 +8,20 @@ import sys
 import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import feeding
 import figures
+import time_table
 from plan import Host, Plan, new_parser, read_plan
 
 from harness import program
 from harness.checker import check
 from harness.export import Export, partition_flags
 from harness.feed.figures import FeedFigures
-from harness.feed.workload import LINES
+from harness.feed.workload import GENERATIONS, LINES
 from harness.record import read_events, read_exchanges
 from harness.timeline import Publication, Takedown, Timeline
 
@@ -34,9 +36,15 @@ def share(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     feeding.forget(flags.dir)
 
 
-def share_feed(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
-    feed = feeding.choose(flags.dir, flags.items, flags.seed, flags.lines, 60 * flags.aged)
-    _share(plan, flags, feed.requests, feed.exports[0].load_flags)
+def _writes(plan: Plan, me: Host) -> bool:
+    return me.name == plan.names("operator")[0]
+
+
+def share_feed(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
+    feed = feeding.choose(flags.dir, flags.items, flags.seed, flags.lines, 60 * flags.aged, flags.generation)
+    if _writes(plan, me):
+        _share(plan, flags, feed.requests, feed.exports[0].load_flags)
+        feeding.share_uploads(plan, flags.dir, feed)
     print(*(export.directory for export in feed.exports), sep="\n")
 
 
@@ -46,7 +54,9 @@ def _share(plan: Plan, flags: argparse.Namespace, requests: Path, load_flags: li
     plan.put("load_flags.txt", flags.dir / "load_flags.txt")
 
 
-def write(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+def write(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
+    if not _writes(plan, me):
+        raise SystemExit("only the first operator in the list writes")
     feeding.write(plan, flags.dir, flags.until)
 
 
@@ -75,6 +85,7 @@ def _roll_out(plan: Plan, flags: argparse.Namespace, export: str, index: str, co
         entry.outcome, entry.generation = "acknowledged", int(result.stdout)
     timeline.write(path)
     plan.put(f"timeline/{flags.me}.json", path)
+    plan.put(f"timeline/{flags.me}.{entry.started_ns}.run", Path(export) / "training_run.txt")
     print(f"{entry.outcome} after {(entry.ended_ns - entry.started_ns) / 1e9:.1f} s")
     raise SystemExit(result.returncode)
 
@@ -132,14 +143,20 @@ def _join_records(plan: Plan, run: str, into: Path) -> Path:
 def _join_timelines(plan: Plan, flags: argparse.Namespace, into: Path) -> Timeline:
     timeline = _own_timeline(flags)
     others = [name for name in plan.names("operator") if name != flags.me]
-    for path in _fetch_all(plan, "timeline", others, ".json", into).values():
-        timeline.publications += Timeline.read(path).publications
+    for name, path in _fetch_all(plan, "timeline", others, ".json", into).items():
+        for entry in Timeline.read(path).publications:
+            # Of another operator's export, only the name of its run is needed here.
+            (export := into / f"{name}.{entry.started_ns}").mkdir(exist_ok=True)
+            plan.get(f"timeline/{export.name}.run", export / "training_run.txt")
+            timeline.publications.append(replace(entry, export=str(export)))
     feeding.add_writes(flags.dir, timeline)
     timeline.write(into / "timeline.json")
     return timeline
 
 
-def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+def report(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
+    if feeding.chosen(flags.dir) and not _writes(plan, me):
+        feeding.fetch_writes(plan, flags.dir)
     into = flags.dir / "runs" / flags.name
     into.mkdir(parents=True, exist_ok=True)
     record, timeline = _join_records(plan, flags.name, into), _join_timelines(plan, flags, into)
@@ -155,6 +172,8 @@ def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     result["counters"] = figures.counters(meters)
     result["steps"] = figures.steps(meters)
     result["slowest_1_percent_ms"] = figures.tail(meters)
+    result["time"] = time_table.by_role(plan, meters, result["rate"])
+    result["rollouts"] = time_table.rollouts(plan, meters, timeline)
     result["generator_max_lag_ms"] = max(
         meters[n]["load"]["generator_max_lag_ms"] for n in plan.names("load")
     )
@@ -195,6 +214,7 @@ def main() -> None:
     command.add_argument(
         "--aged", type=int, default=0, metavar="MINUTES", help="of writes that `write` begins with"
     )
+    command.add_argument("--generation", type=int, choices=GENERATIONS, help="make only this one's export")
     command.set_defaults(act=share_feed)
     command = commands.add_parser("write", help="make the feed's writes, from where they last stopped")
     command.add_argument("--until", type=float, required=True, help="in Unix time")

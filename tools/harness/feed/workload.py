@@ -16,7 +16,7 @@ from harness.feed.items import read_items
 from harness.feed.uploads import Uploads, upload_times, write_uploads
 from harness.feed.users import Users, plan_lines
 from harness.forks import in_new_process
-from make_export import Catalog
+from make_export import Catalog, training_run
 
 GENERATIONS = 1, 2
 LINES = 10_000
@@ -49,6 +49,7 @@ class Feed:
     seed: int
     lines: int = LINES  # of the file of requests
     aged_s: int = 0  # A run begins after so many seconds' writes.
+    held: tuple[int, ...] = GENERATIONS  # whose exports this machine has; making the requests takes all
 
     @cached_property
     def catalog(self) -> Catalog:
@@ -60,7 +61,7 @@ class Feed:
             return reference_export(self.cache, self.items, generation, self.seed, PLAIN_REQUESTS, True)
 
         with ThreadPoolExecutor() as pool:
-            return list(pool.map(make, GENERATIONS))
+            return list(pool.map(make, self.held))
 
     @cached_property
     def exports(self) -> list[Export]:
@@ -86,9 +87,11 @@ class Feed:
 
     def uploads(self, seconds: int) -> Uploads:
         """Those of the first so many seconds."""
-        exports = dict(zip(GENERATIONS, self.plain_exports))
-        kept = self._kept(f"uploads{seconds}", lambda out: write_uploads(out, self.catalog, exports, seconds))
-        return Uploads(kept, [export.training_run for export in self.plain_exports])
+        export = self.plain_exports[0]
+        kept = self._kept(
+            f"uploads{seconds}", lambda out: write_uploads(out, self.catalog, export, GENERATIONS, seconds)
+        )
+        return Uploads(kept, [training_run(self.seed, generation) for generation in GENERATIONS])
 
     def _kept(self, name: str, fill: Callable[[Path], None]) -> Path:
         """A directory that appears only when it is whole."""
@@ -103,6 +106,8 @@ class Feed:
 
 
 def _write_users(feed: Feed, out: Path) -> None:
+    if feed.held != GENERATIONS:
+        raise FileNotFoundError(f"copy {out.with_suffix('')} from a machine that has run bench/feed.py")
     export, users = FeedExport(out, out), Users(feed.catalog, feed.plain_exports, feed.attributes)
     plan = plan_lines(feed.lines, np.random.default_rng([feed.seed, 10]))
     np.save(out / "plan.npy", plan)
