@@ -1,10 +1,13 @@
-# B3148: a trial in a lull once ended without waiting for requests (open)
+# B3148: a model had no peak although it had made the cluster's, and went live without its trial
 
 **Found by** `test_a_model_that_is_staged_in_a_lull_gets_its_trial`, in one of three runs of all cluster tests.
 
-**How it shows.** The cluster had had over two requests a second, and then none. A second model's generation was staged. Its trial should have waited up to 30 s for requests.
+**How it showed.** The cluster had had over two requests a second, all for one model, and then none. That model's next generation was staged. Its trial should have waited up to 30 s for requests.
 After 3.8 s the leader logged `tried generation 3 on 0 live requests`, and committed it.
 
-**Cause.** Not established. `ChooseFirst` in `trial.cc` waits only while the gateways are idle and the day's peak is at least one request a second, so one of the two did not hold.
+**Cause.** A rate counts as a peak once 31 seconds of a minute have reached it. The cluster and each model counted those seconds apart, and a gateway times a model's second apart from its own.
+So traffic that ended after about 31 s could give the cluster a peak and the model none. That was found by reading, and a unit test reproduces it. The failed run's stored peaks were not kept.
 
-**Fix.** None yet. The test is unchanged.
+**Options.** A lull's trial could go by the cluster's peak. But then a model that has never had a request would wait 30 s at each publish, and the holds for cost would still see no peak.
+
+**Fix.** A model's peak is now its share of the last minute's requests, times the cluster's sustained rate. The cluster test is unchanged.

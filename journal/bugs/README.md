@@ -108,7 +108,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2483](B2483-a-tight-fleet-leaves-a-canary-short-of-copies.md) | A tight fleet that loses half of its replicas leaves a canary short of copies (open) |
 | [B2486](B2486-changes-are-kept-once-for-each-arrival.md) | A replica keeps all changed attributes once for each arrival of shards, fixed in part (open) |
 | [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch (open) |
-| [B3148](B3148-a-trial-in-a-lull-ended-at-once.md) | A trial in a lull once ended without waiting for requests (open) |
+| [B3148](B3148-a-trial-in-a-lull-ended-at-once.md) | A model had no peak although it had made the cluster's, and went live without its trial |
 
 ## Fixed
 

@@ -100,16 +100,20 @@ std::string LacksRoom(const ClusterState& state, const pb::Record& record, bool 
 
 }  // namespace
 
-bool ModelPeaks::Note(const ClusterState& state, Instant now, pb::TrafficPeaks& peaks) {
-  const Rates rates = PresentRates(state);
-  std::erase_if(recent_, [&](const auto& one) { return !rates.contains(one.first); });
+bool ModelPeaks::Note(const ClusterState& state, const pb::Traffic& sustained, Instant now,
+                      pb::TrafficPeaks& peaks) {
+  const Rates rates = rates_[std::chrono::floor<std::chrono::seconds>(now)] = PresentRates(state);
+  rates_.erase(rates_.begin(), rates_.upper_bound(now - std::chrono::minutes(1)));
+  Rates requests;
+  for (const auto& [model, rate] : rates_ | std::views::values | std::views::join) requests[model] += rate;
+  const double all = Sum(requests);
   auto before = std::exchange(*peaks.mutable_models(), {});
   bool changed = false;
-  for (const auto& [model, rate] : rates) {
+  for (const ModelName& model : std::views::keys(rates)) {
     pb::TrafficPeaks& own = (*peaks.mutable_models())[model.text()] = before[model.text()];
     pb::Traffic traffic;
-    traffic.set_requests_per_second(rate);
-    changed |= NoteTraffic(recent_[model].Sustained(traffic, now), absl::Now(), own);
+    if (all > 0) traffic.set_requests_per_second(sustained.requests_per_second() * requests[model] / all);
+    changed |= NoteTraffic(traffic, absl::Now(), own);
   }
   return changed || before.size() > rates.size();
 }

@@ -12,14 +12,15 @@
 
 namespace genpin {
 
-// Keeps each model's own peaks, which stand in for its traffic in a lull.
+// Keeps each model's own peaks, which stand in for its traffic in a lull. They are shares of the
+// cluster's sustained rate, so that whenever the cluster has a peak, so have the models that made it.
 class ModelPeaks {
  public:
   // Call at least once a second. Returns whether `peaks` changed.
-  bool Note(const ClusterState& state, Instant now, pb::TrafficPeaks& peaks);
+  bool Note(const ClusterState& state, const pb::Traffic& sustained, Instant now, pb::TrafficPeaks& peaks);
 
  private:
-  std::map<ModelName, RecentTraffic> recent_;
+  std::map<Instant, std::map<ModelName, double>> rates_;  // of the last minute, by second
 };
 
 // Adds up the models' CPU. Each has as much of the cluster's `peak` as it has of the present traffic. One

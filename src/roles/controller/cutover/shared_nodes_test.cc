@@ -77,6 +77,23 @@ TEST_F(SharedNodes, ADearerGenerationMustFitBesideTheOtherModels) {
   EXPECT_EQ(Hold(exp), "");
 }
 
+// A gateway times each model's second apart from its own.
+TEST_F(SharedNodes, AModelThatMadeTheClustersPeakHasOneInALull) {
+  RecentTraffic recent;
+  ModelPeaks model_peaks;
+  for (int second = 0; second < 90; ++second) {
+    SetRates(0, second > 0 && second < 31 ? 500 : 0);
+    state.nodes["ga"].set_requests_per_second(second < 31 ? 50 : 0);
+    const Instant now = Instant() + std::chrono::seconds(100 + second);
+    const pb::Traffic sustained = recent.Sustained(TrafficOf({&state.nodes["ga"]}), now);
+    model_peaks.Note(state, sustained, now, state.peaks);
+    NoteTraffic(sustained, absl::Now(), state.peaks);
+  }
+  peak = PeakOf(state.peaks, absl::Now());
+  ASSERT_EQ(peak.requests_per_second(), 50);
+  EXPECT_NEAR(costs.PeakOf(state, exp, peak).requests_per_second(), 50, 2);
+}
+
 TEST_F(SharedNodes, TwoRolloutsCannotBothTakeTheSpareCores) {
   *ExpRecord().mutable_floor() = Costing(2, 1000);
   *ExpRecord().mutable_staged() = Costing(3, 2000);

@@ -15,8 +15,9 @@ namespace genpin {
 pb::Traffic RolloutDuty::FollowTraffic(const ClusterState& state) {
   pb::TrafficPeaks peaks = state.peaks;
   const pb::Traffic traffic = TrafficOf(Gateways(GroupsOf(state.nodes, state.record->config())));
-  const bool of_a_model = model_peaks_.Note(state, context_.Now(), peaks);
-  if (NoteTraffic(recent_traffic_.Sustained(traffic, context_.Now()), absl::Now(), peaks) || of_a_model)
+  const pb::Traffic sustained = recent_traffic_.Sustained(traffic, context_.Now());
+  const bool of_a_model = model_peaks_.Note(state, sustained, context_.Now(), peaks);
+  if (NoteTraffic(sustained, absl::Now(), peaks) || of_a_model)
     context_.WriteAsLeader({{keys::kPeaks, peaks.SerializeAsString()}}).IgnoreError();
   return std::ranges::max(PeakOf(peaks, absl::Now()), recent_traffic_.AtBestLatency(traffic), {},
                           &pb::Traffic::requests_per_second);
