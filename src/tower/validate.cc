@@ -92,9 +92,24 @@ absl::Status ValidateSources(const v1::CandidatesRequest& request) {
   return absl::OkStatus();
 }
 
+// A field that does not work yet is refused, and never ignored.
+absl::Status ValidateImplemented(const v1::CandidatesRequest& request) {
+  const auto lacks = [](std::string_view field) {
+    return absl::UnimplementedError(absl::StrFormat("this release does not have `%s`", field));
+  };
+  const auto has_boosts = [](const auto& asked) { return !asked.boosts().empty(); };
+  if (has_boosts(request) || std::ranges::any_of(request.sources(), has_boosts)) return lacks("boosts");
+  if (!request.return_attributes().empty()) return lacks("return_attributes");
+
+  if (request.generation() > 0) return lacks("generation");
+  if (request.return_timing()) return lacks("return_timing");
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
+  RETURN_IF_ERROR(ValidateImplemented(request));
   if (request.item_ids_size() > kMaxRequestIds) {
     return Refuse("item_ids has %d ids; send only the newest %d", request.item_ids_size(), kMaxRequestIds);
   }

@@ -123,12 +123,84 @@ void AppendList(std::string_view name, const google::protobuf::RepeatedField<Num
   out += ']';
 }
 
+void AppendMessage(std::string_view name, const google::protobuf::Message& message, std::string& out) {
+  std::string json;
+  CHECK_OK(google::protobuf::json::MessageToJsonString(message, &json));
+  absl::StrAppend(&out, ",\"", name, "\":", json);
+}
+
+void AppendMember(const std::string& text, std::string& out) {
+  const auto is_plain = [](unsigned char byte) { return byte >= ' ' && byte != '"' && byte != '\\'; };
+  if (std::ranges::all_of(text, is_plain)) return absl::StrAppend(&out, "\"", text, "\"");
+  out += boost::json::serialize(text);
+}
+
+void AppendMember(int64_t number, std::string& out) { absl::StrAppend(&out, "\"", number, "\""); }
+
+// An attribute is never NaN.
+void AppendMember(double number, std::string& out) {
+  if (std::isinf(number)) return absl::StrAppend(&out, number > 0 ? R"("Infinity")" : R"("-Infinity")");
+  std::array<char, 32> digits{};
+  out.append(digits.data(), std::to_chars(digits.data(), digits.data() + digits.size(), number).ptr);
+}
+
+// All that is not empty is followed by a comma, whose place the closing bracket takes.
+void Close(char bracket, std::string& out) {
+  if (out.back() == ',') out.pop_back();
+  out += bracket;
+  out += ',';
+}
+
+void AppendMembers(std::string_view name, const auto& members, std::string& out) {
+  if (members.empty()) return;
+  absl::StrAppend(&out, "\"", name, "\":[");
+  for (const auto& member : members) {
+    AppendMember(member, out);
+    out += ',';
+  }
+  Close(']', out);
+}
+
+void AppendAttributes(const v1::CandidatesResponse& response, std::string& out) {
+  out += R"(,"attributes":[)";
+  for (const auto& column : response.attributes()) {
+    absl::StrAppend(&out, R"({"name":)", boost::json::serialize(column.name()), R"(,"values":[)");
+    for (const auto& value : column.values()) {
+      out += '{';
+      AppendMembers("strings", value.strings(), out);
+      AppendMembers("ints", value.ints(), out);
+      AppendMembers("floats", value.floats(), out);
+      if (value.list()) out += R"("list":true,)";
+      Close('}', out);
+    }
+    Close(']', out);
+    Close('}', out);
+  }
+  Close(']', out);
+  out.pop_back();
+}
+
+size_t MostAttributeBytes(const v1::CandidatesResponse& response) {
+  constexpr size_t kLongestEscape = 6;
+  constexpr size_t kAround = 32;  // a name, a value or a member
+  size_t bytes = 0;
+  for (const auto& column : response.attributes()) {
+    bytes += kAround + (kLongestEscape * column.name().size());
+    for (const auto& value : column.values()) {
+      bytes += kAround * (1 + value.strings_size() + value.ints_size() + value.floats_size());
+      for (const std::string& text : value.strings()) bytes += kLongestEscape * text.size();
+    }
+  }
+  return bytes;
+}
+
 }  // namespace
 
 size_t MostJsonBytes(const v1::CandidatesResponse& response) {
   return 512 + MostBytes(response.item_ids()) + MostBytes(response.scores()) +
          MostBytes(response.vector_index()) + MostBytes(response.source_index()) +
-         MostBytes(response.user_vector()) + MostBytes(response.item_vectors());
+         MostBytes(response.user_vector()) + MostBytes(response.item_vectors()) +
+         MostAttributeBytes(response);
 }
 
 std::string ResponseJson(const v1::CandidatesResponse& response) {
@@ -148,11 +220,9 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   if (!response.vector_index().empty()) AppendList("vectorIndex", response.vector_index(), json);
   if (!response.source_index().empty()) AppendList("sourceIndex", response.source_index(), json);
   if (!response.item_vectors().empty()) AppendList("itemVectors", response.item_vectors(), json);
-  if (response.has_explanation()) {
-    std::string explanation;
-    CHECK_OK(google::protobuf::json::MessageToJsonString(response.explanation(), &explanation));
-    absl::StrAppend(&json, R"(,"explanation":)", explanation);
-  }
+  if (!response.attributes().empty()) AppendAttributes(response, json);
+  if (response.has_explanation()) AppendMessage("explanation", response.explanation(), json);
+  if (response.has_timing()) AppendMessage("timing", response.timing(), json);
   if (!response.applied_fields().empty()) AppendList("appliedFields", response.applied_fields(), json);
   if (response.has_currency()) {
     absl::StrAppend(&json, R"(,"currency":{"currentMs":)", response.currency().current_ms(),

@@ -28,6 +28,15 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   response.add_source_index(7);
   response.add_item_vectors(0.5F);
   response.mutable_explanation()->set_reason(v1::Explanation::CAPPED);
+  response.mutable_timing()->add_steps()->set_name("plan");
+  response.add_attributes()->set_name("none");
+  v1::CandidatesResponse::AttributeColumn& column = *response.add_attributes();
+  column.set_name("\"");
+  column.add_values();
+  column.add_values()->add_ints(INT64_MIN);
+  column.add_values()->set_list(true);
+  for (const char* text : {"de", "\"ä\\\n", ""}) column.mutable_values(2)->add_strings(text);
+  for (const double number : {0.1, -HUGE_VAL, 1e300, 1.7e9}) column.add_values()->add_floats(number);
   response.set_partial(true);
   response.add_missing_shards(63);
   response.add_item_ids(INT64_MIN);

@@ -73,14 +73,21 @@ enum class SectionId : uint32_t {
   // In a scan, an empty entry. The answer has the TopCounts of one shard's added items
   // (search/filter/top_counts.h), unless its replica is from before 0.8.
   kAddedCounts = 400 | kByQuery,
+  // In a scan, what is added to the queries' scores (search/filter/boosts.h).
+  kBoosts = 520 | kRequired | kByQuery,
+  // In a scan, items whose attributes are wanted. The answer has those of the items that its shards hold
+  // (search/lookup/item_values.h).
+  kValuesWanted = 521 | kRequired | kByQuery,
+  kValues = 522 | kRequired | kByQuery,
 };
 
 // Those that this build takes into Frame::sections.
 inline constexpr std::array kFeatureSections = {
-    SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,  SectionId::kPosition,
-    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds, SectionId::kSiblings,
-    SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows,    SectionId::kCountAhead,
-    SectionId::kAhead,         SectionId::kNoShards,    SectionId::kAddedCounts};
+    SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,   SectionId::kPosition,
+    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds,  SectionId::kSiblings,
+    SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows,     SectionId::kCountAhead,
+    SectionId::kAhead,         SectionId::kNoShards,    SectionId::kAddedCounts, SectionId::kBoosts,
+    SectionId::kValuesWanted,  SectionId::kValues};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CandidatesRequest(_message.Message):
-    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id", "cluster_id", "sources", "routing_id")
+    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "filter", "query_vectors", "like_item_ids", "return_currency", "cap", "min_position", "routing_key", "exclude_bloom", "min_per_vector", "return_item_vectors", "explain_item_id", "cluster_id", "sources", "boosts", "return_attributes", "routing_id", "generation", "return_timing")
     class FeaturesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -40,7 +40,11 @@ class CandidatesRequest(_message.Message):
     EXPLAIN_ITEM_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     SOURCES_FIELD_NUMBER: _ClassVar[int]
+    BOOSTS_FIELD_NUMBER: _ClassVar[int]
+    RETURN_ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     ROUTING_ID_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    RETURN_TIMING_FIELD_NUMBER: _ClassVar[int]
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     weights: _containers.RepeatedScalarFieldContainer[float]
     count: int
@@ -65,18 +69,38 @@ class CandidatesRequest(_message.Message):
     explain_item_id: int
     cluster_id: str
     sources: _containers.RepeatedCompositeFieldContainer[Source]
+    boosts: _containers.RepeatedCompositeFieldContainer[Boost]
+    return_attributes: _containers.RepeatedScalarFieldContainer[str]
     routing_id: str
-    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ..., cluster_id: _Optional[str] = ..., sources: _Optional[_Iterable[_Union[Source, _Mapping]]] = ..., routing_id: _Optional[str] = ...) -> None: ...
+    generation: int
+    return_timing: bool
+    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., query_vectors: _Optional[_Iterable[_Union[Vector, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., return_currency: _Optional[bool] = ..., cap: _Optional[_Union[Cap, _Mapping]] = ..., min_position: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., exclude_bloom: _Optional[bytes] = ..., min_per_vector: _Optional[int] = ..., return_item_vectors: _Optional[bool] = ..., explain_item_id: _Optional[int] = ..., cluster_id: _Optional[str] = ..., sources: _Optional[_Iterable[_Union[Source, _Mapping]]] = ..., boosts: _Optional[_Iterable[_Union[Boost, _Mapping]]] = ..., return_attributes: _Optional[_Iterable[str]] = ..., routing_id: _Optional[str] = ..., generation: _Optional[int] = ..., return_timing: _Optional[bool] = ...) -> None: ...
 
 class Source(_message.Message):
-    __slots__ = ("count", "filter", "like_item_ids")
+    __slots__ = ("count", "filter", "like_item_ids", "boosts")
     COUNT_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
     LIKE_ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
+    BOOSTS_FIELD_NUMBER: _ClassVar[int]
     count: int
     filter: _containers.RepeatedCompositeFieldContainer[Condition]
     like_item_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, count: _Optional[int] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    boosts: _containers.RepeatedCompositeFieldContainer[Boost]
+    def __init__(self, count: _Optional[int] = ..., filter: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., like_item_ids: _Optional[_Iterable[int]] = ..., boosts: _Optional[_Iterable[_Union[Boost, _Mapping]]] = ...) -> None: ...
+
+class Boost(_message.Message):
+    __slots__ = ("weight", "when", "attribute", "origin", "half_life")
+    WEIGHT_FIELD_NUMBER: _ClassVar[int]
+    WHEN_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTE_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    HALF_LIFE_FIELD_NUMBER: _ClassVar[int]
+    weight: float
+    when: _containers.RepeatedCompositeFieldContainer[Condition]
+    attribute: str
+    origin: float
+    half_life: float
+    def __init__(self, weight: _Optional[float] = ..., when: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., attribute: _Optional[str] = ..., origin: _Optional[float] = ..., half_life: _Optional[float] = ...) -> None: ...
 
 class Vector(_message.Message):
     __slots__ = ("values", "training_run")
@@ -139,7 +163,25 @@ class Feature(_message.Message):
     def __init__(self, ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., strings: _Optional[_Iterable[str]] = ..., doubles: _Optional[_Iterable[float]] = ...) -> None: ...
 
 class CandidatesResponse(_message.Message):
-    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "model", "vector_index", "item_vectors", "applied_fields", "explanation", "cluster_id", "source_index")
+    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "training_run", "currency", "position", "model", "vector_index", "item_vectors", "applied_fields", "explanation", "cluster_id", "source_index", "attributes", "timing")
+    class AttributeColumn(_message.Message):
+        __slots__ = ("name", "values")
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        VALUES_FIELD_NUMBER: _ClassVar[int]
+        name: str
+        values: _containers.RepeatedCompositeFieldContainer[CandidatesResponse.AttributeValue]
+        def __init__(self, name: _Optional[str] = ..., values: _Optional[_Iterable[_Union[CandidatesResponse.AttributeValue, _Mapping]]] = ...) -> None: ...
+    class AttributeValue(_message.Message):
+        __slots__ = ("strings", "ints", "floats", "list")
+        STRINGS_FIELD_NUMBER: _ClassVar[int]
+        INTS_FIELD_NUMBER: _ClassVar[int]
+        FLOATS_FIELD_NUMBER: _ClassVar[int]
+        LIST_FIELD_NUMBER: _ClassVar[int]
+        strings: _containers.RepeatedScalarFieldContainer[str]
+        ints: _containers.RepeatedScalarFieldContainer[int]
+        floats: _containers.RepeatedScalarFieldContainer[float]
+        list: bool
+        def __init__(self, strings: _Optional[_Iterable[str]] = ..., ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., list: _Optional[bool] = ...) -> None: ...
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     SCORES_FIELD_NUMBER: _ClassVar[int]
@@ -157,6 +199,8 @@ class CandidatesResponse(_message.Message):
     EXPLANATION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     SOURCE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    TIMING_FIELD_NUMBER: _ClassVar[int]
     generation: int
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     scores: _containers.RepeatedScalarFieldContainer[float]
@@ -174,10 +218,37 @@ class CandidatesResponse(_message.Message):
     explanation: Explanation
     cluster_id: str
     source_index: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., model: _Optional[str] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ..., cluster_id: _Optional[str] = ..., source_index: _Optional[_Iterable[int]] = ...) -> None: ...
+    attributes: _containers.RepeatedCompositeFieldContainer[CandidatesResponse.AttributeColumn]
+    timing: Timing
+    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., training_run: _Optional[str] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ..., position: _Optional[int] = ..., model: _Optional[str] = ..., vector_index: _Optional[_Iterable[int]] = ..., item_vectors: _Optional[_Iterable[float]] = ..., applied_fields: _Optional[_Iterable[int]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ..., cluster_id: _Optional[str] = ..., source_index: _Optional[_Iterable[int]] = ..., attributes: _Optional[_Iterable[_Union[CandidatesResponse.AttributeColumn, _Mapping]]] = ..., timing: _Optional[_Union[Timing, _Mapping]] = ...) -> None: ...
+
+class Timing(_message.Message):
+    __slots__ = ("total_micros", "steps", "rounds", "slowest_replica", "slowest_replica_micros", "in_replica_micros", "gateway")
+    class Step(_message.Message):
+        __slots__ = ("name", "micros")
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        MICROS_FIELD_NUMBER: _ClassVar[int]
+        name: str
+        micros: int
+        def __init__(self, name: _Optional[str] = ..., micros: _Optional[int] = ...) -> None: ...
+    TOTAL_MICROS_FIELD_NUMBER: _ClassVar[int]
+    STEPS_FIELD_NUMBER: _ClassVar[int]
+    ROUNDS_FIELD_NUMBER: _ClassVar[int]
+    SLOWEST_REPLICA_FIELD_NUMBER: _ClassVar[int]
+    SLOWEST_REPLICA_MICROS_FIELD_NUMBER: _ClassVar[int]
+    IN_REPLICA_MICROS_FIELD_NUMBER: _ClassVar[int]
+    GATEWAY_FIELD_NUMBER: _ClassVar[int]
+    total_micros: int
+    steps: _containers.RepeatedCompositeFieldContainer[Timing.Step]
+    rounds: int
+    slowest_replica: str
+    slowest_replica_micros: int
+    in_replica_micros: int
+    gateway: str
+    def __init__(self, total_micros: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[Timing.Step, _Mapping]]] = ..., rounds: _Optional[int] = ..., slowest_replica: _Optional[str] = ..., slowest_replica_micros: _Optional[int] = ..., in_replica_micros: _Optional[int] = ..., gateway: _Optional[str] = ...) -> None: ...
 
 class Explanation(_message.Message):
-    __slots__ = ("reason", "message", "failed_conditions", "score", "vector_index", "shard", "rank", "rank_is", "source_index")
+    __slots__ = ("reason", "message", "failed_conditions", "score", "vector_index", "shard", "rank", "rank_is", "source_index", "boost")
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         REASON_UNSPECIFIED: _ClassVar[Explanation.Reason]
@@ -221,6 +292,7 @@ class Explanation(_message.Message):
     RANK_FIELD_NUMBER: _ClassVar[int]
     RANK_IS_FIELD_NUMBER: _ClassVar[int]
     SOURCE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    BOOST_FIELD_NUMBER: _ClassVar[int]
     reason: Explanation.Reason
     message: str
     failed_conditions: _containers.RepeatedScalarFieldContainer[int]
@@ -230,7 +302,8 @@ class Explanation(_message.Message):
     rank: int
     rank_is: Explanation.Precision
     source_index: int
-    def __init__(self, reason: _Optional[_Union[Explanation.Reason, str]] = ..., message: _Optional[str] = ..., failed_conditions: _Optional[_Iterable[int]] = ..., score: _Optional[float] = ..., vector_index: _Optional[int] = ..., shard: _Optional[int] = ..., rank: _Optional[int] = ..., rank_is: _Optional[_Union[Explanation.Precision, str]] = ..., source_index: _Optional[int] = ...) -> None: ...
+    boost: float
+    def __init__(self, reason: _Optional[_Union[Explanation.Reason, str]] = ..., message: _Optional[str] = ..., failed_conditions: _Optional[_Iterable[int]] = ..., score: _Optional[float] = ..., vector_index: _Optional[int] = ..., shard: _Optional[int] = ..., rank: _Optional[int] = ..., rank_is: _Optional[_Union[Explanation.Precision, str]] = ..., source_index: _Optional[int] = ..., boost: _Optional[float] = ...) -> None: ...
 
 class Currency(_message.Message):
     __slots__ = ("current_ms", "takedown_version", "routes_version", "canary")

@@ -113,3 +113,17 @@ class ItemIds(_message.Message):
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     def __init__(self, item_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class TakeDownRequest(_message.Message):
+    __slots__ = ("item_ids",)
+    ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
+    item_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, item_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class TakeDownResponse(_message.Message):
+    __slots__ = ("takedown_version", "cluster_id")
+    TAKEDOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    takedown_version: int
+    cluster_id: str
+    def __init__(self, takedown_version: _Optional[int] = ..., cluster_id: _Optional[str] = ...) -> None: ...
