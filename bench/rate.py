@@ -11,10 +11,10 @@ import time
 from contextlib import nullcontext
 from dataclasses import dataclass
 
-from harness.activity import Activity
 from harness.benchmark import OVERLOAD, Benchmark, Run, add_flags, elapsed, say
 from harness.checker import check_load
 from harness.cluster import Cluster
+from harness.time_spent import TimeSpent
 from harness.verdict import Verdict
 
 
@@ -77,15 +77,15 @@ def by_role(run: Run) -> str:
     return f"{roles}; load generator {generator}"
 
 
-def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int, activity: Activity) -> None:
+def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int, spent: TimeSpent) -> None:
     time.sleep(2)
-    activity.note("publish begins")
+    spent.note("publish begins")
     rollout = cluster.start_publish(
         benchmark.exports[1], *benchmark.publish_flags, *benchmark.rollout_timeout
     )
     time.sleep(3)
     # Killing an idle one would show nothing.
-    activity.note("a replica is killed")
+    spent.note("a replica is killed")
     cluster.kill(max(cluster.nodes("replica"), key=lambda node: node.cpu_seconds()))
     second = rollout.generation()
     steps = re.findall(r"^(\w.*?) +\[#+\] 100% +in ([\d.]+ s)", rollout.result().stderr, re.MULTILINE)
@@ -101,17 +101,17 @@ def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int, act
 def full_run(benchmark: Benchmark, rate: int, flags: argparse.Namespace) -> tuple[Run, Verdict]:
     """Exits at a wrong answer: no rate is worth reporting then."""
     with benchmark.cluster() as cluster, benchmark.writes(cluster):
-        activity = Activity(cluster)
-        with activity.watching() if flags.timeline else nullcontext():
+        spent = TimeSpent(cluster)
+        with spent.watching() if flags.timeline else nullcontext():
             run = benchmark.run(
                 cluster,
                 rate,
                 flags.seconds,
-                during=lambda: roll_out_and_kill(benchmark, cluster, flags.cutovers, activity),
+                during=lambda: roll_out_and_kill(benchmark, cluster, flags.cutovers, spent),
                 sample=flags.sample * 501 // 500,  # A few may be refusals.
             )
     if flags.timeline:
-        print(*activity.lines(run.load.events()), sep="\n")
+        print(*spent.lines(run.load, benchmark.feed.kinds if benchmark.feed else None), sep="\n")
     say(f"run at {rate:,}/s {'sustained' if run.sustained else 'not sustained'}: {run}")
     if run.feed:
         say(str(run.feed))
@@ -154,7 +154,7 @@ def main() -> int:
     parser.add_argument("--cutovers", type=int, choices=(1, 2, 3), default=1, help="the third is a rollback")
     parser.add_argument("--sample", type=int, default=10_000, help="responses to check by brute force")
     parser.add_argument("--budget", type=float, default=12, help="minutes; no run starts that would pass it")
-    parser.add_argument("--timeline", action="store_true", help="print each second of a full run")
+    parser.add_argument("--timeline", action="store_true", help="print where a full run's time goes")
     parser.add_argument("--prepare", action="store_true", help="only make the data and the indexes")
     flags = parser.parse_args()
     if flags.aged and not (flags.feed and flags.rate):

@@ -104,9 +104,9 @@ def counters(meters: dict[str, Any]) -> dict[str, float]:
 def tail(meters: dict[str, Any]) -> dict[str, float]:
     """The mean ms in each step of the slowest 1% at each gateway."""
     grown = _grown(meters)
-    groups = max(1, grown["genpin_tail_groups_total"])
+    requests = max(1, grown["genpin_tail_requests_total"])
     steps = {name: seconds for name, seconds in grown.items() if name.startswith("genpin_tail_step")}
-    return {name.split('"')[1]: round(1000 * seconds / groups, 2) for name, seconds in steps.items()}
+    return {name.split('"')[1]: round(1000 * seconds / requests, 2) for name, seconds in steps.items()}
 
 
 def steps(meters: dict[str, Any]) -> dict[str, dict[str, float]]:

@@ -14,7 +14,7 @@ from harness.attribute_workload import NOW
 from harness.export import Export, reference_export
 from harness.feed.items import read_items
 from harness.feed.uploads import Uploads, upload_times, write_uploads
-from harness.feed.users import Users, plan_lines
+from harness.feed.users import MOST_LISTED, Users, plan_lines
 from harness.forks import in_new_process
 from make_export import Catalog, training_run
 
@@ -78,6 +78,12 @@ class Feed:
     def plan(self) -> np.ndarray:
         """A users.LINE for each line of the requests."""
         return np.asarray(np.load(self.requests.with_name("plan.npy")))
+
+    @property
+    def kinds(self) -> np.ndarray:
+        """A name for each line of the requests."""
+        bloom = np.where(self.plan["seen"] > MOST_LISTED, " with a Bloom filter", "")
+        return np.char.add(self.plan["kind"], np.where(self.plan["kind"] == "main", bloom, ""))
 
     @cached_property
     def attributes(self) -> np.ndarray:

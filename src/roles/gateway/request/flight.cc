@@ -164,29 +164,39 @@ class Flight : public std::enable_shared_from_this<Flight> {
     position_ = std::min(position_, PositionOf(result));
     if (rounds_ == 1 && !result.answers.empty()) path_.seen->Note(position_, now);
     SearchBatch::Setbacks setbacks;
+    size_t answered = 0;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
       setbacks = search_->Merge(result.Replies(), [&](size_t query, const Answer& answer) {
+        ++answered;
         Verify(query, answer, now, outcomes);
       });
     }
     if (!early_.empty()) StartSoon(path_, std::exchange(early_, {}), 0);
     const Instant merged = BootClock::now();
     path_.metrics.Time(Step::kMerge, merged - replied);
-    if (rounds_ == 1 && path_.priority == Priority::kOrdinary && !result.answers.empty()) {
-      path_.metrics.tail.Note({.gather = take_off_.gathering,
-                               .plan = planned_ - take_off_.began,
-                               .join = result.departed - planned_,
-                               .hedge = result.last_sent - result.departed,
-                               .network = replied - result.last_sent - result.last_in_replica,
-                               .replica = result.last_in_replica,
-                               .merge = merged - replied});
-    }
+    if (path_.priority == Priority::kOrdinary) NoteJourney(result, replied, merged, answered);
     if (search_->finished()) return;
     path_.metrics.CountSetbacks(setbacks);
     path_.workers.PostShort(path_.priority, [self = shared_from_this(), merged, missing = result.missing] {
       self->Scatter(merged, missing);
     });
+  }
+
+  void NoteJourney(const RoundResult& result, Instant replied, Instant merged, size_t answered) {
+    if (result.answers.empty()) return;
+    if (rounds_ == 1) {
+      first_merged_ = merged;
+      journey_ = {.plan = planned_ - take_off_.began,
+                  .join = result.departed - planned_,
+                  .hedge = result.last_sent - result.departed,
+                  .network = replied - result.last_sent - result.last_in_replica,
+                  .replica = result.last_in_replica,
+                  .merge = merged - replied};
+      (looked_up_ ? journey_.look_up : journey_.gather) = take_off_.gathering;
+    }
+    journey_.later_rounds = merged - first_merged_;
+    if (answered > 0) path_.metrics.tail.Note(journey_, answered);
   }
 
   std::vector<Ticket> TakeOpenTickets() {
@@ -299,6 +309,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::vector<Ticket> early_;  // for that, or for their `min_position`; they start again
   int rounds_ = 0;
   Instant planned_;  // the latest round
+  const bool looked_up_ = tickets_.front().found != nullptr;
+  Journey journey_;
+  Instant first_merged_ = take_off_.began;
 };
 
 }  // namespace
