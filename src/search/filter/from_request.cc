@@ -38,6 +38,13 @@ absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, cons
   AppendViews(request.filter(), view.filter);
   AppendViews(source.filter(), view.filter);
   if (request.has_cap()) view.cap = {request.cap().attribute(), request.cap().most()};
+  for (const auto* boosts : {&request.boosts(), &source.boosts()}) {
+    for (size_t place = 0; const v1::Boost& asked : *boosts) {
+      view.boosts.push_back(
+          {asked.weight(), {}, asked.attribute(), asked.origin(), asked.half_life(), place++});
+      AppendViews(asked.when(), view.boosts.back().when);
+    }
+  }
   return Selection::Check(view, schema);
 }
 

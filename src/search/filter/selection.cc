@@ -13,16 +13,6 @@
 namespace genpin {
 namespace {
 
-absl::StatusOr<uint32_t> NumberOf(std::string_view name, const Schema& schema) {
-  if (const std::optional<uint32_t> number = FindAttribute(schema, name)) return *number;
-  const auto append_name = [](std::string* out, const pb::Attribute& known) { out->append(known.name()); };
-  return absl::InvalidArgumentError(
-      absl::StrFormat("there is no attribute \"%s\"; this generation %s",
-                      absl::Utf8SafeCEscape(name.substr(0, kLongestAttributeName)),
-                      schema.empty() ? "has none, since its index was built without --attributes"
-                                     : "has " + absl::StrJoin(schema, ", ", append_name)));
-}
-
 absl::Status WrongType(const pb::Attribute& attribute, std::string_view remedy) {
   return absl::InvalidArgumentError(
       absl::StrFormat("the attribute \"%s\" is %s; %s", attribute.name(), TypeName(attribute), remedy));
@@ -100,7 +90,7 @@ void SetRange(long double min, long double max, pb::Attribute::Type type, Condit
 }
 
 absl::StatusOr<Condition> CheckTest(const SelectionRequest::Condition& asked, const Schema& schema) {
-  ASSIGN_OR_RETURN(const uint32_t number, NumberOf(asked.attribute, schema));
+  ASSIGN_OR_RETURN(const uint32_t number, AttributeNumber(asked.attribute, schema));
   const pb::Attribute& attribute = schema[static_cast<int>(number)];
   RETURN_IF_ERROR(CheckTests(asked, attribute));
   Condition condition{.attribute = number,
@@ -164,7 +154,7 @@ struct FilterSize {
 // NOLINTEND(misc-no-recursion)
 
 absl::StatusOr<Cap> CheckCap(const SelectionRequest::Cap& asked, const Schema& schema) {
-  ASSIGN_OR_RETURN(const uint32_t number, NumberOf(asked.attribute, schema));
+  ASSIGN_OR_RETURN(const uint32_t number, AttributeNumber(asked.attribute, schema));
   const pb::Attribute& attribute = schema[static_cast<int>(number)];
   if (attribute.list() || attribute.type() == pb::Attribute::FLOAT)
     return WrongType(attribute, "only a string or an int64 can be capped");
@@ -172,18 +162,49 @@ absl::StatusOr<Cap> CheckCap(const SelectionRequest::Cap& asked, const Schema& s
   return Cap{number, asked.most};
 }
 
+absl::StatusOr<Boost> CheckBoost(const SelectionRequest::Boost& asked, const Schema& schema) {
+  for (const auto& [field, number] : std::initializer_list<std::pair<std::string_view, double>>{
+           {"weight", asked.weight}, {"origin", asked.origin}, {"half_life", asked.half_life}}) {
+    if (!std::isfinite(number)) return absl::InvalidArgumentError(absl::StrFormat("%s is not finite", field));
+  }
+  if (asked.half_life < 0) return absl::InvalidArgumentError("half_life is negative");
+  if (asked.origin != 0 && asked.half_life == 0)
+    return absl::InvalidArgumentError("origin means nothing without a half_life; give one, or leave it out");
+  if (asked.half_life > 0 && asked.attribute.empty())
+    return absl::InvalidArgumentError("half_life needs an attribute, whose distance from origin it goes by");
+  absl::StatusOr<Filter> when = CheckFilter(asked.when, schema);
+  if (!when.ok()) return Annotate(when.status(), "when");
+  Boost boost{
+      .weight = asked.weight, .when = *std::move(when), .origin = asked.origin, .half_life = asked.half_life};
+  if (asked.attribute.empty()) return boost;
+  ASSIGN_OR_RETURN(const uint32_t number, AttributeNumber(asked.attribute, schema));
+  const pb::Attribute& attribute = schema[static_cast<int>(number)];
+  if (!TakesRanges(attribute))
+    return WrongType(attribute, "only a single number can scale a weight, so test it in `when`");
+  boost.attribute = number;
+  boost.of_floats = attribute.type() == pb::Attribute::FLOAT;
+  return boost;
+}
+
 absl::Status CheckLimits(const SelectionRequest& request) {
   FilterSize size;
   size.Add(request.filter, 0);
+  const size_t in_filter = size.conditions;
+  for (const SelectionRequest::Boost& boost : request.boosts) size.Add(boost.when, 0);
+  const std::string_view filter = size.conditions > in_filter ? "filter, with the boosts' when," : "filter";
   if (size.nesting > kMostNesting)
-    return absl::InvalidArgumentError(absl::StrFormat("filter nests either over %d deep", kMostNesting));
+    return absl::InvalidArgumentError(absl::StrFormat("%s nests either over %d deep", filter, kMostNesting));
   if (size.conditions > kMostConditions) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("filter has %d conditions, and the most is %d", size.conditions, kMostConditions));
+    return absl::InvalidArgumentError(absl::StrFormat("%s has %d conditions, and the most is %d", filter,
+                                                      size.conditions, kMostConditions));
   }
   if (size.values > kMostFilterValues) {
     return absl::InvalidArgumentError(
-        absl::StrFormat("filter lists %d values, and the most is %d", size.values, kMostFilterValues));
+        absl::StrFormat("%s lists %d values, and the most is %d", filter, size.values, kMostFilterValues));
+  }
+  if (request.boosts.size() > kMostBoosts) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("there are %d boosts, and the most is %d", request.boosts.size(), kMostBoosts));
   }
   if (!BloomFilter::IsValidSize(request.exclude_bloom.size())) {
     return absl::InvalidArgumentError(
@@ -196,6 +217,16 @@ absl::Status CheckLimits(const SelectionRequest& request) {
 
 }  // namespace
 
+absl::StatusOr<uint32_t> AttributeNumber(std::string_view name, const Schema& schema) {
+  if (const std::optional<uint32_t> number = FindAttribute(schema, name)) return *number;
+  const auto append_name = [](std::string* out, const pb::Attribute& known) { out->append(known.name()); };
+  return absl::InvalidArgumentError(
+      absl::StrFormat("there is no attribute \"%s\"; this generation %s",
+                      absl::Utf8SafeCEscape(name.substr(0, kLongestAttributeName)),
+                      schema.empty() ? "has none, since its index was built without --attributes"
+                                     : "has " + absl::StrJoin(schema, ", ", append_name)));
+}
+
 absl::StatusOr<Selection> Selection::Check(const SelectionRequest& request, const Schema& schema) {
   RETURN_IF_ERROR(CheckLimits(request));
   absl::StatusOr<Filter> filter = CheckFilter(request.filter, schema);
@@ -205,6 +236,11 @@ absl::StatusOr<Selection> Selection::Check(const SelectionRequest& request, cons
     const absl::StatusOr<Cap> cap = CheckCap(*request.cap, schema);
     if (!cap.ok()) return Annotate(cap.status(), "cap");
     selection.cap = *cap;
+  }
+  for (const SelectionRequest::Boost& asked : request.boosts) {
+    absl::StatusOr<Boost> boost = CheckBoost(asked, schema);
+    if (!boost.ok()) return Annotate(boost.status(), absl::StrFormat("boosts[%d]", asked.place));
+    if (boost->weight != 0) selection.boosts.push_back(*std::move(boost));
   }
   return selection;
 }

@@ -1,4 +1,5 @@
-// What a request asks of its items besides their scores: its filter, its cap and its Bloom filter.
+// What a request asks of its items besides their products: its filter, its cap, its Bloom filter and its
+// boosts.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "search/filter/bloom_filter.h"
+#include "search/filter/boosts.h"
 #include "search/filter/filter.h"
 
 namespace genpin {
@@ -37,10 +39,19 @@ struct SelectionRequest {
     std::string_view attribute;
     uint32_t most = 0;
   };
+  struct Boost {
+    float weight = 0;
+    std::vector<Condition> when;
+    std::string_view attribute;
+    double origin = 0;
+    double half_life = 0;
+    size_t place = 0;  // in the list that the client knows it by
+  };
 
   std::vector<Condition> filter;
   std::optional<Cap> cap;
   std::string_view exclude_bloom;
+  std::vector<Boost> boosts;
 };
 
 // Going through the eligible items best first, an answer skips one whose value already has `most`. Items
@@ -59,11 +70,15 @@ struct Selection {
   // `request.exclude_bloom`, and into nothing else.
   static absl::StatusOr<Selection> Check(const SelectionRequest& request, const Schema& schema);
 
-  bool empty() const { return filter.empty() && !cap && seen.empty(); }
+  bool empty() const { return filter.empty() && !cap && seen.empty() && boosts.empty(); }
 
   Filter filter;
   std::optional<Cap> cap;
   BloomFilter seen;
+  Boosts boosts;
 };
+
+// INVALID_ARGUMENT, with a message for the client, if there is none of that name.
+absl::StatusOr<uint32_t> AttributeNumber(std::string_view name, const Schema& schema);
 
 }  // namespace genpin

@@ -46,7 +46,7 @@ Directions::Directions(std::span<const float> vectors, const Sample& sample, std
     if (lengths[vector] == 0) std::ranges::copy(sample.tie_breaker(), unit.begin());
     length_ = std::max(length_, lengths[vector]);
     all_ = room.first(all_.size() + 1);
-    all_.back() = {.unit = unit, .vector = vector};
+    all_.back() = {.unit = unit, .length = lengths[vector], .vector = vector};
   }
   room = room.subspan(all_.size());
   for (Direction& direction : all_) {
@@ -58,6 +58,29 @@ Directions::Directions(std::span<const float> vectors, const Sample& sample, std
     std::rotate(zero, zero + 1, all_.end());
 }
 
+void Directions::AddBoosts(std::span<const Boost> boosts, const Searcher& searcher, size_t wanted) {
+  if (boosts.empty()) return;
+  boosts_ = std::make_shared<BoostPlan>(boosts, searcher, wanted);
+  length_ = 1;
+  for (Direction& direction : all_) direction.scale = 1;
+}
+
+std::string Directions::BoostsForReplicas(const QueryHeader& header) {
+  if (boosts_ == nullptr) return "";
+  std::vector<double> lengths;
+  for (const Direction& direction : sent()) lengths.push_back(direction.length);
+  return boosts_->ForReplicas(header.threshold, lengths);
+}
+
+Sample::Cut Directions::OwnCut(const Direction& direction, const Sample& sample, Sample::Goal goal,
+                               float share, Sample::IdCheck check, const Eligibility* eligible) {
+  if (boosts_ == nullptr)
+    return sample.CutAt(goal, share, direction.unit, *direction.prepared, check, eligible);
+  const Direction& longest = *std::ranges::max_element(all_, {}, &Direction::length);
+  boosts_->Survey({longest.unit, longest.prepared, longest.length}, eligible);
+  return boosts_->CutAt(goal, {direction.unit, direction.prepared, direction.length}, check, eligible);
+}
+
 // Together they reach the goal at a higher score than any does alone, which makes each one's scan cheaper.
 Sample::Cut Directions::JointCut(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
                                  const Eligibility* eligible) {
@@ -67,7 +90,7 @@ Sample::Cut Directions::JointCut(const Sample& sample, Sample::Goal goal, float 
   for (Direction& direction : all_) {
     direction.highest = INFINITY;
     if (direction.scale == 0 && threshold > 0) break;
-    const Sample::Cut cut = sample.CutAt(goal, share, direction.unit, *direction.prepared, check, eligible);
+    const Sample::Cut cut = OwnCut(direction, sample, goal, share, check, eligible);
     direction.alone = cut.threshold;
     direction.end_level = cut.end_level;
     // The tiles that --mean-recall leaves out were fitted to a vector's own threshold.

@@ -3,12 +3,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "search/codes/siblings.h"
+#include "search/plan/boost_plan.h"
 #include "search/plan/searcher.h"
 
 namespace genpin {
@@ -16,6 +18,7 @@ namespace genpin {
 struct Direction {
   std::span<const float> unit;
   const PreparedQueries::Query* prepared = nullptr;  // for the sample
+  double length = 0;                                 // of its vector
   float scale = 1;
   uint8_t vector = 0;  // its number in the query
   // These are set only among several, by the last cut. Scores are in this direction's own unit.
@@ -44,10 +47,18 @@ class Directions {
   // From now on each direction's own best items are sought too, as many as this share of a cut's goal.
   void SeekOwnBest(double share) { own_share_ = share; }
 
-  // As Sample::CutAt.
+  // From now on all scores are whole ones with these boosts, and so length() and every scale are 1. Call it
+  // first. The arguments are BoostPlan's.
+  void AddBoosts(std::span<const Boost> boosts, const Searcher& searcher, size_t wanted);
+  // After Append, the first one's entry in SectionId::kBoosts, if it needs one.
+  std::string BoostsForReplicas(const QueryHeader& header);
+  // What the boosts add to the replicas' CPU time in that round.
+  double boost_seconds() const { return boosts_ ? boosts_->seconds() * static_cast<double>(sent_) : 0; }
+
+  // As Sample::CutAt. With boosts, `eligible` of the first call must know nothing of exclusions.
   Sample::Cut CutAt(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
                     const Eligibility* eligible) {
-    return all_.size() == 1 ? sample.CutAt(goal, share, all_[0].unit, *all_[0].prepared, check, eligible)
+    return all_.size() == 1 ? OwnCut(all_[0], sample, goal, share, check, eligible)
                             : JointCut(sample, goal, share, check, eligible);
   }
 
@@ -58,6 +69,8 @@ class Directions {
   Extent Gather(std::span<std::string_view> replies, std::vector<Hit>& hits) const;
 
  private:
+  Sample::Cut OwnCut(const Direction& direction, const Sample& sample, Sample::Goal goal, float share,
+                     Sample::IdCheck check, const Eligibility* eligible);
   Sample::Cut JointCut(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
                        const Eligibility* eligible);
 
@@ -66,6 +79,7 @@ class Directions {
   bool several_vectors_;
   double length_ = 0;
   double own_share_ = 0;
+  std::shared_ptr<BoostPlan> boosts_;
 };
 
 }  // namespace genpin

@@ -54,6 +54,7 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
   if (query.selection != nullptr && !query.selection->empty())
     selection_.emplace(*query.selection, catalog.searcher.stand_ins(), wanted(), listed(),
                        catalog.takedowns() > 0, earlier_);
+  if (selection_) directions_.AddBoosts(query.selection->boosts, catalog.searcher, wanted());
   if (earlier_.most > 0 && selection_ && selection_->capped()) surplus_ = kSurplusUnderAUsedCap;
   if (min_per_vector_ == 0) return;
   directions_.SeekOwnBest(static_cast<double>(min_per_vector_) / wanted());

@@ -70,6 +70,7 @@ class QuerySearch {
     ScanPrice price = selection_->Price(catalog_.searcher.sample(), catalog_.searcher.shards());
     // With no threshold to share, each vector scores all eligible items.
     if (sent_.threshold == kNoThreshold) price.seconds *= static_cast<double>(directions_.sent().size());
+    price.seconds += directions_.boost_seconds();
     return price;
   }
 

@@ -48,6 +48,7 @@ class Sample::Search {
     sample_ = &sample;
     eligible_ = eligible == nullptr ? &tiles().every_item() : eligible;
     query_ = &query;
+    goal_ = &goal;
     OrderTiles(unit);
     if (eligible_ != &tiles().every_item())
       std::erase_if(order_, [&](hwy::K32V32 tile) { return eligible_->HidesAllOf(tile.value); });
@@ -216,6 +217,7 @@ class Sample::Search {
     float found = 0;
     for (Leaders::Entry find : std::span(found_).first(finds_)) {
       const Place& place = sample_->places_[find.place];
+      if (goal_->handicap) find.score -= (*goal_->handicap)(place.item);
       if (!(find.score > Threshold()) || (check && !(*check)(place.id))) continue;
       find.weight = place.weight;
       leaders_.Add(find);
@@ -227,6 +229,7 @@ class Sample::Search {
 
   const Sample* sample_ = nullptr;
   const PreparedQueries::Query* query_ = nullptr;
+  const Goal* goal_ = nullptr;
   const Eligibility* eligible_;
   size_t patience_ = 0;
   float least_cosine_ = 0;

@@ -49,6 +49,8 @@ class Sample {
   struct Goal : HeadCount::Goal {
     // Whether most of the best items may be ineligible. Those sought then stand out less, and in more tiles.
     bool thinned = false;
+    // What to take off the score of an item that has been found. It is not negative, and may be infinite.
+    std::optional<absl::FunctionRef<float(uint32_t item)>> handicap;
   };
   struct Find {
     int64_t id;

@@ -114,6 +114,8 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
         sections.AddEntry(SectionId::kSiblings, {planned_, own});
       if (const std::string own = search.ForReplicas(); !own.empty())
         sections.AddEntry(SectionId::kSelection, {planned_, own});
+      if (const std::string own = directions.BoostsForReplicas(header); !own.empty())
+        sections.AddEntry(SectionId::kBoosts, {planned_, own});
       if (search.selects() && catalog_.searcher.stand_ins().ClaimAsking(now))
         sections.AddEntry(SectionId::kAddedCounts, {planned_, ""});
       for (uint32_t own = 0; own < directions.sent().size() && std::ranges::binary_search(wanting_rows_, i);

@@ -12,6 +12,7 @@
 #include "search/plan/sample.h"
 #include "search/plan/sample_mask.h"
 #include "search/plan/stand_ins.h"
+#include "search/plan/value_spread.h"
 
 namespace genpin {
 
@@ -44,6 +45,7 @@ class Searcher {
     usual_end_level_ = usual_end_level;
   }
   const Sample& sample() const { return sample_; }
+  const ValueSpread& value_spread() const { return value_spread_; }
   UploadStandIns& stand_ins() const { return stand_ins_; }
   // For both, see SampleMask.
   void NoteTakedownsMet(size_t items) const { mask_.NoteMet(items); }
@@ -68,6 +70,7 @@ class Searcher {
   double sampled_share_;
   mutable SampleMask mask_;
   mutable UploadStandIns stand_ins_{sample_};
+  ValueSpread value_spread_{sample_};
 };
 
 }  // namespace genpin

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <ranges>
 
 #include "search/filter/tiled/rough_ranges.h"
 #include "search/scan/selected_hits.h"
@@ -29,17 +30,32 @@ ScanJob::ScanJob(Selections selections, std::vector<Part> parts, size_t dim)
       most_bytes_(size() * (sizeof(QueryHeader) + (dim * sizeof(float)) + PreparedQueries::Bytes(dim))),
       vectors_(size() * dim),
       thresholds_(size()),
+      least_(asked_),
       passed_over_(asked_),
       hits_(asked_),
       last_kept_(asked_, INT64_MAX) {}
 
-std::vector<ScanJob::Part> ScanJob::Split(const Selections& selections) {
+std::vector<ScanJob::Part> ScanJob::Split(const Selections& selections, const BoostedQueries& boosts) {
   std::vector<Part> parts;
   for (uint32_t query = 0; query < selections.size(); ++query) {
     ScanSelection* const selection = selections[query].get();
-    if (selection == nullptr) continue;
-    for (size_t tier = 0; Filter& masked : selection->SplitByTier())
-      parts.emplace_back(query, selection->tiers[tier++].floor, std::move(masked));
+    const size_t first = parts.size();
+    if (selection != nullptr) {
+      for (size_t tier = 0; Filter& masked : selection->SplitByTier())
+        parts.emplace_back(query, selection->tiers[tier++].floor, std::move(masked));
+    }
+    if (!boosts.Has(query)) continue;
+    // These are of the first band, which has no mask.
+    std::vector<Part> whole(parts.begin() + static_cast<ptrdiff_t>(first), parts.end());
+    whole.emplace_back(query, kNoThreshold, selection == nullptr ? Filter() : selection->masked);
+    for (uint32_t band = 1; band < boosts.BandsOf(query).size(); ++band) {
+      const Filter& mask = boosts.BandsOf(query)[band].mask;
+      for (Part part : whole) {
+        part.masked.insert(part.masked.begin(), mask.begin(), mask.end());
+        part.band = band;
+        parts.push_back(std::move(part));
+      }
+    }
   }
   return parts;
 }
@@ -51,15 +67,19 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
   Selections selections(request.size() / each);
   std::optional<SiblingQueries> siblings = SiblingQueries::Parse(sections, selections.size());
   if (!siblings) return nullptr;
+  std::optional<BoostedQueries> boosts =
+      BoostedQueries::Parse(sections, *siblings, selections.size(), schema);
+  if (!boosts) return nullptr;
   size_t selection_bytes = 0;
   for (const auto [query, bytes] : sections.Entries(SectionId::kSelection)) {
     std::optional<ScanSelection> selection = ScanSelection::Decode(bytes, schema);
     if (query >= selections.size() || !selection) return nullptr;
-    selection_bytes += siblings->CountOf(query) * (1 + selection->tiers.size()) * bytes.size();
+    const size_t bands = boosts->Has(query) ? boosts->BandsOf(query).size() : 1;
+    selection_bytes += siblings->CountOf(query) * (1 + selection->tiers.size()) * bands * bytes.size();
     selections[query] = std::make_unique<ScanSelection>(*std::move(selection));
   }
   siblings->Spread(selections);
-  std::vector<Part> parts = Split(selections);
+  std::vector<Part> parts = Split(selections, *boosts);
   std::unique_ptr<ScanJob> job(new ScanJob(std::move(selections), std::move(parts), dim));
   static_assert(kMostAttributes <= 64);
   for (size_t i = 0; i < job->size(); ++i) {
@@ -69,6 +89,7 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
   }
   job->most_bytes_ += selection_bytes + job->found_lists_.most_bytes();
   job->siblings_ = *std::move(siblings);
+  job->boosts_ = *std::move(boosts);
   for (size_t i = 0; QueryHeader& header : std::span(job->headers_).first(job->asked_)) {
     float* vector = &job->vectors_[i * dim];
     Consume(request, &header);
@@ -79,6 +100,7 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
         !(Dot(vector, vector, dim) < kNearlyUnit)) {
       return nullptr;
     }
+    job->least_[i].store(header.threshold, std::memory_order_relaxed);
     job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
     job->most_bytes_ += MostHits(header.limit) * sizeof(Hit);
   }
@@ -87,6 +109,13 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
     header.threshold = std::max(header.threshold, part.floor);
     std::copy_n(job->vector(part.query), dim, &job->vectors_[i * dim]);
     job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
+  }
+  for (size_t i = 0; job->boosts_.any() && i < job->size(); ++i) {
+    if (!job->boosts_.Has(job->WholeOf(i))) continue;
+    QueryHeader& header = job->headers_[i];
+    header.threshold = job->boosts_.ProductFor(job->WholeOf(i), job->BandOf(i), header.threshold);
+    if (header.threshold == kNoThreshold) header.caution = Caution::kExact;
+    job->thresholds_[i].store(header.threshold, std::memory_order_relaxed);
   }
   const absl::MutexLock lock(job->mutex_);
   for (const QueryEntry& entry : sections.Entries(SectionId::kHitRows)) {
@@ -147,17 +176,59 @@ void ScanJob::DropOutOfRange(std::span<Found> found, const Attributes& attribute
   }
 }
 
+void ScanJob::AddBoosts(std::span<Found> found, const Attributes& attributes, Floats rows) const {
+  const auto boosted = [&](const Found& one) {
+    return one.query != kDropped && boosts_.Has(WholeOf(one.query));
+  };
+  for (uint64_t rest = boosts_.attributes(); rest != 0; rest &= rest - 1) {
+    const Column& column = attributes.columns[std::countr_zero(rest)];
+    for (const Found& one : found | std::views::filter(boosted))
+      __builtin_prefetch(column.AddressOf(one.item));
+    for (const Found& one : found | std::views::filter(boosted)) __builtin_prefetch(column[one.item].data());
+  }
+  const auto keeps = [&](Found& one) {
+    const uint32_t query = WholeOf(one.query);
+    const std::optional<double> boost = boosts_.BoostIn(query, BandOf(one.query), attributes, one.item);
+    if (!boost) return false;
+    const auto score_of = [&](size_t sibling, float product) {
+      return boosts_.ScoreOf(sibling, product, *boost);
+    };
+    one.hit.score = score_of(query, one.hit.score);
+    if (one.hit.score < least(query) ||
+        (one.query >= asked_ && one.hit.score < parts_[one.query - asked_].floor))
+      return false;
+    return !siblings_.Has(query) ||
+           siblings_.Keeps(query, vector(0), rows.subspan(one.item * dim_, dim_), one.hit, score_of);
+  };
+  for (Found& one : found) {
+    if (boosted(one) && !keeps(one)) one.query = kDropped;
+  }
+}
+
+void ScanJob::RaiseLeast(size_t query, float score) {
+  least_[query].store(score, std::memory_order_relaxed);
+  if (!boosts_.Has(query)) return thresholds_[query].store(score, std::memory_order_relaxed);
+  const auto raise = [&](size_t i) {
+    const float product = std::max(threshold(i), boosts_.ProductFor(query, BandOf(i), score));
+    thresholds_[i].store(product, std::memory_order_relaxed);
+  };
+  raise(query);
+  for (const Part& part : std::ranges::equal_range(parts_, query, {}, &Part::query))
+    raise(asked_ + (&part - parts_.data()));
+}
+
 // Hits are judged before the lock is taken, since that waits for memory.
 void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Floats rows) {
   thread_local std::vector<Found> judged;
-  if (!judges_ && !siblings_.any() && ranged_ == 0) return Keep(found, rows);
+  if (!judges_ && !siblings_.any() && !boosts_.any() && ranged_ == 0) return Keep(found, rows);
   judged.assign(found.begin(), found.end());
   if (judges_) FetchToJudge(found, attributes);
+  if (boosts_.any()) AddBoosts(judged, attributes, rows);
   DropOutOfRange(judged, attributes);
   const auto drops = [&](Found& one) {
     const uint32_t query = WholeOf(one.query);
-    if (one.hit.score < threshold(query)) return true;
-    if (siblings_.Has(query) &&
+    if (one.hit.score < least(query)) return true;
+    if (siblings_.Has(query) && !boosts_.Has(query) &&
         !siblings_.Keeps(query, vector(0), rows.subspan(one.item * dim_, dim_), one.hit))
       return true;
     if (selections_[query] == nullptr) return false;
@@ -184,15 +255,15 @@ void ScanJob::Keep(std::span<const Found> found, Floats rows) {
   for (const auto& [part, hit, item] : found) {
     if (part == kDropped) continue;
     const uint32_t query = WholeOf(part);
-    if (hit.score < threshold(query)) continue;
+    if (hit.score < least(query)) continue;
     if (counters_.Has(query)) {
       if (!counters_.Count(query, hit.id, ToCommonUnit(hit.score, siblings_.ScaleOf(query))))
-        thresholds_[query].store(std::numeric_limits<float>::max(), std::memory_order_relaxed);
+        RaiseLeast(query, std::numeric_limits<float>::max());
       continue;
     }
     std::vector<Hit>& all = hits_[query];
     // Of equal scores the lowest ids are kept, so this would only be sorted away again.
-    if (hit.score == threshold(query) && hit.id > last_kept_[query]) continue;
+    if (hit.score == least(query) && hit.id > last_kept_[query]) continue;
     if (all.size() == all.capacity())
       all.reserve(std::min(std::max(kUsualHits, 4 * all.size()), MostHits(headers_[query].limit) + 1));
     all.push_back(hit);
@@ -217,7 +288,7 @@ void ScanJob::Trim(size_t query) {
   }
   if (all.size() <= limit) return;
   const Hit last = DropWorst(all, limit);
-  thresholds_[query].store(last.score, std::memory_order_relaxed);
+  RaiseLeast(query, last.score);
   last_kept_[query] = last.id;
 }
 
@@ -231,7 +302,7 @@ std::string ScanJob::Reply() {
   std::string reply;
   reply.reserve((asked_ * sizeof(HitsHeader)) + (hits * sizeof(Hit)));
   for (size_t query = 0; query < asked_; ++query)
-    AppendHits(reply, hits_[query], {threshold(query), passed_over_[query].load(std::memory_order_relaxed)});
+    AppendHits(reply, hits_[query], {least(query), passed_over_[query].load(std::memory_order_relaxed)});
   return reply;
 }
 

@@ -17,6 +17,7 @@
 #include "search/codes/prepared_queries.h"
 #include "search/filter/scan_selection.h"
 #include "search/filter/tiled/found_lists.h"
+#include "search/scan/boosted_queries.h"
 #include "search/scan/codebook.h"
 #include "search/scan/kept_rows.h"
 #include "search/scan/rank_counters.h"
@@ -32,8 +33,8 @@ class ScanJob {
   static std::unique_ptr<ScanJob> Parse(std::string_view request, size_t dim, const Sections& sections = {},
                                         const Schema& schema = {});
 
-  // The request's queries, and then one more for each Tier of theirs, whose hits go to the query that has it.
-  // That may be more than kMostQueries.
+  // The request's queries, and then one more for each further Tier and BoostBand of theirs, whose hits go to
+  // the query that has it. That may be more than kMostQueries.
   size_t size() const { return headers_.size(); }
   // What it takes with as many hits as it may hold.
   size_t most_bytes() const { return most_bytes_; }
@@ -72,7 +73,7 @@ class ScanJob {
     const ScanSelection* const own = selections_[WholeOf(i)].get();
     return own == nullptr ? BloomFilter() : BloomFilter(own->seen);
   }
-  // It rises once there are more hits than the limit.
+  // What a product must reach. It rises once there are more hits than the limit.
   float threshold(size_t i) const { return thresholds_[i].load(std::memory_order_relaxed); }
 
   struct Found {
@@ -97,13 +98,20 @@ class ScanJob {
     uint32_t query;
     float floor;
     Filter masked;
+    uint32_t band = 0;
   };
 
-  static std::vector<Part> Split(const Selections& selections);
+  static std::vector<Part> Split(const Selections& selections, const BoostedQueries& boosts);
   ScanJob(Selections selections, std::vector<Part> parts, size_t dim);
   uint32_t WholeOf(uint32_t query) const { return query < asked_ ? query : parts_[query - asked_].query; }
+  uint32_t BandOf(uint32_t query) const { return query < asked_ ? 0 : parts_[query - asked_].band; }
   void FetchToJudge(std::span<const Found> found, const Attributes& attributes) const;
   void DropOutOfRange(std::span<Found> found, const Attributes& attributes) const;
+  // Gives the hits of boosted queries their whole scores, and drops those that another part or sibling owns.
+  void AddBoosts(std::span<Found> found, const Attributes& attributes, Floats rows) const;
+  // The score that one of the request's queries keeps hits from. Only boosts make it differ from threshold().
+  float least(size_t query) const { return least_[query].load(std::memory_order_relaxed); }
+  void RaiseLeast(size_t query, float score);
   void Keep(std::span<const Found> found, Floats rows);
   void Trim(size_t query) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -115,6 +123,7 @@ class ScanJob {
   uint64_t ranged_ = 0;  // a bit for each attribute that a masked condition has a range on
   const std::vector<Part> parts_;
   SiblingQueries siblings_;
+  BoostedQueries boosts_;
   std::vector<QueryHeader> headers_;
   size_t most_bytes_;
   hwy::AlignedVector<float> vectors_;
@@ -129,6 +138,7 @@ class ScanJob {
   std::once_flag deriving_;
   std::shared_ptr<const void> derived_;
   std::vector<std::atomic<float>> thresholds_;
+  std::vector<std::atomic<float>> least_;
   std::vector<std::atomic<uint64_t>> passed_over_;
   absl::Mutex mutex_;
   std::vector<std::vector<Hit>> hits_ ABSL_GUARDED_BY(mutex_);

@@ -34,13 +34,14 @@ void SiblingQueries::Spread(std::span<std::unique_ptr<ScanSelection>> selections
   }
 }
 
-bool SiblingQueries::Keeps(size_t query, const float* vectors, Floats row, Hit& hit) const {
+bool SiblingQueries::Keeps(size_t query, const float* vectors, Floats row, Hit& hit, ScoreOf score_of) const {
   const Member& own = members_[query];
   size_t best = query;
   float highest = ToCommonUnit(hit.score, own.scale);
   for (size_t other = own.first; other < own.first + own.size; ++other) {
     if (other == query) continue;
-    const float score = ToCommonUnit(Score(vectors + (other * row.size()), row), members_[other].scale);
+    const float product = Score(vectors + (other * row.size()), row);
+    const float score = ToCommonUnit(score_of ? (*score_of)(other, product) : product, members_[other].scale);
     if (other < best ? score < highest : score <= highest) continue;
     if (own.hits == SiblingHits::kHighest) return false;
     best = other;

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "io/sections/sections.h"
 #include "search/codes/siblings.h"
 #include "search/filter/scan_selection.h"
@@ -24,13 +25,16 @@ class SiblingQueries {
   bool Has(size_t query) const { return !members_.empty() && members_[query].size > 1; }
   // The query itself included.
   size_t CountOf(size_t query) const { return Has(query) ? members_[query].size : 1; }
+  size_t FirstOf(size_t query) const { return Has(query) ? members_[query].first : query; }
   float ScaleOf(size_t query) const { return Has(query) ? members_[query].scale : 1; }
 
   // Gives each sibling the first one's selection, in its own unit.
   void Spread(std::span<std::unique_ptr<ScanSelection>> selections) const;
 
   // Whether a sibling is to keep a hit, which it may mark as Outscored. `vectors` are those of all queries.
-  bool Keeps(size_t query, const float* vectors, Floats row, Hit& hit) const;
+  // `score_of` gives a sibling's score in its own unit, if that is not just its product.
+  using ScoreOf = std::optional<absl::FunctionRef<float(size_t query, float product)>>;
+  bool Keeps(size_t query, const float* vectors, Floats row, Hit& hit, ScoreOf score_of = {}) const;
 
  private:
   struct Member {

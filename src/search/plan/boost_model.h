@@ -1,0 +1,62 @@
+// A rough picture of one query's products and boosts, by which its bands are chosen. A poor one costs time,
+// and nothing else. See journal/boosts.md.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "search/filter/boosts.h"
+#include "search/plan/searcher.h"
+
+namespace genpin {
+
+// How many eligible items reach a product, in the unit of scores. It is taken to fall exponentially.
+struct ProductTail {
+  // From a search without the boosts, for a vector of that length.
+  static ProductTail Of(const Sample::Cut& cut, double length, double eligible);
+
+  double Reaching(double product) const;
+
+  double eligible = 0;  // all of them
+  double found = 0;     // so many reach `threshold`
+  double threshold = 0;
+  double fade = 0;  // e times as many reach so much less
+};
+
+class BoostModel {
+ public:
+  // `passing` has for each boost the share of the eligible items that pass its `when`.
+  BoostModel(std::span<const Boost> boosts, std::span<const double> passing, const Searcher& searcher,
+             const ProductTail& tail);
+
+  // About so many items reach it.
+  double ScoreOfRank(double items) const;
+  // No item of the sample has a higher boost.
+  double highest_sampled() const { return highest_sampled_; }
+
+  struct Bands {
+    std::vector<double> levels;  // as BandsOf takes them
+    double seconds = 0;          // of all replicas, beyond what the scan would take without boosts
+  };
+  // The cheapest ones for that threshold.
+  Bands BandsFor(double threshold) const;
+
+ private:
+  // Where a band may end.
+  struct Step {
+    std::vector<double> levels;  // by boost
+    double bound = 0;            // their sum
+    double share_above = 0;      // of the eligible items, which the next band's mask would pass
+  };
+
+  // Of a band whose mask passes that share of the eligible items, if so many of all reach its threshold.
+  double SecondsFor(double share, double reaching) const;
+
+  ProductTail tail_;
+  double dim_;
+  double items_;  // of the catalog
+  double highest_sampled_ = 0;
+  std::vector<Step> steps_;  // ascending; nothing can be above the last
+};
+
+}  // namespace genpin
