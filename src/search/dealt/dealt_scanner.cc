@@ -93,7 +93,7 @@ class DealtScanner::Pass {
     }
     Fetching fetching{{tiles_->Address(first), tiles_->Address(first)}};
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
-      if (const size_t next = NextVisited(tile, end); next > tile) {
+      if (const size_t next = NextVisited(masks_.NextWanted(tile), end); next > tile) {
         if (next == end) break;
         tile = next;
         fetching.stream = {tiles_->Address(tile), tiles_->Address(tile)};

@@ -67,36 +67,43 @@ void AttributeIndex::LookUp(const Filter& filter, FoundLists& found) const {
   ForEachTest(filter, [&](const Condition& test) { columns_[test.attribute]->LookUp(test, found); });
 }
 
-// NOLINTNEXTLINE(misc-no-recursion): branches are at most kMostNesting deep.
-void AttributeIndex::Compile(const Condition& condition, MaskProgram& program) const {
-  if (!condition.either.empty()) {
-    using Kind = MaskProgram::Step::Kind;
-    for (const Filter& branch : condition.either) {
-      program.Control(&branch == condition.either.data() ? Kind::kFirstBranch : Kind::kNextBranch);
-      for (const Condition& inner : branch) Compile(inner, program);
-    }
-    return program.Control(Kind::kEndBranches);
-  }
-  columns_[condition.attribute]->Compile(condition, program);
-  if (const auto& changed = changed_[condition.attribute]) changed->Compile(condition, program);
+Blocks AttributeIndex::CompileTest(const Condition& condition, MaskProgram& program,
+                                   bool may_be_rough) const {
+  const auto& changed = changed_[condition.attribute];
+  const Blocks possible = columns_[condition.attribute]->Compile(
+      condition, program, {.alone = changed == nullptr, .may_be_rough = may_be_rough});
+  if (changed == nullptr) return possible;
+  return possible | changed->Compile(condition, program, {.alone = false, .may_be_rough = false});
 }
 
-void AttributeIndex::CompileRoughly(const Filter& filter, MaskProgram& program) const {
+// NOLINTNEXTLINE(misc-no-recursion): branches are at most kMostNesting deep.
+Blocks AttributeIndex::Compile(const Condition& condition, MaskProgram& program) const {
+  if (condition.either.empty()) return CompileTest(condition, program, /*may_be_rough=*/false);
+  using Kind = MaskProgram::Step::Kind;
+  Blocks possible = 0;
+  for (const Filter& branch : condition.either) {
+    program.Control(&branch == condition.either.data() ? Kind::kFirstBranch : Kind::kNextBranch);
+    Blocks own = kAllBlocks;
+    for (const Condition& inner : branch) own &= Compile(inner, program);
+    possible |= own;
+  }
+  program.Control(Kind::kEndBranches);
+  return possible;
+}
+
+Blocks AttributeIndex::CompileRoughly(const Filter& filter, MaskProgram& program) const {
+  Blocks possible = kAllBlocks;
   // Where the index keeps an attribute's values apart, a list of them leaves nothing of most tiles.
   for (const Condition& condition : filter) {
-    if (condition.any_of.empty()) continue;
-    Compile(condition, program);
-    program.Control(MaskProgram::Step::Kind::kStopIfEmpty);
+    if (!condition.any_of.empty() && (possible &= Compile(condition, program)) == 0) return 0;
   }
   for (const Condition& condition : filter) {
     if (!condition.any_of.empty()) continue;
-    if (!condition.has_range() || !MayBeRough(attributes_.columns[condition.attribute])) {
-      Compile(condition, program);
-      continue;
-    }
-    columns_[condition.attribute]->Compile(condition, program, /*may_be_rough=*/true);
-    if (const auto& changed = changed_[condition.attribute]) changed->Compile(condition, program);
+    possible &= condition.has_range() && MayBeRough(attributes_.columns[condition.attribute])
+                    ? CompileTest(condition, program, /*may_be_rough=*/true)
+                    : Compile(condition, program);
   }
+  return possible;
 }
 
 std::vector<uint32_t> AttributeIndex::PlacesOf(std::span<const uint32_t> items) const {

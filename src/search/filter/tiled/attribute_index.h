@@ -30,9 +30,11 @@ class AttributeIndex {
   void LookUp(const Filter& filter, FoundLists& found) const;
   size_t tiles() const { return tiles_; }
   // Adds steps that hide the items which fail `condition`. They point into this.
-  void Compile(const Condition& condition, MaskProgram& program) const;
+  // Returns the blocks in which an item may pass.
+  Blocks Compile(const Condition& condition, MaskProgram& program) const;
   // The same for a whole filter, but that its masks are rough wherever they MayBeRough and that pays.
-  void CompileRoughly(const Filter& filter, MaskProgram& program) const;
+  // If no block is possible, the steps may be incomplete.
+  Blocks CompileRoughly(const Filter& filter, MaskProgram& program) const;
 
   // No item passes `filter` in the tiles from `tile` up to the result, which is at most `end`. It goes only
   // by the conditions' `min` (tile_peaks.h).
@@ -48,6 +50,7 @@ class AttributeIndex {
   AttributeIndex On(const AttributeIndex& settled, size_t attribute) const;
 
  private:
+  Blocks CompileTest(const Condition& condition, MaskProgram& program, bool may_be_rough) const;
   std::vector<uint32_t> PlacesOf(std::span<const uint32_t> items) const;
   // For `items`, whose values in that attribute's column have just been changed from those of `before`.
   void IndexChanges(size_t number, std::span<const uint32_t> items, const Column& before);

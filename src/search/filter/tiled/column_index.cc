@@ -136,12 +136,13 @@ std::optional<ColumnIndex> ColumnIndex::Edited(const pb::Attribute& attribute,
   return edited;
 }
 
-void ColumnIndex::CompileRange(const Condition& condition, MaskProgram& program, bool may_be_rough) const {
+void ColumnIndex::CompileRange(const Condition& condition, const Bits* items, MaskProgram& program,
+                               bool may_be_rough) const {
   const size_t tile = program.first_tile();
   MaskProgram::Step step{.kind = Kind::kHideOutside,
                          .digits = digits_,
                          .stride = stride_,
-                         .items = &present_[tile],
+                         .items = items,
                          .ranks = &by_value_->ranks[tile]};
   const std::optional<RoughRanges::Bounds> rough =
       may_be_rough ? by_value_->rough.Around(condition) : std::nullopt;
@@ -153,20 +154,27 @@ void ColumnIndex::CompileRange(const Condition& condition, MaskProgram& program,
   if (step.first != 0 || step.end != 0) program.Add(step);
 }
 
-void ColumnIndex::Compile(const Condition& condition, MaskProgram& program, bool may_be_rough) const {
+Blocks ColumnIndex::Compile(const Condition& condition, MaskProgram& program, Manner manner) const {
   const size_t tile = program.first_tile();
-  if (!unreadable_.empty()) program.Add({.kind = Kind::kHide, .items = &unreadable_[tile]});
-  if (!condition.allow_missing && !absent_.empty())
-    program.Add({.kind = Kind::kHide, .items = &absent_[tile]});
-  if (condition.has_range()) CompileRange(condition, program, may_be_rough);
+  const bool missing_pass = condition.allow_missing && !absent_.empty();
+  // The items that a range or a list is to judge. Where all others fail anyway, that spares reading a mask.
+  const Bits* const judged = manner.alone && !missing_pass ? nullptr : &present_[tile];
+  if (condition.any_of.empty() || judged != nullptr) {
+    if (!unreadable_.empty()) program.Add({.kind = Kind::kHide, .items = &unreadable_[tile]});
+    if (!condition.allow_missing && !absent_.empty())
+      program.Add({.kind = Kind::kHide, .items = &absent_[tile]});
+  }
+  if (condition.has_range()) CompileRange(condition, judged, program, manner.may_be_rough);
+  Blocks possible = kAllBlocks;
   if (!condition.any_of.empty()) {
-    by_value_->places.Compile(condition.any_of, Kind::kList, program);
-    program.Add({.kind = Kind::kHideUnlisted, .items = &present_[tile]});
+    possible = by_value_->places.Compile(condition.any_of, Kind::kList, program);
+    program.Add({.kind = Kind::kHideUnlisted, .items = judged});
   }
   if (!condition.none_of.empty()) {
     by_value_->places.Compile(condition.none_of, whole_ ? Kind::kHide : Kind::kList, program);
     if (!whole_) program.Add({.kind = Kind::kHideListed, .items = &present_[tile]});
   }
+  return missing_pass ? kAllBlocks : possible;
 }
 
 }  // namespace genpin

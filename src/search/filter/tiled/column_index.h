@@ -27,8 +27,13 @@ class ColumnIndex {
     by_value_->places.LookUp(condition.any_of, found);
     by_value_->places.LookUp(condition.none_of, found);
   }
+  struct Manner {
+    bool alone;  // No other index has any item of the column, so a step may hide those that this lacks.
+    bool may_be_rough;
+  };
   // Adds steps that hide the items which fail `condition`. They point into this.
-  void Compile(const Condition& condition, MaskProgram& program, bool may_be_rough = false) const;
+  // Returns the blocks in which one of its items may pass.
+  Blocks Compile(const Condition& condition, MaskProgram& program, Manner manner) const;
 
   // The same, but that it hides no item at these places. It copies only the masks of which items have a
   // value.
@@ -45,7 +50,8 @@ class ColumnIndex {
   std::optional<ColumnIndex> Edited(const pb::Attribute& attribute, std::span<const Edit> edits) const;
 
  private:
-  void CompileRange(const Condition& condition, MaskProgram& program, bool may_be_rough) const;
+  void CompileRange(const Condition& condition, const Bits* items, MaskProgram& program,
+                    bool may_be_rough) const;
 
   struct ByValue {
     std::span<const Value> values;  // distinct and ascending

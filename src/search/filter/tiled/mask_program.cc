@@ -62,12 +62,6 @@ HWY_INLINE void Compare(const Step& step, std::array<uint32_t, kBounds> bounds, 
   ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Xor(marked[i], other[i]); });
 }
 
-HWY_INLINE bool HidesAll(const Words* hidden) {
-  Words all = hidden[0];
-  ForEachTile([&](size_t i) HWY_ATTR { all = hn::And(all, hidden[i]); });
-  return hn::AllTrue(kWords, hn::Eq(all, hn::Set(kWords, UINT64_MAX)));
-}
-
 // The open sets of branches, with the innermost last.
 class Branches {
  public:
@@ -101,13 +95,15 @@ class Branches {
 
 // For one vector's width of kTogether tiles, which stay in registers.
 HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidden, Words* listed) {
-  const uint64_t* first = &step.items[tile].words[word];
-  asm("" : "+r"(first));
-  const auto items = [&](size_t i) HWY_ATTR { return hn::Load(kWords, first + (i * kTileWords)); };
+  const auto with_items = [&](const auto& body) HWY_ATTR {
+    const uint64_t* first = &step.items[tile].words[word];
+    asm("" : "+r"(first));
+    ForEachTile([&](size_t i) HWY_ATTR { body(i, hn::Load(kWords, first + (i * kTileWords))); });
+  };
   if (step.kind == Step::Kind::kHide)
-    return ForEachTile([&](size_t i) HWY_ATTR { hidden[i] = hn::Or(hidden[i], items(i)); });
+    return with_items([&](size_t i, Words items) HWY_ATTR { hidden[i] = hn::Or(hidden[i], items); });
   if (step.kind == Step::Kind::kList)
-    return ForEachTile([&](size_t i) HWY_ATTR { listed[i] = hn::Or(listed[i], items(i)); });
+    return with_items([&](size_t i, Words items) HWY_ATTR { listed[i] = hn::Or(listed[i], items); });
 
   if (step.first != 0 && step.end != 0) {
     Compare<2>(step, {step.first, step.end}, &step.ranks[tile].words[word], listed);
@@ -116,30 +112,20 @@ HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidd
   }
   const bool hides_listed = step.kind != Step::Kind::kHideUnlisted && step.first == 0;
   const Words flip = hn::Set(kWords, hides_listed ? 0 : UINT64_MAX);
-  ForEachTile([&](size_t i) HWY_ATTR {
-    hidden[i] = hn::OrAnd(hidden[i], items(i), hn::Xor(listed[i], flip));
+  const auto hide = [&](size_t i, Words items) HWY_ATTR {
+    hidden[i] = hn::OrAnd(hidden[i], items, hn::Xor(listed[i], flip));
     listed[i] = hn::Zero(kWords);
-  });
-}
-
-// Other queries run, and the tiles are scanned, before the next ones are wanted.
-HWY_INLINE void FetchNext(const Step& step, size_t tile, MaskProgram::Turn turn) {
-  const auto fetch = [](const Bits* first) HWY_ATTR {
-    asm volatile("" : "+r"(first));
-#pragma GCC unroll 8
-    for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(first + kTogether + i);
   };
-  if (step.is_own || turn.own == 0) fetch(&step.items[tile]);
-  // From the first digit down, since rough ranges have only a few.
-  for (size_t digit = turn.own; digit < step.digits; digit += turn.of)
-    fetch(&step.ranks[((step.digits - 1 - digit) * step.stride) + tile]);
+  if (step.items != nullptr) return with_items(hide);
+  ForEachTile([&](size_t i) HWY_ATTR { hide(i, hn::Set(kWords, UINT64_MAX)); });
 }
 
 // Branches would cost other programs their registers.
 template <bool kHasBranches>
 HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
-                            const MaskProgram::Output& out, MaskProgram::Turn turn) {
+                            const MaskProgram::Output& out) {
   const size_t tiles = base.size();
+  const Blocks blocks = BlockOf(tile) | BlockOf(tile + tiles - 1);
   // Each tile's count of hidden items has 16 bits of these.
   Words counts[kTogether / 4] = {hn::Zero(kWords), hn::Zero(kWords)};
   for (size_t word = 0; word < kTileWords; word += kLanes) {
@@ -151,16 +137,11 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<
     });
     Branches branches;
     for (const Step& step : steps) {
-      if (step.items == nullptr) {
-        if (step.kind == Step::Kind::kStopIfEmpty) {
-          if (HidesAll(hidden)) break;
-        } else if constexpr (kHasBranches) {
-          branches.Take(step.kind, hidden);
-        }
-        continue;
+      if (kHasBranches && step.kind >= Step::Kind::kFirstBranch) {
+        branches.Take(step.kind, hidden);
+      } else if ((step.blocks & blocks) != 0) {
+        TakeStep(step, tile, word, hidden, listed);
       }
-      if (word == 0) FetchNext(step, tile, turn);
-      TakeStep(step, tile, word, hidden, listed);
     }
     ForEachTile([&](size_t i) HWY_ATTR {
       if (i < tiles) hn::Store(hidden[i], kWords, &out.hidden[i * out.stride].words[word]);
@@ -175,20 +156,15 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<
 }
 
 template <bool kHasBranches>
-HWY_NOINLINE void RunBlocks(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
-                            const MaskProgram::Output& out, MaskProgram::Turn turn) {
-  for (size_t done = 0; done < base.size(); done += kTogether) {
-    const MaskProgram::Output own{out.hidden + (done * out.stride), out.shown + (done * out.stride),
-                                  out.stride};
-    if (base.size() - done < kTogether)
-      return RunTogether<kHasBranches>(steps, tile + done, base.subspan(done), own, turn);
-    RunTogether<kHasBranches>(steps, tile + done, base.subspan(done, kTogether), own, turn);
-  }
+HWY_NOINLINE void RunBlock(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
+                           const MaskProgram::Output& out) {
+  if (base.size() < kTogether) return RunTogether<kHasBranches>(steps, tile, base, out);
+  RunTogether<kHasBranches>(steps, tile, base.first(kTogether), out);
 }
 
 void RunSteps(std::span<const Step> steps, bool has_branches, size_t tile, std::span<const Bits> base,
-              const MaskProgram::Output& out, MaskProgram::Turn turn) {
-  (has_branches ? RunBlocks<true> : RunBlocks<false>)(steps, tile, base, out, turn);
+              const MaskProgram::Output& out) {
+  (has_branches ? RunBlock<true> : RunBlock<false>)(steps, tile, base, out);
 }
 
 }  // namespace
@@ -226,12 +202,12 @@ void MaskProgram::Shrink() {
   Run(first_tile_, std::span(hidden).first(tiles_), {hidden.data(), shown.data(), 1});
   Start(first_tile_, tiles_);
   masks_[masks_used_++] = std::move(hidden);
-  Add({.kind = Step::Kind::kHide, .is_own = true, .items = masks_[0].data()});
+  Add({.kind = Step::Kind::kHide, .items = masks_[0].data()});
 }
 
 void MaskProgram::AddRange(const Step& step, const Condition& condition, std::span<const Value> values) {
   if (values.empty() || condition.min > values.back() || condition.max < values.front())
-    return Add({.kind = Step::Kind::kHide, .items = step.items});
+    return Add({.kind = Step::Kind::kHideUnlisted, .items = step.items});
   const size_t before = bounds_.size();
   if (condition.min > values.front())
     bounds_.emplace_back(values, values, condition.min, steps_.size(), false);
@@ -259,7 +235,8 @@ void MaskProgram::SetBounds() {
   for (const Bound& bound : bounds_) {
     Step& step = steps_[bound.step];
     (bound.is_end ? step.end : step.first) = bound.left.data() + 1 - bound.all.data();
-    if (bound.is_end && step.first >= step.end) step.kind = Step::Kind::kHide;
+    if (bound.is_end && step.first >= step.end)
+      step = {.kind = Step::Kind::kHideUnlisted, .items = step.items};
   }
   bounds_.clear();
 }
@@ -289,9 +266,21 @@ void MaskProgram::FindRoughBounds() {
   }
 }
 
-void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out, Turn turn) {
+void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out) {
   if (!bounds_.empty()) FindBounds({this, 1});
-  HWY_DYNAMIC_DISPATCH(RunSteps)(steps_, has_branches_, tile - first_tile_, base, out, turn);
+  for (size_t done = 0; done < base.size(); done += kTogether) {
+    const size_t next = tile + done + kTogether - first_tile_;
+    for (const Step& step : steps_) {
+      if ((step.blocks & BlockOf(next)) != 0)
+        step.ForEachMask([&](const Bits* masks) { FetchBlock(masks + next); });
+    }
+    RunBlock(tile + done, base.subspan(done, std::min(kTogether, base.size() - done)),
+             {out.hidden + (done * out.stride), out.shown + (done * out.stride), out.stride});
+  }
+}
+
+void MaskProgram::RunBlock(size_t tile, std::span<const Bits> base, const Output& out) const {
+  HWY_DYNAMIC_DISPATCH(RunSteps)(steps_, has_branches_, tile - first_tile_, base, out);
 }
 
 }  // namespace genpin

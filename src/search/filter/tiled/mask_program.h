@@ -8,6 +8,7 @@
 
 #include "search/codes/rotation.h"
 #include "search/filter/filter.h"
+#include "search/filter/tiled/tile_set.h"
 
 namespace genpin {
 
@@ -16,7 +17,7 @@ class FoundLists;
 class MaskProgram {
  public:
   // It runs on so many tiles at once. What a step points to must have that many to spare at its end.
-  static constexpr size_t kTogether = 8;
+  static constexpr size_t kTogether = kBlockTiles;
 
   struct Step {
     enum class Kind : uint8_t {
@@ -25,23 +26,27 @@ class MaskProgram {
       kHideUnlisted,  // of `items`, and empties the list
       kHideListed,    // likewise
       kHideOutside,   // those of `items` whose rank is under `first`, or from `end` on
-      // The others have no items.
-      kStopIfEmpty,  // skips the rest for tiles that are all hidden; only outside branches
-      // These three hide the items that every branch hides.
+      // These three have no items. They hide the items that every branch hides.
       kFirstBranch,
       kNextBranch,
       kEndBranches,
     };
+    // Visits all that it reads.
+    void ForEachMask(const auto& visit) const {
+      if (items != nullptr) visit(items);
+      for (size_t digit = 0; digit < digits; ++digit) visit(ranks + (digit * stride));
+    }
+
     Kind kind;
     uint8_t digits = 0;
-    bool is_own = false;  // or else most programs with a condition on the attribute read these `items`
     // Both are under 2^digits, and 0 is no bound.
     uint32_t first = 0;
     uint32_t end = 0;
     uint32_t stride = 0;  // from one digit's masks to the next one's
     // Both begin at the program's first tile.
-    const Bits* items = nullptr;
+    const Bits* items = nullptr;  // For the three steps that empty the list, null stands for all.
     const Bits* ranks = nullptr;  // bit-sliced, from the lowest digit up
+    Blocks blocks = kAllBlocks;   // It changes nothing in the others, and is skipped there.
   };
 
   // Forgets its steps. The next are for these tiles, and may be made from `found_lists`.
@@ -50,10 +55,8 @@ class MaskProgram {
   size_t first_tile() const { return first_tile_; }
   size_t tiles() const { return tiles_; }
 
-  void Add(const Step& step) {
-    for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(step.items + i);
-    steps_.push_back(step);
-  }
+  void Add(const Step& step) { steps_.push_back(step); }
+  std::span<const Step> steps() const { return steps_; }
   // Adds a step without items. Branches nest at most kMostNesting deep.
   void Control(Step::Kind kind) {
     steps_.push_back({.kind = kind});
@@ -79,13 +82,10 @@ class MaskProgram {
     uint16_t* shown;  // how many items are not hidden
     size_t stride;
   };
-  // Programs that run in turns share the fetching of what they all read of the next tiles.
-  struct Turn {
-    uint32_t own;
-    uint32_t of;
-  };
   // Adds to `base` the items that fail, for as many of its tiles from `tile` on. `base` may be the output.
-  void Run(size_t tile, std::span<const Bits> base, const Output& out, Turn turn = {0, 1});
+  void Run(size_t tile, std::span<const Bits> base, const Output& out);
+  // The same for one block, whose lines the caller has fetched.
+  void RunBlock(size_t tile, std::span<const Bits> base, const Output& out) const;
 
  private:
   // A binary search for how many of `all` are less than `value`.
@@ -109,5 +109,10 @@ class MaskProgram {
   std::vector<std::vector<Bits>> masks_;
   size_t masks_used_ = 0;
 };
+
+inline void FetchBlock(const Bits* masks) {
+#pragma GCC unroll 8
+  for (size_t i = 0; i < kBlockTiles; ++i) __builtin_prefetch(masks + i);
+}
 
 }  // namespace genpin

@@ -4,15 +4,21 @@
 
 namespace genpin {
 
+const Bits PassMasks::kAllHidden = [] {
+  Bits all;
+  all.words.fill(UINT64_MAX);
+  return all;
+}();
+
 void PassMasks::Start(const Eligibility& every_item, const AttributeIndex& index, size_t first_tile,
                       size_t tiles) {
   every_item_ = &every_item;
   index_ = &index;
   first_tile_ = first_tile;
   tiles_ = tiles;
-  size_ = filtered_ = 0;
-  differ_ = false;
-  made_.fill(-static_cast<ptrdiff_t>(kTogether));
+  size_ = 0;
+  differ_ = compiled_ = false;
+  made_.fill(-static_cast<ptrdiff_t>(kBlockTiles));
 }
 
 void PassMasks::Add(const Eligibility* base, const Filter& filter, FoundLists* found) {
@@ -29,35 +35,62 @@ void PassMasks::Add(const Eligibility* base, const Filter& filter, FoundLists* f
 
 // It comes after all calls of Add, so threads that begin on a shard together have shared its look-ups out.
 void PassMasks::Compile() {
-  for (const Query& own : std::span(queries_).first(size_)) {
-    if (own.filter == nullptr) continue;
-    if (filtered_ == programs_.size()) programs_.emplace_back();
-    MaskProgram& program = programs_[filtered_++];
-    program.Start(first_tile_, tiles_, own.found);
-    index_->CompileRoughly(*own.filter, program);
-    program.Shrink();
+  constexpr size_t kSpare = 128;
+  compiled_ = true;
+  stride_ = size_ | 1U;  // or a query's masks would share a set of the cache
+  hidden_.resize(std::max(hidden_.size(), 2 * kBlockTiles * stride_));
+  shown_.resize(hidden_.size() + kSpare);
+  visitors_.resize(size_);
+  const std::span queries = std::span(queries_).first(size_);
+  programs_.resize(std::max(programs_.size(), size_));
+  size_t used = 0;
+  wanted_ = 0;
+  for (Query& own : queries) {
+    if (own.filter != nullptr) {
+      MaskProgram& program = programs_[used];
+      program.Start(first_tile_, tiles_, own.found);
+      own.possible = index_->CompileRoughly(*own.filter, program);
+      if (own.possible == 0) continue;
+      program.Shrink();
+      own.program = &programs_[used++];
+    }
+    wanted_ |= own.possible;
   }
-  MaskProgram::FindBounds(std::span(programs_).first(filtered_));
+  MaskProgram::FindBounds(std::span(programs_).first(used));
+  fetcher_.Clear();
+  for (const Query& own : queries) {
+    if (own.program != nullptr) fetcher_.Add(*own.program, own.possible);
+  }
+}
+
+size_t PassMasks::NextWanted(size_t tile) {
+  if (!differ_) return tile;
+  if (!compiled_) Compile();
+  size_t own = tile - first_tile_;
+  while (own < tiles_ && (wanted_ & BlockOf(own)) == 0) own += kBlockTiles - (own % kBlockTiles);
+  return first_tile_ + std::min(own, tiles_);
 }
 
 void PassMasks::Make(size_t tile) {
-  constexpr size_t kSpare = 128;
-  constexpr size_t kMostTurns = 8;  // since not every query takes the same steps
-  stride_ = size_ | 1U;             // or a query's masks would share a set of the cache
-  hidden_.resize(std::max(hidden_.size(), 2 * kTogether * stride_));
-  shown_.resize(hidden_.size() + kSpare);
-  if (made_[newer_] < 0) Compile();
+  if (!compiled_) Compile();
+  const size_t own_tile = (tile - first_tile_) / kBlockTiles * kBlockTiles;
+  tile = first_tile_ + own_tile;
+  fetcher_.Finish(own_tile);
   newer_ = 1 - newer_;
   made_[newer_] = static_cast<ptrdiff_t>(tile);
   const size_t row = RowOf(tile);
-  const size_t tiles = std::min(kTogether, first_tile_ + tiles_ - tile);
-  MaskProgram::Turn turn{0, static_cast<uint32_t>(std::min<size_t>(filtered_, kMostTurns))};
-  for (size_t query = 0, program = 0; query < size_; ++query) {
+  const size_t tiles = std::min(kBlockTiles, tiles_ - own_tile);
+  std::fill_n(&shown_[row], tiles * stride_, 0);
+  size_t count = 0;
+  for (size_t query = 0; query < size_; ++query) {
+    visitors_[count] = query;
+    count += (queries_[query].possible & BlockOf(own_tile)) != 0 ? 1 : 0;
+  }
+  for (const uint32_t query : std::span(visitors_).first(count)) {
     const Query& own = queries_[query];
     const std::span base = own.base->hidden().subspan(tile, tiles);
-    if (own.filter != nullptr) {
-      programs_[program++].Run(tile, base, {&hidden_[row + query], &shown_[row + query], stride_}, turn);
-      turn.own = turn.own + 1 == turn.of ? 0 : turn.own + 1;
+    if (own.program != nullptr) {
+      own.program->RunBlock(tile, base, {&hidden_[row + query], &shown_[row + query], stride_});
       continue;
     }
     for (size_t i = 0; i < tiles; ++i) {
@@ -65,6 +98,7 @@ void PassMasks::Make(size_t tile) {
       shown_[row + (i * stride_) + query] = kTileItems;
     }
   }
+  if (const size_t next = NextWanted(tile + tiles) - first_tile_; next < tiles_) fetcher_.Begin(next);
 }
 
 }  // namespace genpin

@@ -11,11 +11,13 @@
 
 #include "search/filter/tiled/attribute_index.h"
 #include "search/filter/tiled/found_lists.h"
+#include "search/filter/tiled/mask_fetcher.h"
 #include "search/filter/tiled/mask_program.h"
 
 namespace genpin {
 
-// One thread's working memory. It makes the masks a few tiles at a time, so that they stay in the cache.
+// One thread's working memory. It makes the masks a block of tiles at a time, so that they stay in the cache,
+// and only for the queries that may find an item there.
 class PassMasks {
  public:
   // A filter's values are looked up once for all these tiles, and its rare ones take 64 bytes for each.
@@ -29,36 +31,44 @@ class PassMasks {
     return (differ_ ? every_item_ : queries_[0].base)->HiddenIn(tile);
   }
 
+  // After all calls of Add. No query has an item from `tile` up to the result, which is at most the end.
+  size_t NextWanted(size_t tile);
+
   // Call with ascending tiles. What follows holds for the last two that it was called with.
   void MoveTo(size_t tile) {
-    if (differ_ && static_cast<ptrdiff_t>(tile - kTogether) >= made_[newer_]) Make(tile);
+    if (!differ_) return;
+    if (static_cast<ptrdiff_t>(tile - kBlockTiles) >= made_[newer_]) Make(tile);
+    fetcher_.FetchSome();
   }
 
   const Bits& Hidden(size_t query, size_t tile) const {
-    return differ_ ? HiddenByQuery(tile)[query] : HiddenFromAll(tile);
+    if (!differ_) return HiddenFromAll(tile);
+    return ShownByQuery(tile)[query] == 0 ? kAllHidden : HiddenByQuery(tile)[query];
   }
   bool Admits(size_t query, size_t tile, size_t item) const {
     return ((Hidden(query, tile).words[item / 64] >> (item % 64)) & 1U) == 0;
   }
 
-  // These two need differ().
+  // These two need differ(). A query that is shown no item may have any mask.
   const Bits* HiddenByQuery(size_t tile) const { return &hidden_[RowOf(tile)]; }
   // How many items each may get, or kTileItems without a filter. 128 more numbers can be read.
   const uint16_t* ShownByQuery(size_t tile) const { return &shown_[RowOf(tile)]; }
 
  private:
-  static constexpr size_t kTogether = MaskProgram::kTogether;
+  static const Bits kAllHidden;
   struct Query {
     const Eligibility* base = nullptr;
     const Filter* filter = nullptr;  // null if it is empty
     const FoundLists* found = nullptr;
+    const MaskProgram* program = nullptr;  // likewise
+    Blocks possible = kAllBlocks;
   };
 
   void Compile();
   void Make(size_t tile);
   size_t RowOf(size_t tile) const {
     const size_t half = static_cast<ptrdiff_t>(tile) >= made_[newer_] ? newer_ : 1 - newer_;
-    return ((half * kTogether) + tile - made_[half]) * stride_;
+    return ((half * kBlockTiles) + tile - made_[half]) * stride_;
   }
 
   const Eligibility* every_item_ = nullptr;
@@ -68,12 +78,15 @@ class PassMasks {
   size_t size_ = 0;
   size_t stride_ = 0;
   bool differ_ = false;
+  bool compiled_ = false;
+  Blocks wanted_ = 0;  // by any query
   std::vector<Query> queries_;
   std::vector<MaskProgram> programs_;  // of those that are filtered, and spare ones
-  size_t filtered_ = 0;
+  MaskFetcher fetcher_;
+  std::vector<uint32_t> visitors_;   // of the present block
   std::array<ptrdiff_t, 2> made_{};  // the first tile of each half of the rows
   size_t newer_ = 0;
-  std::vector<Bits> hidden_;  // [2 * kTogether, stride_]
+  std::vector<Bits> hidden_;  // [2 * kBlockTiles, stride_]
   std::vector<uint16_t> shown_;
 };
 

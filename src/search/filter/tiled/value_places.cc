@@ -32,8 +32,11 @@ class ValuePlaces::Marker {
   uint32_t end_place() const { return (program_.first_tile() + program_.tiles()) * kTileItems; }
 
   // `masks` are those of all tiles.
-  void AddMasks(const Bits* masks) {
-    program_.Add({.kind = kind_, .is_own = true, .items = masks + program_.first_tile()});
+  void AddMasks(const Bits* masks, const TileSet& occupied) {
+    const Blocks blocks = occupied.BlocksOf(program_.first_tile(), program_.tiles());
+    all_blocks_ |= blocks;
+    if ((blocks & within_) != 0)
+      program_.Add({.kind = kind_, .items = masks + program_.first_tile(), .blocks = blocks});
   }
   void AddPlaces(std::span<const uint32_t> places) {
     if (places.empty()) return;
@@ -43,6 +46,10 @@ class ValuePlaces::Marker {
                        size = end_place() - first_place()](uint32_t place) {
       words[std::min(place - first, size) / 64] |= uint64_t{1} << (place % 64);
     };
+    for (const uint32_t place : places)
+      marked_blocks_ |= place - first_place() < end_place() - first_place()
+                            ? BlockOf((place - first_place()) / kTileItems)
+                            : 0;
     // A load may have to wait until the addresses of all earlier stores are known.
     constexpr size_t kAtOnce = 8;
     for (; places.size() >= kAtOnce; places = places.subspan(kAtOnce)) {
@@ -55,14 +62,19 @@ class ValuePlaces::Marker {
     }
     for (const uint32_t place : places) mark(place);
   }
-  void Finish() {
-    if (marked_ != nullptr) program_.Add({.kind = kind_, .is_own = true, .items = marked_});
+  // Returns the blocks that may have one of the items.
+  Blocks Finish() {
+    if (marked_blocks_ != 0) program_.Add({.kind = kind_, .items = marked_, .blocks = marked_blocks_});
+    return (all_blocks_ | marked_blocks_) & within_;
   }
 
  private:
   MaskProgram::Step::Kind kind_;
   MaskProgram& program_;
+  const Blocks within_ = (2 * BlockOf(program_.tiles() - 1)) - 1;
   Bits* marked_ = nullptr;
+  Blocks marked_blocks_ = 0;
+  Blocks all_blocks_ = 0;
 };
 
 ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, size_t tiles)
@@ -90,10 +102,12 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
   starts_ = PackedNumbers(starts);
   places_ = PackedNumbers(places);
   masks_.resize((common.size() * tiles) + MaskProgram::kTogether);
+  occupied_.assign(common.size(), TileSet(tiles));
   for (size_t number = 0; number < common.size(); ++number) {
     for (const uint64_t entry : common[number]) {
       const auto place = static_cast<uint32_t>(entry);
       Mark(masks_[(number * tiles) + (place / kTileItems)], place);
+      occupied_[number].Add(place / kTileItems);
     }
   }
 }
@@ -101,7 +115,9 @@ ValuePlaces::ValuePlaces(SortedValues values, std::vector<uint64_t> entries, siz
 bool ValuePlaces::Set(size_t rank, uint32_t place, bool has) {
   const List list{starts_[rank], starts_[rank + 1]};
   if (list.first == list.end || !IsCommon(list)) return false;
-  Bits& tile = masks_[((places_[list.first] - end_place()) * tiles_) + (place / kTileItems)];
+  const size_t number = places_[list.first] - end_place();
+  Bits& tile = masks_[(number * tiles_) + (place / kTileItems)];
+  occupied_[number].Add(place / kTileItems);
   has ? Mark(tile, place) : Unmark(tile, place);
   return true;
 }
@@ -148,7 +164,10 @@ ValuePlaces::List ValuePlaces::Within(List list, uint32_t first_place, uint32_t 
 }
 
 void ValuePlaces::AddList(List list, Marker& marker) const {
-  if (IsCommon(list)) return marker.AddMasks(&masks_[(places_[list.first] - end_place()) * tiles_]);
+  if (IsCommon(list)) {
+    const size_t number = places_[list.first] - end_place();
+    return marker.AddMasks(&masks_[number * tiles_], occupied_[number]);
+  }
   if (marker.end_place() - marker.first_place() < end_place())
     list = Within(list, marker.first_place(), marker.end_place());
   std::array<uint32_t, kBurst> some;
@@ -182,8 +201,8 @@ void ValuePlaces::LookUp(std::span<const Value> values, FoundLists& found) const
   });
 }
 
-void ValuePlaces::Compile(std::span<const Value> values, MaskProgram::Step::Kind kind,
-                          MaskProgram& program) const {
+Blocks ValuePlaces::Compile(std::span<const Value> values, MaskProgram::Step::Kind kind,
+                            MaskProgram& program) const {
   Marker marker(kind, program);
   const auto add = [&](List list) { AddList(list, marker); };
   std::shared_ptr<const FoundList> found;
@@ -196,7 +215,7 @@ void ValuePlaces::Compile(std::span<const Value> values, MaskProgram::Step::Kind
                       std::ranges::lower_bound(found->places, marker.end_place())});
     std::ranges::for_each(found->others, add);
   }
-  marker.Finish();
+  return marker.Finish();
 }
 
 }  // namespace genpin

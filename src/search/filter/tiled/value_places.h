@@ -29,7 +29,8 @@ class ValuePlaces {
   // So that Compile need not look them up, for any program that has `found`.
   void LookUp(std::span<const Value> values, FoundLists& found) const;
   // Adds steps of that kind for the items that have one of `values`. They point into this.
-  void Compile(std::span<const Value> values, MaskProgram::Step::Kind kind, MaskProgram& program) const;
+  // Returns the blocks that may have such an item.
+  Blocks Compile(std::span<const Value> values, MaskProgram::Step::Kind kind, MaskProgram& program) const;
 
  private:
   using List = FoundList::Span;
@@ -53,7 +54,8 @@ class ValuePlaces {
   // Each list ascends. That of a common value counts as long, and has only end_place() plus the number of its
   // masks.
   PackedNumbers places_;
-  std::vector<Bits> masks_;  // [common values, tiles]
+  std::vector<Bits> masks_;        // [common values, tiles]
+  std::vector<TileSet> occupied_;  // by common value: the tiles that have it, or have had it
 };
 
 // Adds that place to the mask of its tile.
