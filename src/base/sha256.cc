@@ -5,6 +5,7 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/escaping.h"
+#include "base/content_check.h"
 #include "base/pieces.h"
 #include "base/status.h"
 
@@ -32,7 +33,7 @@ std::string Sha256Of(std::string_view bytes) {
 
 absl::StatusOr<std::string> Sha256OfFile(const Path& path, Caching caching) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY, caching));
-  Sha256 hash;
+  ContentCheck hash;
   RETURN_IF_ERROR(ReadPieces(file, 0, 1 << 18, [&](std::string_view piece) {
     hash.Update(piece);
     return absl::OkStatus();

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/sha256.h"
+#include "base/content_check.h"
 #include "base/status.h"
 #include "base/threads.h"
 
@@ -12,7 +12,7 @@ absl::StatusOr<std::vector<Pages>> ReadVerifiedParts(const File& file, std::stri
                                                      std::span<const uint64_t> cuts) {
   constexpr uint64_t kPiece = 256 << 10;  // hashed while it is still in the cache
   ASSIGN_OR_RETURN(const uint64_t size, file.Size());
-  Sha256 hash;
+  ContentCheck check(sha256);
   std::vector<Pages> parts;
   for (uint64_t offset = 0; parts.size() <= cuts.size();) {
     const uint64_t end = parts.size() < cuts.size() ? std::clamp(cuts[parts.size()], offset, size) : size;
@@ -20,13 +20,13 @@ absl::StatusOr<std::vector<Pages>> ReadVerifiedParts(const File& file, std::stri
     while (offset < end) {
       const std::span piece = pages.bytes().last(end - offset).first(std::min(kPiece, end - offset));
       RETURN_IF_ERROR(file.Read(offset, piece.data(), piece.size()));
-      hash.Update({reinterpret_cast<const char*>(piece.data()), piece.size()});
+      check.Update({reinterpret_cast<const char*>(piece.data()), piece.size()});
       offset += piece.size();
       RestInBackground();
     }
     parts.push_back(std::move(pages));
   }
-  if (hash.Finish() != sha256)
+  if (!check.Matches())
     return absl::DataLossError(file.path().string() + " does not match its checksum");
   return parts;
 }

@@ -3,8 +3,8 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "base/content_check.h"
 #include "base/pieces.h"
-#include "base/sha256.h"
 #include "base/status.h"
 #include "io/store/directory_store.h"
 #include "io/store/s3_store.h"
@@ -58,12 +58,12 @@ absl::StatusOr<std::string> TakePart(std::string_view key, uint64_t bytes,
 }
 
 absl::Status ReadVerified(const File& file, std::string_view sha256, uint64_t piece_bytes, Store::Sink sink) {
-  Sha256 hash;
+  ContentCheck check(sha256);
   RETURN_IF_ERROR(ReadPieces(file, 0, piece_bytes, [&](std::string_view piece) {
-    hash.Update(piece);
+    check.Update(piece);
     return sink(piece);
   }));
-  if (hash.Finish() == sha256) return absl::OkStatus();
+  if (check.Matches()) return absl::OkStatus();
   return absl::DataLossError("it has changed since it was checked; give each export a directory of its own");
 }
 

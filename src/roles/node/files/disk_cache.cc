@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kServedMark = "served";
 constexpr std::string_view kHeld = "held";
 constexpr size_t kBlockBytes = 1 << 20;
+constexpr size_t kCheckedAtOnce = 256 << 10;
 
 absl::Status Failure(const std::error_code& error, std::string_view action, const Path& path) {
   return absl::ErrnoToStatus(error.value(), absl::StrCat("cannot ", action, " ", path.string()));
@@ -65,13 +66,13 @@ absl::Status Download::Append(std::string_view bytes) {
   overran_ = bytes.size() > expected_.bytes() - offset_;
   if (overran_) return absl::DataLossError("it is longer than its manifest says");
   RETURN_IF_ERROR(part_.Write(offset_, bytes.data(), bytes.size()));
-  hash_.Update(bytes);
+  check_.Update(bytes);
   offset_ += bytes.size();
   return absl::OkStatus();
 }
 
 absl::Status Download::Finish() && {
-  if (overran_ || hash_.Finish() != expected_.sha256()) {
+  if (overran_ || !check_.Matches()) {
     Remove(part_.path());
     return absl::DataLossError("it does not match its checksum");
   }
@@ -93,8 +94,13 @@ absl::Status DiskCache::Verify(const std::string& digest) const {
   if (!IsDigest(digest) || !fs::exists(path, unknown))
     return absl::NotFoundError(absl::StrCat(digest, " is not on this disk"));
   if (fs::is_regular_file(path, unknown)) {
-    ASSIGN_OR_RETURN(const std::string found, Sha256OfFile(path, Caching::kNone));
-    if (found == digest) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const File file, OpenFile(digest));
+    ContentCheck check(digest);
+    RETURN_IF_ERROR(ReadPieces(file, 0, kCheckedAtOnce, [&](std::string_view piece) {
+      check.Update(piece);
+      return absl::OkStatus();
+    }));
+    if (check.Matches()) return absl::OkStatus();
   }
   Remove(path);
   return absl::DataLossError(absl::StrCat(path.string(), " does not match its checksum"));
@@ -117,7 +123,7 @@ absl::StatusOr<Download> DiskCache::Resume(uint64_t generation, const pb::FileRe
   RETURN_IF_ERROR(Link(generation, Path(kHeld) / file.sha256(), path.filename()).status());
   Download download(file, std::move(part), files_ / file.sha256());
   RETURN_IF_ERROR(ReadPieces(download.part_, 0, kBlockBytes, [&](std::string_view block) {
-    download.hash_.Update(block);
+    download.check_.Update(block);
     download.offset_ += block.size();
     return absl::OkStatus();
   }));

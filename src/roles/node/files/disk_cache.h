@@ -15,8 +15,8 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "base/content_check.h"
 #include "base/file.h"
-#include "base/sha256.h"
 #include "genpin/internal/index.pb.h"
 
 namespace genpin {
@@ -41,7 +41,7 @@ class Download {
   pb::FileRef expected_;
   File part_;
   Path destination_;
-  Sha256 hash_;
+  ContentCheck check_{expected_.sha256()};
   uint64_t offset_ = 0;
   bool overran_ = false;
 };
