@@ -38,7 +38,6 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
   }
   // Like items then lie together, and the rest of the file is freed.
   RETURN_IF_ERROR(items.Reorder(tiles.Renumber()));
-  for (Column& column : items.attributes.columns) column = column.Compacted();
   return std::make_unique<DealtShard>(std::move(items), std::move(rotations), std::move(tiles),
                                       std::move(strips), std::move(rules));
 }

@@ -14,6 +14,7 @@
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "hwy/contrib/sort/vqsort.h"
 #include "search/filter/spelling.h"
 #include "search/filter/unreadable.h"
@@ -21,14 +22,39 @@
 namespace genpin {
 namespace {
 
-// Of `size` items, whose values `of` gives.
+// Of `size` items, whose values `of` gives. It is asked once for each, in a loop so short that many reads
+// from memory are under way at once.
 Column Gathered(size_t size, const auto& of) {
-  size_t values = 0;
-  for (size_t item = 0; item < size; ++item) values += of(item).size();
-  ColumnBuilder gathered;
-  gathered.Reserve(size, values);
-  for (size_t item = 0; item < size; ++item) gathered.Add(of(item));
-  return std::move(gathered).Build();
+  struct Storage {
+    std::vector<uint32_t> starts;
+    std::vector<Value> values;
+  };
+  constexpr size_t kAhead = 16;
+  const auto kept = std::make_shared<Storage>();
+  auto& [starts, values] = *kept;
+  starts.resize(size + 1);
+  std::vector<const Value*> sources(size + kAhead);
+  size_t count = 0;
+  bool one_each = true;
+  for (size_t item = 0; item < size; ++item) {
+    const std::span<const Value> own = of(item);
+    sources[item] = own.data();
+    starts[item + 1] = count += own.size();
+    one_each &= own.size() == 1;
+  }
+  CHECK_LE(count, kMostColumnValues);
+  values.resize(count);
+  for (size_t item = 0; item < size; ++item) {
+    __builtin_prefetch(sources[item + kAhead]);
+    const size_t own = starts[item + 1] - starts[item];
+    if (own == 1) {
+      values[starts[item]] = *sources[item];
+    } else {
+      std::copy_n(sources[item], own, values.begin() + starts[item]);
+    }
+  }
+  if (one_each) starts = std::vector<uint32_t>();
+  return *Column::Of(starts, values, kept);  // NOLINT(bugprone-unchecked-optional-access)
 }
 
 }  // namespace
@@ -259,8 +285,9 @@ Attributes Attributes::Under(const Schema& other, size_t size) const {
 
 Schema Attributes::Counted() const {
   Schema counted = schema;
-  for (size_t number = 0; pb::Attribute& attribute : counted) {
-    const Column& column = columns[number++];
+  ParallelFor(columns.size(), [&](size_t number) {
+    pb::Attribute& attribute = counted[static_cast<int>(number)];
+    const Column& column = columns[number];
     uint64_t items = 0;
     uint64_t values = 0;
     for (size_t item = 0; item < column.size(); ++item) {
@@ -272,7 +299,7 @@ Schema Attributes::Counted() const {
     std::vector<Value> sorted(column.values().begin(), column.values().end());
     hwy::VQSort(sorted.data(), sorted.size(), hwy::SortAscending());
     attribute.set_distinct(std::ranges::unique(sorted).begin() - sorted.begin());
-  }
+  });
   return counted;
 }
 

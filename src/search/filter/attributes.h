@@ -79,6 +79,8 @@ class Column {
   // The same column in memory of its own, which holds each distinct value or list once, in a row. Each item
   // has the number of its row. If no item has several values, values() ascend and starts() is empty.
   Column Compacted() const;
+  // As Select(order).Compacted(), if `order` has every item once.
+  Column Compacted(std::span<const uint32_t> order) const;
 
   // As Attributes::Select.
   Column Select(std::span<const uint32_t> items) const;

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/mix.h"
 #include "search/filter/test_attributes.h"
 #include "search/filter/unreadable.h"
@@ -34,6 +36,17 @@ TEST(PackedNumbers, KeepsNumbersOfEveryWidth) {
   }
 }
 
+TEST(CompactedColumn, TakesManyDistinctValuesToo) {
+  ByItem by_item(20'000);
+  for (size_t item = 0; item < by_item.size(); ++item) {
+    if (item % 9 != 0) by_item[item] = {static_cast<Value>(Mix(item / 2))};
+  }
+  const Column compacted = ColumnOf(by_item).Compacted();
+  ExpectValues(compacted, by_item);
+  EXPECT_EQ(compacted.values().size(), 10'000);
+  EXPECT_TRUE(std::ranges::is_sorted(compacted.values()));
+}
+
 TEST(CompactedColumn, GivesEachItemTheSameValues) {
   const std::vector<Value> unreadable(kUnreadable.begin(), kUnreadable.end());
   for (const ByItem& by_item :
@@ -42,6 +55,9 @@ TEST(CompactedColumn, GivesEachItemTheSameValues) {
     const Column compacted = ColumnOf(by_item).Compacted();
     ExpectValues(compacted, by_item);
     ExpectValues(compacted.Compacted(), by_item);
+    std::vector<uint32_t> backward(by_item.size());
+    std::iota(backward.rbegin(), backward.rend(), 0);
+    ExpectValues(ColumnOf(by_item).Compacted(backward), {by_item.rbegin(), by_item.rend()});
   }
 }
 

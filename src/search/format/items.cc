@@ -84,7 +84,11 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
 }
 
 absl::Status Items::Reorder(std::span<const uint32_t> order) {
-  Items kept{.dim = dim, .shard = shard, .attributes = attributes.Select(order), .row_pages = row_pages};
+  Items kept{.dim = dim, .shard = shard, .attributes = attributes, .row_pages = row_pages};
+  for (Column& column : kept.attributes.columns) {
+    column = column.Compacted(order);
+    RestInBackground();
+  }
   if (row_pages == nullptr || row_pages->bytes().data() != rows.bytes().data()) {
     ASSIGN_OR_RETURN(Pages pages, Pages::Allocate(rows.bytes().size()));
     std::ranges::copy(rows.bytes(), pages.bytes().begin());
