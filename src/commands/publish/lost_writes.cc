@@ -3,19 +3,22 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <tuple>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/synchronization/mutex.h"
+#include "base/side_by_side.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "commands/publish/index_position.h"
 #include "commands/publish/undone_changes.h"
+#include "hwy/contrib/sort/vqsort.h"
 #include "rollout/items/added_batches.h"
 #include "rollout/items/catalog_ids.h"
 #include "rollout/items/item_gap.h"
-#include "rollout/items/marked_ids.h"
 #include "search/filter/spelling.h"
 #include "search/format/attribute_sections.h"
 
@@ -75,9 +78,12 @@ class LossFinder {
     for (const auto& [name, lowest] : runs)
       RETURN_IF_ERROR(VisitAdditions(name, std::max(lowest, last_->position()), index_.position(), note));
     if (uploads.empty()) return uploads;
-    for (const Items& shard : shards_) {
-      for (const int64_t id : shard.ids) uploads.erase(id);
-    }
+    std::vector<std::vector<int64_t>> exported(shards_.size());
+    ParallelFor(shards_.size(), [&](size_t shard) {
+      std::ranges::copy_if(shards_[shard].ids, std::back_inserter(exported[shard]),
+                           [&](int64_t id) { return uploads.contains(id); });
+    });
+    for (const int64_t id : exported | std::views::join) uploads.erase(id);
     absl::erase_if(uploads, [&](const auto& one) { return baseline_.taken_down->contains(one.first); });
     if (uploads.empty()) return uploads;
     RETURN_IF_ERROR(
@@ -186,21 +192,16 @@ class LossFinder {
 
   // Those that the last export lacks.
   absl::StatusOr<absl::flat_hash_set<int64_t>> FindNewIds() const {
-    constexpr uint8_t kInLast = 1;
-    MarkedIds ids;
-    for (const Items& shard : shards_) {
-      for (const int64_t id : shard.ids) ids.Add(id);
-    }
-    ids.Sort();
-    const absl::Status read = ReadCatalogIds(store(), *last_, [&](int64_t id) {
-                                ids.Mark(id, kInLast);
-                                return false;
-                              }).status();
-    RETURN_IF_ERROR(UnlessLost(read));
+    const absl::StatusOr<std::vector<int64_t>> known =
+        ReadCatalogIds(store(), *last_, [](int64_t) { return true; });
     absl::flat_hash_set<int64_t> new_ids;
-    for (const MarkedIds::Entry& entry : ids.entries()) {
-      if (read.ok() && !entry.HasAny(kInLast)) new_ids.insert(int64_t{entry.id});
-    }
+    RETURN_IF_ERROR(UnlessLost(known.status()));
+    if (!known.ok()) return new_ids;
+    std::vector<int64_t> ids;
+    ids.reserve(index_.items());
+    for (const Items& shard : shards_) ids.insert(ids.end(), shard.ids.begin(), shard.ids.end());
+    hwy::VQSort(ids.data(), ids.size(), hwy::SortAscending());
+    std::ranges::set_difference(ids, *known, std::inserter(new_ids, new_ids.end()));
     return new_ids;
   }
 
@@ -233,13 +234,15 @@ absl::StatusOr<pb::LostWrites> FindLostWrites(const StoreLayout& catalog, std::s
   pb::LostWrites lost;
   if (index.position() == 0) return lost;
   const LossFinder finder(ItemLog(catalog), baseline, index, shards);
-  const absl::StatusOr<LoggedChanges> changes = finder.FindChanges();
+  absl::StatusOr<LoggedChanges> changes;
+  absl::StatusOr<Positions> found_uploads;
+  SideBySide({[&] { changes = finder.FindChanges(); }, [&] { found_uploads = finder.FindUploads(); }});
   if (IsLost(changes.status())) {
     lost.set_unread(changes.status().message());
     return lost;
   }
   RETURN_IF_ERROR(changes.status());
-  ASSIGN_OR_RETURN(const Positions uploads, finder.FindUploads());
+  ASSIGN_OR_RETURN(const Positions uploads, std::move(found_uploads));
   if (changes->empty() && uploads.empty()) return lost;
 
   lost.set_checked_at(baseline.head.position());

@@ -1,10 +1,12 @@
 #include "commands/publish/publish.h"
 
+#include <atomic>
 #include <set>
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "base/parallel_try.h"
+#include "base/side_by_side.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
 #include "commands/publish/as_of.h"
@@ -77,8 +79,7 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   const Tower& tower = *trial.tower;
   pb::Manifest& manifest = pair.manifest;
   pair.serving = baseline.manifest;
-  ASSIGN_OR_RETURN(const Appraisals appraisals,
-                   std::move(appraiser).Finish(catalog, manifest.index().position(), progress));
+  ASSIGN_OR_RETURN(const Appraisals appraisals, std::move(appraiser).Finish());
   const Appraisal& fresh = appraisals.fresh.sample;
   constexpr std::string_view kTooShort = "has no history of two views or more, so it cannot show quality";
   if (!options.holdout.empty() && appraisals.fresh.holdout.ranks.empty())
@@ -177,14 +178,28 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   ASSIGN_OR_RETURN(const auto holdout, ReadHoldout(options.holdout, *trial.tower));
   Appraiser appraiser(*trial.tower, manifest.index().items(), baseline, trial.requests, holdout);
   VectorSketcher sketcher;
-  ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index,
-                   ReadIndexOnce(options, pair, sketcher, appraiser, progress));
-
-  progress("Checking the pair", 0);
-  RETURN_IF_ERROR(CheckBarePosition(catalog, baseline, *index));
-  ASSIGN_OR_RETURN(*manifest.mutable_lost_writes(),
-                   FindLostWrites(catalog, cluster_id, baseline, manifest.index(), index->shards()));
-  pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
+  std::unique_ptr<LocalIndex> index;
+  const auto check_own_files = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(index, ReadIndexOnce(options, pair, sketcher, appraiser, progress));
+    progress("Checking the pair", 0);
+    RETURN_IF_ERROR(CheckBarePosition(catalog, baseline, *index));
+    ASSIGN_OR_RETURN(*manifest.mutable_lost_writes(),
+                     FindLostWrites(catalog, cluster_id, baseline, manifest.index(), index->shards()));
+    pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
+    return absl::OkStatus();
+  };
+  // Reading the serving generation mostly waits for the store. It shows only if it comes last.
+  absl::Status checked;
+  std::atomic<bool> is_last = false;
+  const Progress if_last = [&](std::string_view step, double done) {
+    if (is_last) progress(step, done);
+  };
+  SideBySide({[&] {
+                checked = check_own_files();
+                is_last = true;
+              },
+              [&, position = manifest.index().position()] { appraiser.ReadServing(catalog, position, if_last); }});
+  RETURN_IF_ERROR(checked);
   pair.run = DescribeRun(manifest, sketcher.sketch());
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run));
   RETURN_IF_ERROR(

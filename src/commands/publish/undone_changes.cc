@@ -7,6 +7,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "base/mix.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "rollout/items/added_batches.h"
 #include "rollout/items/batch_columns.h"
 #include "search/filter/spelling.h"
@@ -20,17 +21,35 @@ absl::Status VisitChanges(
     const ItemLog& log, const pb::ItemLogHead& head, const Schema& schema, uint64_t after, uint64_t through,
     ChangeCounts counts,
     absl::FunctionRef<void(int64_t id, int attribute, uint64_t position, std::span<const Value>)> visit) {
+  // A log has millions of batches with a few sets of columns, and names are slow to match.
+  using Targets = std::vector<std::pair<int, uint32_t>>;  // attributes, each with the column that sets it
+  absl::flat_hash_map<std::string, Targets> known;
+  std::string columns;
   const auto visit_batch = [&](const pb::ItemBatch& batch, uint64_t position) -> absl::Status {
+    columns.clear();
+    for (const pb::ItemColumn& column : batch.columns()) {
+      absl::StrAppend(&columns, column.attribute().ByteSizeLong(), ":");
+      column.attribute().AppendToString(&columns);
+    }
+    const auto [targets, is_new] = known.try_emplace(columns);
+    if (is_new) {
+      Schema given;
+      for (const pb::ItemColumn& column : batch.columns()) *given.Add() = column.attribute();
+      for (int number = 0; number < schema.size(); ++number) {
+        if (const auto source = FindColumn(given, schema, number)) targets->second.emplace_back(number, *source);
+      }
+    }
     std::optional<Attributes> given;
-    for (int number = 0; number < schema.size(); ++number) {
+    for (const auto& [number, source] : targets->second) {
       const auto is_wanted = [&](int64_t id) { return counts(id, number, position); };
       if (std::ranges::none_of(batch.ids(), is_wanted)) continue;
       if (!given) {
         ASSIGN_OR_RETURN(given, ColumnsOf(batch));
       }
-      const std::optional<Column> column = ColumnFor(*given, schema, number);
-      for (int row = 0; column && row < batch.ids_size(); ++row) {
-        if (is_wanted(batch.ids(row))) visit(batch.ids(row), number, position, (*column)[row]);
+      const Column column =
+          ConvertedColumn(given->columns[source], given->schema[static_cast<int>(source)], schema[number]);
+      for (int row = 0; row < batch.ids_size(); ++row) {
+        if (is_wanted(batch.ids(row))) visit(batch.ids(row), number, position, column[row]);
       }
     }
     return absl::OkStatus();
@@ -47,17 +66,21 @@ LoggedChanges Differing(const LoggedChanges& changes, const Schema& schema, std:
   absl::flat_hash_set<int64_t> ids;
   for (const auto& [key, change] : changes) ids.insert(key.first);
   LoggedChanges differing;
-  for (const Items& shard : shards) {
+  absl::Mutex mutex;
+  ParallelFor(shards.size(), [&](size_t which) {
+    const Items& shard = shards[which];
     for (size_t row = 0; row < shard.size() && !ids.empty(); ++row) {
       if (!ids.contains(shard.ids[row])) continue;
       for (int number = 0; number < schema.size(); ++number) {
         const auto found = changes.find({shard.ids[row], number});
-        if (found != changes.end() &&
-            !found->second.value.Matches(ValueDigest(shard.attributes.columns[number][row]), schema[number]))
-          differing.insert(*found);
+        if (found == changes.end() ||
+            found->second.value.Matches(ValueDigest(shard.attributes.columns[number][row]), schema[number]))
+          continue;
+        const absl::MutexLock lock(mutex);
+        differing.insert(*found);
       }
     }
-  }
+  });
   return differing;
 }
 

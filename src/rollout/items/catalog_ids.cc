@@ -6,6 +6,7 @@
 
 #include "base/parallel_try.h"
 #include "base/status.h"
+#include "hwy/contrib/sort/vqsort.h"
 #include "io/store/deadline.h"
 #include "rollout/record/store/store_layout.h"
 #include "search/format/homes.h"
@@ -61,8 +62,12 @@ absl::StatusOr<std::vector<int64_t>> ReadIds(Store& store, const pb::IndexDescri
     }));
   }
   std::vector<int64_t> ids;
-  for (const std::vector<int64_t>& of_shard : found) ids.insert(ids.end(), of_shard.begin(), of_shard.end());
-  std::ranges::sort(ids);
+  ids.reserve(std::transform_reduce(found.begin(), found.end(), size_t{0}, std::plus(), std::ranges::size));
+  for (std::vector<int64_t>& of_shard : found) {
+    ids.insert(ids.end(), of_shard.begin(), of_shard.end());
+    of_shard = std::vector<int64_t>();
+  }
+  hwy::VQSort(ids.data(), ids.size(), hwy::SortAscending());
   return ids;
 }
 

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "absl/container/flat_hash_set.h"
+#include "base/parallel_try.h"
 #include "base/status.h"
 #include "base/threads.h"
 
@@ -12,14 +13,18 @@ absl::StatusOr<std::unique_ptr<LocalIndex>> LocalIndex::Open(const Path& directo
   auto index = std::make_unique<LocalIndex>();
   ASSIGN_OR_RETURN(index->description_, ReadIndexDescription(directory));
   const pb::IndexDescription& description = index->description_;
+  index->shards_.resize(description.shards_size());
+  RETURN_IF_ERROR(ParallelTry(index->shards_.size(), [&](size_t shard) -> absl::Status {
+    ASSIGN_OR_RETURN(SectionFile file,
+                     SectionFile::Map(directory / description.shards(static_cast<int>(shard)).name()));
+    ASSIGN_OR_RETURN(index->shards_[shard], Items::Read(std::move(file)));
+    return absl::OkStatus();
+  }));
   bool fits = true;
   size_t items = 0;
-  for (const pb::FileRef& shard : description.shards()) {
-    ASSIGN_OR_RETURN(SectionFile file, SectionFile::Map(directory / shard.name()));
-    ASSIGN_OR_RETURN(Items read, Items::Read(std::move(file)));
-    fits = fits && read.shard == index->shards_.size() && read.dim == description.dim();
+  for (uint32_t shard = 0; const Items& read : index->shards_) {
+    fits = fits && read.shard == shard++ && read.dim == description.dim();
     items += read.size();
-    index->shards_.push_back(std::move(read));
   }
   if (!fits || items != description.items() || items == 0) {
     return absl::DataLossError(absl::StrCat((directory / "index.json").string(),

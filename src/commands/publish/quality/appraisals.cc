@@ -18,42 +18,9 @@ namespace {
 
 using Sample = std::span<const v1::CandidatesRequest>;
 
-// The ids of a catalog, in buckets, so that two catalogs are compared on all cores.
-class Ids {
- public:
-  // Thread-safe.
-  void Add(std::span<const int64_t> ids) {
-    const absl::MutexLock lock(mutex_);
-    for (const int64_t id : ids) buckets_[Mix(id) % buckets_.size()].push_back(id);
-    size_ += ids.size();
-  }
-  uint64_t size() const { return size_; }
-  void RemoveFrom(absl::flat_hash_set<int64_t>& others) const {
-    for (const int64_t id : buckets_ | std::views::join) others.erase(id);
-  }
-
-  uint64_t SharedWith(const Ids& other) const {
-    std::atomic<uint64_t> shared = 0;
-    ParallelFor(buckets_.size(), [&](size_t i) {
-      const absl::flat_hash_set<int64_t> own(buckets_[i].begin(), buckets_[i].end());
-      shared += std::ranges::count_if(other.buckets_[i], [&](int64_t id) { return own.contains(id); });
-    });
-    return shared;
-  }
-
-  uint64_t SharedWith(const IdSet& other) const {
-    return std::ranges::count_if(buckets_ | std::views::join, [&](int64_t id) { return other.contains(id); });
-  }
-
- private:
-  absl::Mutex mutex_;
-  uint64_t size_ = 0;
-  std::array<std::vector<int64_t>, 1024> buckets_;
-};
-
 // Gives `visit` the first addition of each id that the serving index lacks, and returns those ids.
 absl::StatusOr<std::vector<int64_t>> VisitAddedRows(const StoreLayout& catalog, const Baseline& baseline,
-                                                    uint64_t position, const Ids& in_index, SomeRows visit) {
+                                                    uint64_t position, const auto& in_index, SomeRows visit) {
   absl::flat_hash_set<int64_t> due;
   RETURN_IF_ERROR(VisitServedAdditions(catalog, baseline, position, [&](const pb::ItemBatch& batch) {
                     due.insert(batch.ids().begin(), batch.ids().end());
@@ -88,33 +55,69 @@ bool LacksFeature(const Tower& serving, const Tower& fresh, Sample sample) {
 
 }  // namespace
 
+// The ids of a catalog, in buckets, so that two catalogs are compared on all cores.
+class Appraiser::Ids {
+ public:
+  // Thread-safe.
+  void Add(std::span<const int64_t> ids) {
+    const absl::MutexLock lock(mutex_);
+    for (const int64_t id : ids) buckets_[Mix(id) % buckets_.size()].push_back(id);
+    size_ += ids.size();
+  }
+  uint64_t size() const { return size_; }
+  void RemoveFrom(absl::flat_hash_set<int64_t>& others) const {
+    for (const int64_t id : buckets_ | std::views::join) others.erase(id);
+  }
+
+  uint64_t SharedWith(const Ids& other) const {
+    std::atomic<uint64_t> shared = 0;
+    ParallelFor(buckets_.size(), [&](size_t i) {
+      const absl::flat_hash_set<int64_t> own(buckets_[i].begin(), buckets_[i].end());
+      shared += std::ranges::count_if(other.buckets_[i], [&](int64_t id) { return own.contains(id); });
+    });
+    return shared;
+  }
+
+  uint64_t SharedWith(const IdSet& other) const {
+    return std::ranges::count_if(buckets_ | std::views::join, [&](int64_t id) { return other.contains(id); });
+  }
+
+ private:
+  absl::Mutex mutex_;
+  uint64_t size_ = 0;
+  std::array<std::vector<int64_t>, 1024> buckets_;
+};
+
 // One tower and its catalog.
 class Appraiser::Side {
  public:
-  Side(const Tower& own, Appraiser& both)
+  Side(const Tower& own, const Appraiser& both)
       : own_(own),
         both_(both),
         of_sample_(HoldOutNewest(own, both.sample_)),
         of_holdout_(HoldOutNewest(own, both.holdout_)),
         excerpter_(both.all_.plan, of_sample_.users.empty() ? of_holdout_.users : of_sample_.users,
-                   own.dim()) {
-    // These are the same for either tower.
-    both.all_.plan.held_out.insert(of_sample_.views.begin(), of_sample_.views.end());
-    both.all_.plan.held_out.insert(of_holdout_.views.begin(), of_holdout_.views.end());
+                   own.dim()) {}
+
+  // These are the same for either tower.
+  void AddViewsTo(ExcerptPlan& plan) const {
+    plan.held_out.insert(of_sample_.views.begin(), of_sample_.views.end());
+    plan.held_out.insert(of_holdout_.views.begin(), of_holdout_.views.end());
   }
 
   // Thread-safe.
   void Add(std::span<const int64_t> all_ids, const Items& read) {
     excerpter_.Add(read);
-    ids_.Add(all_ids);
+    ids_->Add(all_ids);
   }
-  const Ids& ids() const { return ids_; }
+  const Ids& ids() const { return *ids_; }
+  std::unique_ptr<Ids> TakeIds() && { return std::move(ids_); }
 
   // Call once.
   Appraisals::OfOne Finish() {
     const ExcerptPlan& plan = both_.all_.plan;
     Excerpt excerpt = std::move(excerpter_).Finish();
-    excerpt.items = ids_.size() - ids_.SharedWith(plan.taken_down);
+    excerpt.items = ids_->size() - ids_->SharedWith(plan.taken_down);
     Appraisals::OfOne one{Appraise(own_, std::move(of_sample_), excerpt, plan),
                           Appraise(own_, std::move(of_holdout_), excerpt, plan)};
     one.sample.lacks_feature = LacksFeature(own_, both_.tower_, both_.sample_);
@@ -128,7 +131,7 @@ class Appraiser::Side {
   HeldOut of_sample_;
   HeldOut of_holdout_;
   Excerpter excerpter_;
-  Ids ids_;
+  std::unique_ptr<Ids> ids_ = std::make_unique<Ids>();
 };
 
 Appraiser::Appraiser(const Tower& tower, uint64_t items, const Baseline& baseline, Sample sample,
@@ -144,18 +147,16 @@ Appraiser::Appraiser(const Tower& tower, uint64_t items, const Baseline& baselin
       ++all_.plan.watched[liked[0]];
   }
   fresh_ = std::make_unique<Side>(tower, *this);
+  fresh_->AddViewsTo(all_.plan);
 }
 
 Appraiser::~Appraiser() = default;
 
 void Appraiser::Add(const Items& shard) { fresh_->Add(shard.ids, shard); }
 
-absl::StatusOr<Appraisals> Appraiser::Finish(const StoreLayout& catalog, uint64_t position,
-                                             const Progress& progress) && {
-  all_.fresh = fresh_->Finish();
-  all_.unranked = sample_.size() - all_.fresh.sample.ranks.size();
+void Appraiser::ReadServing(const StoreLayout& catalog, uint64_t position, const Progress& progress) {
   const pb::Manifest& serving = baseline_.manifest;
-  if (!serving.has_index()) return std::move(all_);
+  if (!serving.has_index()) return;
 
   const auto stored_shards = [&](SomeRows visit) {
     if (serving.notable_ids().empty())
@@ -165,7 +166,7 @@ absl::StatusOr<Appraisals> Appraiser::Finish(const StoreLayout& catalog, uint64_
     const auto wanted = [&](int64_t id) { return all_.plan.Wants(id) || notable.contains(id); };
     return ForSomeStoredRows(catalog, serving.index(), wanted, progress, visit);
   };
-  const absl::Status compared = [&]() -> absl::Status {
+  read_ = [&]() -> absl::Status {
     ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, LoadStoredTower(catalog, serving));
     Side stored(*tower, *this);
     const auto visit = [&](std::span<const int64_t> all_ids, const Items& read) {
@@ -178,13 +179,22 @@ absl::StatusOr<Appraisals> Appraiser::Finish(const StoreLayout& catalog, uint64_
     // Another job embedded these, so they say nothing of which rows training has moved.
     for (const int64_t id : added) one.sample.catalog.rows.erase(id);
     all_.serving = std::move(one);
-    const uint64_t shared = fresh_->ids().SharedWith(stored.ids());
-    all_.change = {.added = fresh_->ids().size() - shared, .removed = stored.ids().size() - shared};
+    serving_ids_ = std::move(stored).TakeIds();
     return absl::OkStatus();
   }();
+}
+
+absl::StatusOr<Appraisals> Appraiser::Finish() && {
   // A damaged generation must not keep out the one that replaces it.
-  if (!IsLost(compared))
-    RETURN_IF_ERROR(Annotate(compared, "cannot compare this export with the serving generation"));
+  if (!IsLost(read_))
+    RETURN_IF_ERROR(Annotate(read_, "cannot compare this export with the serving generation"));
+  all_.fresh = fresh_->Finish();
+  all_.unranked = sample_.size() - all_.fresh.sample.ranks.size();
+  if (serving_ids_ != nullptr) {
+    const uint64_t shared = fresh_->ids().SharedWith(*serving_ids_);
+    all_.change = {.added = fresh_->ids().size() - shared, .removed = serving_ids_->size() - shared};
+  }
+  serving_ids_.reset();
   fresh_.reset();
   return std::move(all_);
 }

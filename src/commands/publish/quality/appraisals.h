@@ -44,11 +44,13 @@ class Appraiser {
   // Call for each of the export's shards. Thread-safe.
   void Add(const Items& shard);
   // The serving catalog counts with its additions up to the export's `position`, since the hold for
-  // `fresh-gap` looks after the later ones.
-  absl::StatusOr<Appraisals> Finish(const StoreLayout& catalog, uint64_t position,
-                                    const Progress& progress) &&;
+  // `fresh-gap` looks after the later ones. Call it once. It may run beside the calls of Add.
+  void ReadServing(const StoreLayout& catalog, uint64_t position, const Progress& progress);
+  // Has the error of that, if any.
+  absl::StatusOr<Appraisals> Finish() &&;
 
  private:
+  class Ids;
   class Side;
 
   const Tower& tower_;
@@ -57,6 +59,8 @@ class Appraiser {
   std::span<const v1::CandidatesRequest> holdout_;
   Appraisals all_;
   std::unique_ptr<Side> fresh_;
+  absl::Status read_;  // of the serving generation
+  std::unique_ptr<Ids> serving_ids_;
 };
 
 }  // namespace genpin
