@@ -63,7 +63,8 @@ void ContentCheck::Update(std::string_view bytes) {
     const std::string_view piece = bytes.substr(at, kLongestUpdate);
     int taken = 0;
     // With no output, GCM only authenticates.
-    CHECK(EVP_EncryptUpdate(gmac_.get(), nullptr, &taken, reinterpret_cast<const unsigned char*>(piece.data()),
+    CHECK(EVP_EncryptUpdate(gmac_.get(), nullptr, &taken,
+                            reinterpret_cast<const unsigned char*>(piece.data()),
                             static_cast<int>(piece.size())));
   }
 }

@@ -26,8 +26,7 @@ absl::StatusOr<std::vector<Pages>> ReadVerifiedParts(const File& file, std::stri
     }
     parts.push_back(std::move(pages));
   }
-  if (!check.Matches())
-    return absl::DataLossError(file.path().string() + " does not match its checksum");
+  if (!check.Matches()) return absl::DataLossError(file.path().string() + " does not match its checksum");
   return parts;
 }
 

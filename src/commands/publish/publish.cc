@@ -194,11 +194,12 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   const Progress if_last = [&](std::string_view step, double done) {
     if (is_last) progress(step, done);
   };
-  SideBySide({[&] {
-                checked = check_own_files();
-                is_last = true;
-              },
-              [&, position = manifest.index().position()] { appraiser.ReadServing(catalog, position, if_last); }});
+  SideBySide(
+      {[&] {
+         checked = check_own_files();
+         is_last = true;
+       },
+       [&, position = manifest.index().position()] { appraiser.ReadServing(catalog, position, if_last); }});
   RETURN_IF_ERROR(checked);
   pair.run = DescribeRun(manifest, sketcher.sketch());
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run));

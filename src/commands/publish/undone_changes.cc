@@ -36,7 +36,8 @@ absl::Status VisitChanges(
       Schema given;
       for (const pb::ItemColumn& column : batch.columns()) *given.Add() = column.attribute();
       for (int number = 0; number < schema.size(); ++number) {
-        if (const auto source = FindColumn(given, schema, number)) targets->second.emplace_back(number, *source);
+        if (const auto source = FindColumn(given, schema, number))
+          targets->second.emplace_back(number, *source);
       }
     }
     std::optional<Attributes> given;

@@ -36,7 +36,8 @@ struct Items {
   void CutIntoRuns(const Matrix& lists, std::span<const Nearest> nearest);
 
   // Item i becomes what item order[i] was, and all that a scan does not read is let go: runs, groups and the
-  // rest of the file. The attributes are compacted. The rows of a loaded file are moved where they lie, so no copy of this may be in use.
+  // rest of the file. The attributes are compacted. The rows of a loaded file are moved where they lie, so no
+  // copy of this may be in use.
   absl::Status Reorder(std::span<const uint32_t> order);
 
   size_t size() const { return ids.size(); }

@@ -1,0 +1,2 @@
+add_executable(fetch_model fetch_model.cc)
+target_link_libraries(fetch_model PRIVATE genpin_controller)
