@@ -39,6 +39,8 @@ absl::Status DecodeSections(std::string_view body, Frame& frame) {
       RETURN_IF_ERROR(DecodeStruct(section.bytes, frame.report));
     } else if (section.id == SectionId::kPayload) {
       frame.payload = section.bytes;
+    } else if (section.id == SectionId::kTakesPackedHits) {
+      frame.takes_packed_hits = true;
     } else if (absl::c_linear_search(kFeatureSections, section.id)) {
       features.push_back(section);
     } else if (IsRequired(section.id)) {
@@ -59,6 +61,7 @@ void EncodeSections(const Frame& frame, std::string& head) {
   if (!frame.shards.empty()) append(SectionId::kShards, BytesOf(frame.shards.data(), frame.shards.size()));
   if (frame.terms != ScanTerms()) append(SectionId::kTerms, BytesOf(&frame.terms));
   if (frame.report != ReplicaReport()) append(SectionId::kReport, BytesOf(&frame.report));
+  if (frame.takes_packed_hits) append(SectionId::kTakesPackedHits, "");
   for (const auto& [id, bytes] : frame.sections.all()) append(id, bytes);
   if (!frame.payload.empty()) AppendSectionPrefix(head, SectionId::kPayload, frame.payload.size());
 }

@@ -96,6 +96,8 @@ struct Frame {
   ScanTerms terms;               // of requests
   ReplicaReport report;          // of replies
   std::vector<uint32_t> shards;  // ascending
+  // Of scans. Gateways before 0.8 do not, and replicas before 0.8 take no notice.
+  bool takes_packed_hits = false;
   // Version 3 carries only kRestored, so no reply in it may depend on a section.
   Sections sections;
   std::string_view payload;             // a SearchBatch's request or a ScanJob's reply

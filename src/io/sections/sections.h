@@ -38,6 +38,7 @@ enum class SectionId : uint32_t {
   kTerms = 2 | kRequired,
   kReport = 3,
   kPayload = 4 | kRequired,
+  kTakesPackedHits = 6,  // empty
 
   // In an inquiry, item ids as int64. The earlier versions that its terms count are subsets of its takedown
   // list but for these ids.

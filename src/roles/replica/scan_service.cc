@@ -158,9 +158,10 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   reply.sections =
       WithAddedCounts(std::move(reply.sections), request.sections, scan.targets.front().shard->added.get());
   scan.done = [this, channel, reply = std::move(reply),
+               form = request.takes_packed_hits ? HitsForm::kPacked : HitsForm::kUnpacked,
                from = PositionIn(request.sections, SectionId::kChangedFrom)](QueuedScan& done) mutable {
     if (from > 0) reply.sections = WithChangedIds(reply.sections, done, from);
-    Answer(*channel, std::move(reply), done);
+    Answer(*channel, std::move(reply), done, form);
   };
   queue_.Add(std::move(scan));
 }
@@ -209,11 +210,11 @@ ServedShard::Mask ScanService::MaskFor(const ServedShard& shard, const ScanTerms
 }
 
 // On a scanning thread.
-void ScanService::Answer(Channel& channel, Frame reply, QueuedScan& scan) {
+void ScanService::Answer(Channel& channel, Frame reply, QueuedScan& scan, HitsForm form) {
   if (scan.dropped) {
     metrics_.unanswered.Increment();
   } else {
-    const auto hits = std::make_shared<const std::string>(scan.job->Reply());
+    const auto hits = std::make_shared<const std::string>(scan.job->Reply(form));
     reply.header.kind = FrameKind::kAnswer;
     reply.payload = *hits;
     reply.storage = hits;

@@ -50,7 +50,7 @@ class ScanService {
   uint64_t AddAddedItems(const Frame& request, const Takedowns& takedowns, QueuedScan& scan);
   void NoteRestoration(const Frame& inquiry);
   ServedShard::Mask MaskFor(const ServedShard& shard, const ScanTerms& scan) const;
-  void Answer(Channel& channel, Frame reply, QueuedScan& scan);
+  void Answer(Channel& channel, Frame reply, QueuedScan& scan, HitsForm form);
   void Send(Channel& channel, Frame reply);
 
   const ScanServiceOptions options_;

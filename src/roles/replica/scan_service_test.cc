@@ -137,6 +137,16 @@ class ScanServiceTest : public testing::Test {
   std::map<uint64_t, Frame> replies_;
 };
 
+TEST_F(ScanServiceTest, PacksHitsOnlyForAGatewayThatTakesThem) {
+  for (const bool takes : {false, true}) {
+    std::string_view reply = Await(Scan(RequestFor(0), {.takes_packed_hits = takes})).payload;
+    EXPECT_EQ(IdsIn(reply), ScanAlone(RequestFor(0)));
+    HitsHeader header;
+    ASSERT_TRUE(Consume(reply, &header));
+    EXPECT_EQ(header.packed, takes);
+  }
+}
+
 TEST_F(ScanServiceTest, FramesThatShareScansEachGetTheHitsOfTheirOwnShards) {
   std::vector<std::array<uint64_t, 3>> sent;
   for (size_t row = 0; row < 200; ++row) {

@@ -47,7 +47,9 @@ struct QueryHeader {
 
 struct HitsHeader {
   float threshold = 0;  // the request's, or if the limit left hits out, the lowest score that was kept
-  uint32_t hits : 29 = 0;
+  uint32_t hits : 28 = 0;
+  // In place of the ids, scores, chances and values come a uint32 and so many bytes of packed_hits.h.
+  bool packed : 1 = false;
   bool chances : 1 = false;      // a ChanceCode for each hit
   bool values : 1 = false;       // for each hit a byte that says whether it has a value, and an int64
   bool passed_over : 1 = false;  // one uint32
@@ -79,8 +81,14 @@ void KeepBest(std::vector<Hit>& hits, size_t count);
 // `count` is from 1 to their number.
 Hit DropWorst(std::vector<Hit>& hits, size_t count);
 
-// Appends one query's part of a reply.
-void AppendHits(std::string& reply, std::span<const Hit> hits, const Extent& extent);
+enum class HitsForm : uint8_t {
+  kUnpacked,  // the only one that gateways before 0.8 read
+  kPacked,    // unless they are too few to gain by it
+};
+
+// Appends one query's part of a reply. The order of the hits is not kept.
+void AppendHits(std::string& reply, std::span<const Hit> hits, const Extent& extent,
+                HitsForm form = HitsForm::kPacked);
 // Moves one query's hits from the front of a well-formed reply to the end of `hits`.
 Extent ConsumeHits(std::string_view& reply, std::vector<Hit>& hits);
 

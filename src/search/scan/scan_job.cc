@@ -292,7 +292,7 @@ void ScanJob::Trim(size_t query) {
   last_kept_[query] = last.id;
 }
 
-std::string ScanJob::Reply() {
+std::string ScanJob::Reply(HitsForm form) {
   const absl::MutexLock lock(mutex_);
   size_t hits = 0;
   for (size_t query = 0; query < asked_; ++query) {
@@ -302,7 +302,8 @@ std::string ScanJob::Reply() {
   std::string reply;
   reply.reserve((asked_ * sizeof(HitsHeader)) + (hits * sizeof(Hit)));
   for (size_t query = 0; query < asked_; ++query)
-    AppendHits(reply, hits_[query], {least(query), passed_over_[query].load(std::memory_order_relaxed)});
+    AppendHits(reply, hits_[query], {least(query), passed_over_[query].load(std::memory_order_relaxed)},
+               form);
   return reply;
 }
 

@@ -88,7 +88,7 @@ class ScanJob {
   }
 
   // For the runs that have been scanned.
-  std::string Reply();
+  std::string Reply(HitsForm form = HitsForm::kPacked);
   // After that, `sections` and the vectors and counts that queries ask for. The shards must still be there.
   Sections WithReplySections(Sections sections);
 

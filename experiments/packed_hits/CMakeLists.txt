@@ -1,0 +1,2 @@
+add_executable(packed_hits_cost cost.cc)
+target_link_libraries(packed_hits_cost PRIVATE genpin_codes)
