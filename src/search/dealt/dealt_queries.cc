@@ -49,6 +49,7 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
       // The last window may reach past the lists.
       reaches_(std::make_unique_for_overwrite<int16_t[]>((job.size() * lists.stride()) + kWindow)),
       bytes_(job.size() * ByteWidth(rotation.dim())),
+      shorts_(bytes_.size()),
       probe_tables_(rules.lossy() ? job.size() * ByteWidth(rotation.axes() * kTableBytesForAnAxis) : 0) {
   const size_t dim = rotation.dim();
   const size_t stride = lists.stride();
@@ -78,6 +79,8 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
                    1 / std::max(lengths[static_cast<Eigen::Index>(i)], 1e-30),
                    static_cast<float>(Normalise(RowOf(units, i), direction.data())),
                    static_cast<uint8_t>(std::clamp(least_depth, 0, UINT8_MAX))};
+    int16_t* const shorts = &shorts_[i * ByteWidth(dim)];
+    queries_[i].fine = {shorts, queries_[i].scores, RoundToShorts(RowOf(units, i), shorts)};
     if (!probes) continue;
     queries_[i].probe = PrepareProbes(RowOf(coordinates, i), RotatedDim(dim), rules.ProbeMarginOf(header),
                                       &probe_tables_[i * ByteWidth(rotation.axes() * kTableBytesForAnAxis)]);

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/synchronization/mutex.h"
+#include "search/dealt/candidates.h"
 #include "search/dealt/lane_tiles.h"
 #include "search/dealt/list_scorer.h"
 #include "search/dealt/look_rules.h"
@@ -68,6 +69,7 @@ class DealtQueries {
     float length;           // before it
     uint8_t least_depth;    // as in Crowd
     ProbeTerms probe;
+    FineQuery fine;  // but for its `least`
   };
 
   // Any of the generation's rotations serves.
@@ -86,6 +88,7 @@ class DealtQueries {
   std::unique_ptr<float[]> scores_;
   std::unique_ptr<int16_t[]> reaches_;
   hwy::AlignedVector<int8_t> bytes_;
+  hwy::AlignedVector<int16_t> shorts_;
   hwy::AlignedVector<uint8_t> probe_tables_;
   mutable absl::Mutex mutex_;
   mutable absl::flat_hash_map<uint32_t, std::shared_ptr<const RotatedQueries>> kept_ ABSL_GUARDED_BY(mutex_);

@@ -56,6 +56,7 @@ class LaneTiles {
   // The residuals at 8 bits, from that place on.
   const uint8_t* Rows(size_t place) const { return &rows_[place * width_]; }
   const TileRows& RowsIn(size_t tile) const { return tile_rows_[tile]; }
+  std::span<const TileRows> tile_rows() const { return tile_rows_; }
   const uint8_t* OwnCodes(size_t place) const { return &own_codes_[place * code_bytes_]; }
 
   const Places& places() const { return places_; }

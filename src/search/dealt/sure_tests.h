@@ -20,8 +20,7 @@ class SureTests {
 
   // Once the crowds are gathered.
   void Start(const DealtShard& shard, std::span<const ScanReader> readers, const Attributes& attributes);
-  // `pairs` have room for kPadding more, and may be reordered.
-  void Test(size_t tile, std::span<Pair> pairs);
+  void Test(size_t tile, std::span<const Pair> pairs);
   void Test(size_t place, size_t query);
   // Tests all of a tile's items that are not `hidden`.
   void Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries);
@@ -29,18 +28,20 @@ class SureTests {
   void Finish();
 
  private:
-  struct Candidate {
-    uint32_t place;
-    uint32_t query;
-  };
+  // Candidates wait until there are so many.
+  static constexpr size_t kBurst = 512;
 
+  void ReadThresholds();
   RowTest RowTestOf(size_t tile);
-  void FetchRows(size_t first, std::span<const Pair> pairs) const;
-  void TestWaitingRows();
-  void TestRows(std::span<const Candidate> some);
-  void AddContender(size_t place, uint32_t query);
+  void Add(size_t place, size_t query) {
+    candidates_[candidate_count_++] = {static_cast<uint32_t>(place), static_cast<uint32_t>(query)};
+    if (candidate_count_ == kBurst) TestRows();
+  }
+  void TestRows();
   void DropSeen();
-  void ScoreContenders();
+  // Leaves fewer than `least` waiting.
+  void ScoreContenders(size_t least);
+  void ScoreSome(std::span<const Candidate> some);
   void AddHit(Candidate candidate, uint32_t item, float score);
   void Deliver();
 
@@ -53,17 +54,19 @@ class SureTests {
   const Attributes* attributes_ = nullptr;
   size_t width_ = 0;
 
-  size_t swept_tile_ = 0;  // whose rows are in the cache
+  ByQuery<FineQuery> fine_;
   size_t needs_list_ = 0;  // whose centroid the needs allow for
   ByQuery<float> needs_;
   ByQuery<int32_t> starts_;
   Sweeper sweeper_;
-  Ahead nothing_;
   // Only what is used of it is ever touched.
   std::unique_ptr<Pair[]> swept_ =
       std::make_unique_for_overwrite<Pair[]>((Sweeper::kMostAtOnce * kTileItems) + kPadding);
-  std::vector<Candidate> candidates_;               // wait for their rows
-  std::vector<Candidate> contenders_;               // and for their vectors
+  std::array<Candidate, kBurst + kCandidatePadding> candidates_;
+  size_t candidate_count_ = 0;
+  std::vector<Candidate> contenders_;  // have passed their rows, and wait for their vectors
+  std::vector<Candidate> maybe_seen_;  // and these first for their Bloom filters
+  std::vector<uint64_t> hashes_;
   std::vector<std::vector<ScanJob::Found>> found_;  // by reader
   size_t found_count_ = 0;
   struct Seen {
@@ -71,7 +74,6 @@ class SureTests {
     uint32_t dropped = 0;
   };
   std::vector<Seen> seen_;  // by query, or empty if none has a Bloom filter
-  size_t unseen_ = 0;       // so many of the first contenders have passed it
 };
 
 }  // namespace genpin
