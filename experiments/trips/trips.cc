@@ -76,10 +76,13 @@ int main(int, char** argv) {
     std::ranges::sort(times);
     std::printf(" %5.1f", times[threads / 2] / kTrips);
   };
-  std::printf("ns a trip. Ahead by 16, 32, 64, 256 lines; the last two to L2; NTA; touched; with work, and touched\n");
+  std::printf(
+      "ns a trip. Ahead by 16, 32, 64, 256 lines; the last two to L2; NTA; touched; with work, and "
+      "touched\n");
   const auto all = [&]<int kLines>(size_t together) {
     std::printf("%d lines, %2zu a tile:", kLines, together);
-    for (const size_t ahead : {16, 32, 64, 256}) time(Run<kLines, 3>, kLines, together, false, ahead / kLines, 0);
+    for (const size_t ahead : {16, 32, 64, 256})
+      time(Run<kLines, 3>, kLines, together, false, ahead / kLines, 0);
     for (const size_t ahead : {64, 256}) time(Run<kLines, 2>, kLines, together, false, ahead / kLines, 0);
     time(Run<kLines, 0>, kLines, together, false, 64 / kLines, 0);
     time(Run<kLines, 3>, kLines, together, true, 64 / kLines, 0);

@@ -25,8 +25,8 @@ int32_t RoundToShorts(std::span<const float> query, int16_t* shorts) {
   Ints sum = hn::Zero(kInts);
   for (size_t at = 0; at < ByteWidth(query.size()); at += kLanes) {
     const size_t first = std::min(at, query.size());
-    const Ints rounded = hn::NearestInt(
-        hn::Mul(hn::LoadN(kFloats, query.data() + first, query.size() - first), hn::Set(kFloats, kQueryLength)));
+    const Ints rounded = hn::NearestInt(hn::Mul(
+        hn::LoadN(kFloats, query.data() + first, query.size() - first), hn::Set(kFloats, kQueryLength)));
     hn::StoreU(hn::DemoteTo(half, rounded), half, shorts + at);
     sum = hn::Add(sum, rounded);
   }

@@ -19,7 +19,8 @@ class CandidatesTest : public testing::TestWithParam<size_t> {
   CandidatesTest() : rows_(2 * kTileItems * width_, kRowBias), shorts_(kCount * width_) {
     std::mt19937 random(dim_);
     units_.rowwise().normalize();
-    units_.topRows(2).setConstant((std::floor(32'000 / std::sqrt(static_cast<float>(dim_))) - 0.51F) / 32'000);
+    units_.topRows(2).setConstant((std::floor(32'000 / std::sqrt(static_cast<float>(dim_))) - 0.51F) /
+                                  32'000);
     for (uint32_t i = 0; i < kCount; ++i) {
       all_.emplace_back(i * 10, i);
       for (size_t at = 0; at < dim_; ++at) Byte(i, at) = i < 2 ? 1 + (254 * i) : 1 + (random() % 255);

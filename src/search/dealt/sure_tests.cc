@@ -132,13 +132,17 @@ void SureTests::ScoreSome(std::span<const Candidate> some) {
 // Its chance follows from its own length and cosine, and not from those that it was dealt with.
 void SureTests::AddHit(Candidate candidate, uint32_t item, float score) {
   const Crowds::Member& member = crowds_.members[candidate.query];
-  Hit hit{shard_->items().ids[item], score};
+  // It is filled in where it lies, since a copy would have to wait for the chance.
+  ScanJob::Found& found = found_[member.reader].emplace_back();
+  found.query = member.query;
+  found.hit.id = shard_->items().ids[item];
+  found.hit.score = score;
+  found.item = item;
   if (readers_[member.reader].job->header(member.query).caution == Caution::kLoose) {
     const Residual& residual = tiles_->ResidualAt(candidate.place);
-    hit.chance = shard_->rules().loose().table.Code(member.derived->Need(residual),
-                                                    member.derived->Has(residual, score));
+    found.hit.chance = shard_->rules().loose().table.Code(member.derived->Need(residual),
+                                                          member.derived->Has(residual, score));
   }
-  found_[member.reader].push_back({member.query, hit, item});
   ++found_count_;
 }
 

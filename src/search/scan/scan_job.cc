@@ -6,12 +6,11 @@
 #include <ranges>
 
 #include "search/filter/tiled/rough_ranges.h"
-#include "search/scan/selected_hits.h"
 
 namespace genpin {
 namespace {
 
-constexpr uint32_t kDropped = UINT32_MAX;  // in place of a hit's query
+constexpr uint32_t kDropped = FoundHit::kDropped;
 
 size_t MostHits(size_t limit) { return limit + (limit / 2); }
 
@@ -23,8 +22,8 @@ ScanJob::ScanJob(Selections selections, std::vector<Part> parts, size_t dim)
       selections_(std::move(selections)),
       judges_(std::ranges::any_of(selections_,
                                   [](const auto& own) { return own != nullptr && own->tests_hits(); })),
-      has_long_block_list_(std::ranges::any_of(
-          selections_, [](const auto& own) { return own != nullptr && HasLongBlockList(*own); })),
+      sees_(std::ranges::any_of(selections_,
+                                [](const auto& own) { return own != nullptr && !own->seen.empty(); })),
       parts_(std::move(parts)),
       headers_(asked_ + parts_.size()),
       most_bytes_(size() * (sizeof(QueryHeader) + (dim * sizeof(float)) + PreparedQueries::Bytes(dim))),
@@ -33,7 +32,12 @@ ScanJob::ScanJob(Selections selections, std::vector<Part> parts, size_t dim)
       least_(asked_),
       passed_over_(asked_),
       hits_(asked_),
-      last_kept_(asked_, INT64_MAX) {}
+      last_kept_(asked_, INT64_MAX) {
+  if (!judges_) return;
+  for (const std::unique_ptr<ScanSelection>& selection : selections_) judge_.Add(selection.get());
+  for (const Part& part : parts_) judge_.Repeat(part.query);
+  most_bytes_ += judge_.bytes();
+}
 
 std::vector<ScanJob::Part> ScanJob::Split(const Selections& selections, const BoostedQueries& boosts) {
   std::vector<Part> parts;
@@ -144,18 +148,28 @@ void ScanJob::Prepare(const Codebook& codebook) {
   });
 }
 
-void ScanJob::FetchToJudge(std::span<const Found> found, const Attributes& attributes) const {
-  const auto take = [&]<JudgeFetch kStep> {
-    for (const auto& [query, hit, item] : found) {
-      if (const auto& selection = selections_[WholeOf(query)])
-        genpin::FetchToJudge<kStep>(*selection, attributes, item, hit.id);
-    }
-  };
-  take.operator()<JudgeFetch::kItem>();
-  take.operator()<JudgeFetch::kValues>();
-  if (!has_long_block_list_) return;
-  take.operator()<JudgeFetch::kBuckets>();
-  take.operator()<JudgeFetch::kListed>();
+void ScanJob::DropOutscored(std::span<Found> found, Floats rows) const {
+  for (Found& one : found) {
+    if (one.query == kDropped) continue;
+    const uint32_t query = WholeOf(one.query);
+    if (!siblings_.Has(query) || boosts_.Has(query)) continue;
+    if (one.hit.score < least(query) ||
+        !siblings_.Keeps(query, vector(0), rows.subspan(one.item * dim_, dim_), one.hit))
+      one.query = kDropped;
+  }
+}
+
+void ScanJob::DropSeen(std::span<Found> found) {
+  thread_local std::vector<std::pair<Found*, uint64_t>> hashed;
+  hashed.clear();
+  for (Found& one : found) {
+    if (one.query == kDropped || seen(one.query).empty() || one.hit.score < least(WholeOf(one.query)))
+      continue;
+    seen(one.query).Fetch(hashed.emplace_back(&one, BloomFilter::HashOf(one.hit.id)).second);
+  }
+  for (const auto& [one, hash] : hashed) {
+    if (seen(one->query).Probe(hash)) PassOver(std::exchange(one->query, kDropped), 1);
+  }
 }
 
 // It goes by attribute, so that each step's trips to memory overlap.
@@ -222,24 +236,11 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Fl
   thread_local std::vector<Found> judged;
   if (!judges_ && !siblings_.any() && !boosts_.any() && ranged_ == 0) return Keep(found, rows);
   judged.assign(found.begin(), found.end());
-  if (judges_) FetchToJudge(found, attributes);
   if (boosts_.any()) AddBoosts(judged, attributes, rows);
+  if (siblings_.any()) DropOutscored(judged, rows);
   DropOutOfRange(judged, attributes);
-  const auto drops = [&](Found& one) {
-    const uint32_t query = WholeOf(one.query);
-    if (one.hit.score < least(query)) return true;
-    if (siblings_.Has(query) && !boosts_.Has(query) &&
-        !siblings_.Keeps(query, vector(0), rows.subspan(one.item * dim_, dim_), one.hit))
-      return true;
-    if (selections_[query] == nullptr) return false;
-    const HitVerdict verdict = Judge(*selections_[query], attributes, one.item, one.hit);
-    if (verdict == HitVerdict::kSeen) PassOver(query, 1);
-    return verdict != HitVerdict::kKept;
-  };
-  // Closing the gaps here would make each hit's loads wait for the verdict on the last.
-  for (Found& one : judged) {
-    if (one.query != kDropped && drops(one)) one.query = kDropped;
-  }
+  judge_.Judge(judged, attributes);
+  if (sees_) DropSeen(judged);
   Keep(judged, rows);
 }
 

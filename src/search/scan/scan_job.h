@@ -21,6 +21,7 @@
 #include "search/scan/codebook.h"
 #include "search/scan/kept_rows.h"
 #include "search/scan/rank_counters.h"
+#include "search/scan/selected_hits.h"
 #include "search/scan/sibling_queries.h"
 
 namespace genpin {
@@ -76,11 +77,7 @@ class ScanJob {
   // What a product must reach. It rises once there are more hits than the limit.
   float threshold(size_t i) const { return thresholds_[i].load(std::memory_order_relaxed); }
 
-  struct Found {
-    uint32_t query;
-    Hit hit;
-    uint32_t item = 0;  // its number in `attributes` and `rows`
-  };
+  using Found = FoundHit;
   void Add(std::span<const Found> found, const Attributes& attributes, Floats rows);
   // Adds to Extent::passed_over.
   void PassOver(size_t query, uint64_t items) {
@@ -105,7 +102,8 @@ class ScanJob {
   ScanJob(Selections selections, std::vector<Part> parts, size_t dim);
   uint32_t WholeOf(uint32_t query) const { return query < asked_ ? query : parts_[query - asked_].query; }
   uint32_t BandOf(uint32_t query) const { return query < asked_ ? 0 : parts_[query - asked_].band; }
-  void FetchToJudge(std::span<const Found> found, const Attributes& attributes) const;
+  void DropOutscored(std::span<Found> found, Floats rows) const;
+  void DropSeen(std::span<Found> found);
   void DropOutOfRange(std::span<Found> found, const Attributes& attributes) const;
   // Gives the hits of boosted queries their whole scores, and drops those that another part or sibling owns.
   void AddBoosts(std::span<Found> found, const Attributes& attributes, Floats rows) const;
@@ -119,7 +117,8 @@ class ScanJob {
   const size_t asked_;
   const Selections selections_;  // null if a query has none
   const bool judges_;            // whether any of those tests hits
-  const bool has_long_block_list_;
+  const bool sees_;              // or has a Bloom filter
+  HitJudge judge_;
   uint64_t ranged_ = 0;  // a bit for each attribute that a masked condition has a range on
   const std::vector<Part> parts_;
   SiblingQueries siblings_;

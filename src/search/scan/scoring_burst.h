@@ -17,9 +17,9 @@ class ScoringBurst {
 
   void Add(const float* query, float threshold, uint32_t item) { pairs_[size_++] = {query, threshold, item}; }
 
-  // Calls `take(number, item, score)` for each pair that reaches its threshold, with the number of its call to
-  // Add. The item's id is then in the cache. A little work there is free, since the next vectors are still on
-  // their way.
+  // Calls `take(number, item, score)` for each pair that reaches its threshold, with the number of its call
+  // to Add. The item's id is then in the cache. A little work there is free, since the next vectors are still
+  // on their way.
   template <class Take>
   void Run(const Items& items, const Take& take) {
     constexpr uint32_t kAhead = 12;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "search/codes/messages.h"
@@ -9,52 +10,50 @@
 
 namespace genpin {
 
-// What Judge will read, in order. Each step reads what the one before has asked for, so take it for many
-// hits. The last two pay only if HasLongBlockList: a short one is in the cache after its first hits.
-enum class JudgeFetch : uint8_t { kItem, kValues, kBuckets, kListed };
-bool HasLongBlockList(const ScanSelection& selection);
+struct FoundHit {
+  static constexpr uint32_t kDropped = UINT32_MAX;  // in place of its query
 
-template <JudgeFetch kStep>
-[[gnu::always_inline]] inline void FetchToJudge(const ScanSelection& selection, const Attributes& attributes,
-                                                size_t item, int64_t id) {
-  const auto fetch = [&](uint32_t attribute) __attribute__((always_inline)) {
-    const Column& column = attributes.columns[attribute];
-    __builtin_prefetch(kStep == JudgeFetch::kItem ? column.AddressOf(item) : column[item].data());
-  };
-  for (const BlockList& list : selection.late) {
-    if constexpr (kStep <= JudgeFetch::kValues) {
-      if (!selection.Caps(list.attribute)) fetch(list.attribute);
-    } else {
-      for (const Value value : attributes.columns[list.attribute][item]) {
-        if constexpr (kStep == JudgeFetch::kBuckets) list.values.FetchBucket(value);
-        if constexpr (kStep == JudgeFetch::kListed) list.values.FetchValues(value);
-      }
+  uint32_t query;
+  Hit hit;
+  uint32_t item = 0;  // its number in the shard's attributes and rows
+};
+
+// Tests hits by their queries' block lists and caps. It takes many at once, and one attribute at a time, so
+// that their trips to memory overlap. Thread-safe once all queries have been added.
+class HitJudge {
+ public:
+  // For the next query. The selection may be null, and outlives this.
+  void Add(const ScanSelection* selection);
+  // For the next query, which has the same as that one.
+  void Repeat(size_t query) { queries_.push_back(queries_[query]); }
+
+  size_t bytes() const { return (queries_.size() * sizeof(Query)) + (marks_.size() * sizeof(uint64_t)); }
+
+  // Drops those that fail, and gives the others their values for the cap.
+  void Judge(std::span<FoundHit> found, const Attributes& attributes) const;
+
+ private:
+  static constexpr size_t kAtOnce = 256;
+
+  // Each blocked value has set one of the query's marks, so that a bit clears most other values.
+  struct Query {
+    size_t MarkOf(Value value) const {
+      return first_mark + ((static_cast<uint64_t>(value) * 0x9e3779b97f4a7c15) >> shift);
     }
-  }
-  if (kStep <= JudgeFetch::kValues && selection.cap) fetch(selection.cap->attribute);
-  if (kStep == JudgeFetch::kItem && !selection.seen.empty())
-    BloomFilter(selection.seen).Fetch(BloomFilter::HashOf(id));
-  asm volatile("");  // Or GCC drops the loops.
-}
 
-enum class HitVerdict : uint8_t { kKept, kFilteredOut, kSeen };
+    const ScanSelection* selection = nullptr;
+    uint64_t attributes = 0;  // a bit for each that it blocks values of, or caps
+    size_t first_mark = 0;
+    uint32_t capped = UINT32_MAX;
+    int shift = 0;
+  };
 
-// For an item that has passed the masked conditions. Gives a hit that is kept its value for the cap.
-inline HitVerdict Judge(const ScanSelection& selection, const Attributes& attributes, size_t item, Hit& hit) {
-  std::span<const Value> capped;
-  if (selection.cap) capped = attributes.columns[selection.cap->attribute][item];
-  for (const BlockList& list : selection.late) {
-    if (!list.Admits(selection.Caps(list.attribute) ? capped : attributes.columns[list.attribute][item]))
-      return HitVerdict::kFilteredOut;
-  }
-  if (BloomFilter(selection.seen).contains(hit.id)) return HitVerdict::kSeen;
-  if (selection.cap) {
-    if (IsUnreadable(capped)) return HitVerdict::kFilteredOut;
-    hit.has_value = !capped.empty();
-    hit.value = capped.empty() ? 0 : capped[0];
-  }
-  return HitVerdict::kKept;
-}
+  void JudgeBy(uint32_t attribute, const Column& column, std::span<FoundHit> some) const;
+
+  std::vector<Query> queries_;
+  std::vector<uint64_t> marks_;
+  uint64_t attributes_ = 0;  // of all queries
+};
 
 // Leaves the best `most` of each value, and all hits without one. Returns how many it has removed.
 size_t KeepBestOfEachValue(std::vector<Hit>& hits, uint32_t most);
