@@ -13,6 +13,7 @@ from pyarrow import parquet
 from genpin import Client, Refused, Request, SeenFilter, Vector
 from harness.checker import check_answers, checked_load
 from harness.cluster import local_cluster
+from harness.item_log import home_shards
 from harness.uploads import add_items, items_of, without
 
 UNKNOWN = -12345
@@ -75,10 +76,15 @@ def test_similar_videos_are_right_through_additions_a_rollout_and_a_lost_shard(
     assert "NOT_FOUND" not in load.summary()["refusals"]
 
     lost = int(np.load(exports[1].ids)[np.load(cluster.index(exports[1]) / "item_shards.npy") == 2][0])
-    for item in lost, UNKNOWN:
+    unknown = UNKNOWN - np.arange(40)
+    could_be_added = home_shards(unknown, cluster.shards) == 2
+    for item in lost, int(unknown[could_be_added][0]):
         status, refusal = cluster.query({"like_item_ids": [item]})
         assert (status, refusal["reason"]) == (503, "LIKE_ITEM_IDS")
     assert explain(cluster, {"require_complete": True}, lost)["reason"] == "MISSING_SHARD"
+    # The shard is not asked for the others, but for the one in 256 that the guide takes for its own.
+    statuses = [cluster.query({"like_item_ids": [int(item)]})[0] for item in unknown[~could_be_added]]
+    assert statuses.count(404) > len(statuses) / 2 and set(statuses) <= {404, 503}
 
 
 def test_each_interface_finds_similar_videos_and_returns_their_vectors(shared, attributed):

@@ -13,6 +13,7 @@ from pyarrow import parquet
 from genpin import Cap, Client, Condition, Refused, Request, Source, Vector
 from harness.checker import check_answers, check_load
 from harness.cluster import local_cluster
+from harness.item_log import home_shards
 
 MILD = {"attribute": "age_rating", "max": 12}
 GOOD = {"attribute": "quality", "min": 0.9}
@@ -145,7 +146,9 @@ def test_each_wrong_request_gets_its_error(shared, attributed):
 def test_a_liked_item_that_may_be_on_a_missing_shard_is_not_skipped(shared, page):
     shared.kill(*shared.nodes("replica", shard=1))
     wait_for_missing(shared, [1])
-    code, refusal = shared.query({"sources": [{"count": 5}, {"count": 5, "like_item_ids": [UNKNOWN]}]})
+    unknown = UNKNOWN - np.arange(40)
+    liked = unknown[home_shards(unknown, shared.shards) == 1][:1].tolist()
+    code, refusal = shared.query({"sources": [{"count": 5}, {"count": 5, "like_item_ids": liked}]})
     assert (code, refusal["reason"]) == (503, "LIKE_ITEM_IDS")
     assert "sources[1].like_item_ids[0]" in refusal["message"]
     request = page | {"sources": page["sources"][:2]}

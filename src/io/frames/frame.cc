@@ -114,7 +114,9 @@ std::string EncodeHead(const Frame& frame) {
   const auto& [version, kind, priority, id, name] = frame.header;
   wire::Header header{.version = version, .kind = kind, .priority = priority, .id = id, .name = name};
   std::string head;
-  head.reserve((2 * sizeof header) + (frame.shards.size() * sizeof(uint32_t)));
+  size_t most_bytes = (2 * sizeof header) + (frame.shards.size() * sizeof(uint32_t));
+  for (const Section& section : frame.sections.all()) most_bytes += sizeof(uint64_t) + section.bytes.size();
+  head.reserve(most_bytes);
   head.resize(sizeof header);
   if (version == kOldestFrameVersion) {
     wire::EncodeVersion3(frame, header, head);

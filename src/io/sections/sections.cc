@@ -60,6 +60,7 @@ bool Sections::MayJoin(const Sections& other) const {
 }
 
 Sections Sections::Slice(uint32_t first, uint32_t count) const {
+  if (std::ranges::none_of(all_, IsByQuery, &Section::id)) return *this;
   SectionsBuilder slice;
   for (const Section& section : all_) {
     if (!IsByQuery(section.id)) {

@@ -175,7 +175,8 @@ uint64_t SampleLoadBytes(const pb::IndexDescription& index) {
   constexpr uint64_t kPlaceBytes = 32;  // for weights and lists
   const uint64_t items = SampleSize(index.items());
   const uint64_t imitation = index.format() == 2 ? 3 * items * RowBytes(index) : 0;
-  return index.routing().bytes() + imitation + (items * kPlaceBytes) +
+  const uint64_t guide = index.format() >= 5 ? index.items() * 5 / 4 : 0;  // outlives the file
+  return index.routing().bytes() + imitation + guide + (items * kPlaceBytes) +
          TileBytes(index, items, kSampleListItems) + AttributeBytes(index, items);
 }
 

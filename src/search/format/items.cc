@@ -68,7 +68,8 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
               .groups = file.Section<uint8_t>(index_section::kGroups),
               .sampling = {file.Section<float>(index_section::kWeights),
                            file.Section<uint32_t>(index_section::kLists),
-                           file.Section<float>(index_section::kListCentroids)}};
+                           file.Section<float>(index_section::kListCentroids),
+                           file.Section<char>(index_section::kShardGuide)}};
   const size_t runs = items.centroids.size() / items.dim;
   if (file.table().magic != kMagic || shard.size() != 1 || items.runs.size() != items.size() ||
       items.rows.size() != items.size() * items.dim || items.centroids.size() != runs * items.dim ||
@@ -147,9 +148,12 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
   std::vector<std::pair<std::string_view, std::span<const std::byte>>> sampled{
       {index_section::kWeights, std::as_bytes(sampling.weights)},
       {index_section::kLists, std::as_bytes(sampling.lists)},
-      {index_section::kListCentroids, std::as_bytes(sampling.centroids)}};
+      {index_section::kListCentroids, std::as_bytes(sampling.centroids)},
+      {index_section::kShardGuide, std::as_bytes(sampling.shard_guide)}};
   std::erase_if(sampled, [](const auto& section) { return section.second.empty(); });
-  for (const auto& [name, bytes] : sampled) table.entries.push_back({std::string(name), bytes.size()});
+  for (const auto& [name, bytes] : sampled)
+    table.entries.push_back(
+        {std::string(name), bytes.size(), /*required=*/name != index_section::kShardGuide});
   if (!homes.empty())
     table.entries.push_back({std::string(index_section::kHomes), homes.size(), /*required=*/false});
   const AttributeSections attribute_sections(attributes);

@@ -21,6 +21,7 @@ struct Sampling {
   // Each item's list in the shards, and all of those lists' centroids.
   std::span<const uint32_t> lists;
   std::span<const float> centroids;
+  std::span<const char> shard_guide;  // of the whole catalog; since format 5
 };
 
 struct Items {

@@ -49,6 +49,8 @@ inline constexpr std::string_view kGroups = "groups";  // uint8 [items]
 inline constexpr std::string_view kWeights = "weights";               // float32 [items]
 inline constexpr std::string_view kLists = "lists";                   // uint32 [items]
 inline constexpr std::string_view kListCentroids = "list_centroids";  // float32 [lists, dim]
+// In a sample, and optional. See shard_guide.cc.
+inline constexpr std::string_view kShardGuide = "shard_guide";
 // In a shard, and optional. See homes.h.
 inline constexpr std::string_view kHomes = "homes";  // int64 [any], and their SHA-256 in hex
 }  // namespace index_section

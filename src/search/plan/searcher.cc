@@ -19,16 +19,21 @@ absl::StatusOr<std::unique_ptr<Searcher>> Searcher::Open(const pb::IndexDescript
                                                          const Path& path) {
   ASSIGN_OR_RETURN(const Items items, LoadSampleItems(index, path));
   ASSIGN_OR_RETURN(Sample sample, Sample::Build(items, settings, index.items()));
-  if (index.groups() == 0) return std::make_unique<Searcher>(index, settings, std::move(sample));
+  std::optional<ShardGuide> guide = ShardGuide::Of(items.sampling.shard_guide);
+  if (!guide) return DamagedIndexFile(path.string());
+  if (index.groups() == 0)
+    return std::make_unique<Searcher>(index, settings, std::move(sample), nullptr, *std::move(guide));
   ASSIGN_OR_RETURN(const LossTable table, LossTable::Parse(index.loss_table()));
-  return std::make_unique<Searcher>(index, settings, std::move(sample), std::make_unique<LossTable>(table));
+  return std::make_unique<Searcher>(index, settings, std::move(sample), std::make_unique<LossTable>(table),
+                                    *std::move(guide));
 }
 
 Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample,
-                   std::unique_ptr<const LossTable> loss_table)
+                   std::unique_ptr<const LossTable> loss_table, ShardGuide shard_guide)
     : shards_(index.shards_size()),
       groups_(index.groups()),
       loss_table_(std::move(loss_table)),
+      shard_guide_(std::move(shard_guide)),
       lossy_(settings.mean_recall() > 0),
       scanned_share_(lossy_ ? std::max(0.F, settings.scanned_share()) : 1),
       usual_end_level_(settings.has_usual_end_level() ? std::optional(settings.usual_end_level())

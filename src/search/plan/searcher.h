@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "genpin/internal/index.pb.h"
 #include "search/codes/loss_table.h"
+#include "search/format/shard_guide.h"
 #include "search/plan/sample.h"
 #include "search/plan/sample_mask.h"
 #include "search/plan/stand_ins.h"
@@ -23,7 +24,7 @@ class Searcher {
   static absl::StatusOr<std::unique_ptr<Searcher>> Open(const pb::IndexDescription& index,
                                                         const pb::SearchSettings& settings, const Path& path);
   Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample,
-           std::unique_ptr<const LossTable> loss_table = nullptr);
+           std::unique_ptr<const LossTable> loss_table = nullptr, ShardGuide shard_guide = {});
 
   size_t dim() const { return sample_.dim(); }
   const Schema& schema() const { return sample_.attributes().attributes().schema; }
@@ -44,6 +45,7 @@ class Searcher {
     scanned_share_ = share;
     usual_end_level_ = usual_end_level;
   }
+  const ShardGuide& shard_guide() const { return shard_guide_; }
   const Sample& sample() const { return sample_; }
   const ValueSpread& value_spread() const { return value_spread_; }
   UploadStandIns& stand_ins() const { return stand_ins_; }
@@ -61,6 +63,7 @@ class Searcher {
   uint32_t shards_;
   uint32_t groups_;
   std::unique_ptr<const LossTable> loss_table_;
+  ShardGuide shard_guide_;
   Caution first_caution_ = Caution::kFirstRound;
   bool lossy_;
   float scanned_share_;

@@ -53,6 +53,8 @@ Round RoundFor(const Pin& pin, const Tickets& tickets) {
   round.queries = 1;
   round.sections = WithPosition(std::move(sections).Build(), SectionId::kLeastPosition,
                                 needs_attributes ? pin.item_position : 0);
+  const ShardGuide& guide = GatewayGeneration::Of(pin).searcher->shard_guide();
+  round.skipped = guide.ShardsWithout(std::vector(ids.begin(), ids.end()), round.shards);
   const auto [earliest, latest] = std::ranges::minmax_element(tickets, {}, &Ticket::deadline);
   round.give_up = GiveUpTime(round.planned, earliest->deadline);
   round.deadline = latest->deadline;
@@ -116,8 +118,10 @@ void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
   Round round = RoundFor(pin, asking);
   round.priority = path.priority;
   round.batch = std::move(batch);
-  round.done = [&path, pin, asking = std::move(asking),
+  round.done = [&path, pin, asking = std::move(asking), skipped = round.skipped,
                 resume = std::move(resume)](RoundResult result) mutable {
+    // They hold none of the items.
+    std::erase_if(result.missing, [&](uint32_t shard) { return std::ranges::binary_search(skipped, shard); });
     path.workers.PostShort(path.priority, [&path, pin, asking = std::move(asking), resume = std::move(resume),
                                            result = std::move(result)]() mutable {
       if (result.end == RoundResult::End::kOverdue) return Shed(path, std::move(asking));

@@ -1,5 +1,5 @@
-// Asks the replicas for the items that requests name by id. Gateways hold only a sample of the catalog, and
-// an id does not tell its shard, so this takes a round of its own before the search.
+// Asks the replicas for the items that requests name by id. Gateways hold only a sample of the catalog, so
+// this takes a round of its own before the search. It asks only the shards that may hold those items.
 #pragma once
 
 #include <functional>
