@@ -31,6 +31,9 @@ HWY_INLINE Half Bytes(int value) { return _mm256_set1_epi8(static_cast<char>(val
 HWY_INLINE Half AndNot(Half no, Half yes) { return _mm256_andnot_si256(no, yes); }
 HWY_INLINE Half IsZero(Half bytes) { return _mm256_cmpeq_epi8(bytes, Half{}); }
 HWY_INLINE uint32_t MaskOf(Half bytes) { return _mm256_movemask_epi8(bytes); }
+HWY_INLINE Half Numbers() {
+  return _mm256_setr_epi64x(0x0706050403020100, 0x0f0e0d0c0b0a0908, 0x1716151413121110, 0x1f1e1d1c1b1a1918);
+}
 HWY_INLINE Half Capped(Half depths) { return _mm256_min_epu8(depths, Bytes(kDepths - 1)); }
 
 // Each 16 bytes are held as what they change from those before, since a negative index gives 0.
@@ -128,24 +131,16 @@ HWY_INLINE Half FoursFrom(const uint16_t* shown) {
   return _mm256_permute4x64_epi64(_mm256_packs_epi16(of(0), of(16)), 0xd8);
 }
 
-// For the 32 queries from `first`.
-HWY_INLINE Half ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first) {
-  static_assert(kFade <= 9, "so that the gains end within the table");
-  const Table<32> gains(kSoftGains.data());
-  Half soft{};
-  Half most{};
+// The depth of a tile's shallowest list, for the 32 queries from `first`.
+Half LeastDepths(const LaneTile& tile, const Crowd& crowd, size_t first) {
   Half least = Bytes(UINT8_MAX);
-  for (const LaneTile::Part& part : tile.parts()) {
-    const Half list = Load(&crowd.depths[part.slot][first]);
-    const Half own = _mm256_subs_epu8(list, Bytes(part.lag));
-    const Half longest = _mm256_subs_epu8(list, Bytes(part.least_class));
-    most = _mm256_max_epu8(most, longest);
-    least = _mm256_min_epu8(least, longest);
-    const Half high = _mm256_max_epu8(soft, own);
-    const Half low = _mm256_min_epu8(soft, own);
-    const Half gap = _mm256_min_epu8(_mm256_sub_epi8(high, low), Bytes(31));
-    soft = _mm256_adds_epu8(high, _mm256_min_epu8(low, gains[gap]));
-  }
+  for (const LaneTile::Part& part : tile.parts())
+    least = _mm256_min_epu8(least, _mm256_subs_epu8(Load(&crowd.depths[part.slot][first]), Bytes(part.least_class)));
+  return least;
+}
+
+// For the 32 queries from `first`, given their soft depths and those of their deepest lanes.
+HWY_INLINE Half ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first, Half soft, Half most) {
   most = _mm256_and_si256(most, IsZero(_mm256_subs_epu8(Load(&crowd.least_depths[first]), soft)));
   const LookRules& rules = *crowd.rules;
   Half fours = Bytes(FoursOf(kTileItems));
@@ -153,51 +148,105 @@ HWY_INLINE Half ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first
     fours = FoursFrom(crowd.shown + first);
     soft = _mm256_subs_epu8(soft, Table<128>(kThinning.data())[fours]);
   }
-  const Half shapes = _mm256_max_epu8(Table<kDepths>(rules.shapes.data())[Capped(soft)],
-                                      Table<kDepths>(rules.least_shapes.data())[Capped(most)]);
-  const Half numbers =
-      _mm256_setr_epi64x(0x0706050403020100, 0x0f0e0d0c0b0a0908, 0x1716151413121110, 0x1f1e1d1c1b1a1918);
+  Half shapes = _mm256_max_epu8(Table<kDepths>(rules.shapes.data())[Capped(soft)],
+                                Table<kDepths>(rules.least_shapes.data())[Capped(most)]);
   const Half skipped = IsZero(_mm256_min_epu8(most, fours)) |
-                       _mm256_cmpgt_epi8(numbers, Bytes(static_cast<int>(crowd.size - first - 1)));
-  const Half deep = IsZero(_mm256_subs_epu8(Bytes(rules.sweep_depth), _mm256_min_epu8(least, soft)));
+                       _mm256_cmpgt_epi8(Numbers(), Bytes(static_cast<int>(crowd.size - first - 1)));
   const Half blind = IsZero(_mm256_subs_epu8(fours, Table<16>(rules.most_blind.data())[shapes]));
-  const Half own = _mm256_blendv_epi8(_mm256_max_epu8(shapes, deep & Bytes(kSwept)), Bytes(kBlind), blind);
-  return _mm256_blendv_epi8(own, Bytes(kSkipped), skipped);
+  const auto is_deep = [&](Half depths)
+                           GENPIN_INLINED { return IsZero(_mm256_subs_epu8(Bytes(rules.sweep_depth), depths)); };
+  if (const Half deep = AndNot(skipped, is_deep(soft)); MaskOf(deep) != 0)
+    shapes = _mm256_max_epu8(shapes, deep & is_deep(LeastDepths(tile, crowd, first)) & Bytes(kSwept));
+  return _mm256_blendv_epi8(_mm256_blendv_epi8(shapes, Bytes(kBlind), blind), Bytes(kSkipped), skipped);
 }
 
+constexpr auto kSetBits = SetBits<uint8_t>([](int bit) { return bit; });
+
+// Writes the numbers of the set bits of so many vectors' masks, and up to 8 other bytes. Returns how many.
 template <int kVectors>
-void PlanFor(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
-  static constexpr auto kSetBits = SetBits<uint8_t>([](int bit) { return bit; });
-  Half shapes[kVectors];
-  for (int i = 0; i < kVectors; ++i) shapes[i] = ShapesFor(tile, crowd, kHalf * i);
-  size_t size = 0;
-  size_t lines = 0;
-  size_t work = 0;
+HWY_INLINE size_t ListBits(const uint32_t* masks, uint8_t* numbers) {
+  size_t count = 0;
+#pragma GCC unroll 16
+  for (int i = 0; i < 4 * kVectors; ++i) {
+    const uint32_t some = (masks[i / 4] >> (i % 4 * 8)) & UINT8_MAX;
+    const uint64_t own = std::bit_cast<uint64_t>(kSetBits[some]) + (i * uint64_t{0x0808080808080808});
+    std::memcpy(numbers + count, &own, sizeof own);
+    count += std::popcount(some);
+  }
+  return count;
+}
+
+// A bit for each shape that occurs.
+template <int kVectors>
+HWY_INLINE uint32_t ShapesAmong(const Half* shapes) {
+  static_assert(kSkipped == 15);
+  const Half low_bits = _mm256_setr_epi64x(0x8040201008040201, 0, 0x8040201008040201, 0);
+  const Half high_bits = _mm256_setr_epi64x(0, 0x0040201008040201, 0, 0x0040201008040201);
+  Half low{};
+  Half high{};
+#pragma GCC unroll 4
+  for (int i = 0; i < kVectors; ++i) {
+    low |= _mm256_shuffle_epi8(low_bits, shapes[i]);
+    high |= _mm256_shuffle_epi8(high_bits, shapes[i]);
+  }
+  const Half both = _mm256_unpacklo_epi8(low, high) | _mm256_unpackhi_epi8(low, high);
+  const __m128i half = _mm256_castsi256_si128(both) | _mm256_extracti128_si256(both, 1);
+  uint64_t all = _mm_cvtsi128_si64(half | _mm_unpackhi_epi64(half, half));
+  all |= all >> 32U;
+  return (all | (all >> 16U)) & UINT16_MAX;
+}
+
+// Fills the plan with the numbers of `shapes`.
+template <int kVectors>
+HWY_INLINE void Order(const Half* shapes, TilePlan& plan) {
   static constexpr auto kCosts = [] {
     std::array<std::pair<int, int>, kSwept + 1> costs{};
     for (int i = 0; i < kShapeCount; ++i) costs[i] = {kShapes[i].look.Lines(), WorkOf(kShapes[i])};
     return costs;
   }();
-  for (int shape = 0; shape <= kSwept; ++shape) {
-    const size_t first = plan.firsts[shape] = size;
+  size_t size = 0;
+  size_t lines = 0;
+  size_t work = 0;
+  Half firsts{};
+  for (uint32_t left = ShapesAmong<kVectors>(shapes); left != 0; left = _blsr_u32(left)) {
+    const int shape = std::countr_zero(left);
     uint32_t masks[kVectors];
-    uint32_t any = 0;
 #pragma GCC unroll 4
-    for (int i = 0; i < kVectors; ++i) any |= masks[i] = MaskOf(_mm256_cmpeq_epi8(shapes[i], Bytes(shape)));
-    if (any == 0) continue;
-#pragma GCC unroll 16
-    for (int i = 0; i < 4 * kVectors; ++i) {
-      const uint32_t some = (masks[i / 4] >> (i % 4 * 8)) & UINT8_MAX;
-      const uint64_t numbers = std::bit_cast<uint64_t>(kSetBits[some]) + (i * uint64_t{0x0808080808080808});
-      std::memcpy(&plan.order[size], &numbers, sizeof numbers);
-      size += std::popcount(some);
-    }
-    lines += (size - first) * kCosts[shape].first;
-    work += (size - first) * kCosts[shape].second;
+    for (int i = 0; i < kVectors; ++i) masks[i] = MaskOf(_mm256_cmpeq_epi8(shapes[i], Bytes(shape)));
+    const size_t count = ListBits<kVectors>(masks, &plan.order[size]);
+    size += count;
+    firsts = _mm256_blendv_epi8(firsts, Bytes(static_cast<int>(size)), _mm256_cmpgt_epi8(Numbers(), Bytes(shape)));
+    lines += count * kCosts[shape].first;
+    work += count * kCosts[shape].second;
   }
-  plan.firsts[kSkipped] = size;
+  _mm_storeu_si128(reinterpret_cast<__m128i*>(plan.firsts.data()), _mm256_castsi256_si128(firsts));
   plan.lines = lines;
   plan.work = work;
+}
+
+template <int kVectors>
+void PlanFor(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
+  static_assert(kFade <= 9, "so that the gains end within the table");
+  const Table<32> gains(kSoftGains.data());
+  Half soft[kVectors]{};
+  Half most[kVectors]{};
+  // Each part waits for the last, so the vectors go side by side.
+  for (const LaneTile::Part& part : tile.parts()) {
+#pragma GCC unroll 4
+    for (int i = 0; i < kVectors; ++i) {
+      const Half list = Load(&crowd.depths[part.slot][kHalf * i]);
+      const Half own = _mm256_subs_epu8(list, Bytes(part.lag));
+      most[i] = _mm256_max_epu8(most[i], _mm256_subs_epu8(list, Bytes(part.least_class)));
+      const Half high = _mm256_max_epu8(soft[i], own);
+      const Half low = _mm256_min_epu8(soft[i], own);
+      const Half gap = _mm256_min_epu8(_mm256_sub_epi8(high, low), Bytes(31));
+      soft[i] = _mm256_adds_epu8(high, _mm256_min_epu8(low, gains[gap]));
+    }
+  }
+  Half shapes[kVectors];
+#pragma GCC unroll 4
+  for (int i = 0; i < kVectors; ++i) shapes[i] = ShapesFor(tile, crowd, kHalf * i, soft[i], most[i]);
+  Order<kVectors>(shapes, plan);
 }
 
 void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
@@ -211,12 +260,12 @@ void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
 template <int kNumber>
 class Counter {
  public:
-  HWY_INLINE Counter(Half starts, Half shown) : within_(shown) {
+  HWY_INLINE explicit Counter(Half starts) : within_(Bytes(UINT8_MAX)) {
 #pragma GCC unroll 8
     for (int d = 0; d < kDigits; ++d) digits_[d] = DigitOf(starts, d);
   }
 
-  // The shown items whose counters do not overflow.
+  // The items whose counters do not overflow.
   template <int... kRanks>
   HWY_INLINE Half Within(const uint64_t* codes, const Pick* picks, std::integer_sequence<int, kRanks...>) {
     (AddRank<kRanks>(codes + picks[2 * kRanks], codes + picks[(2 * kRanks) + 1]), ...);
@@ -312,7 +361,9 @@ class Counter {
 
 // What all looks at a tile read of it, for each half.
 struct Lanes {
-  Half shown[2];
+  // A query's mask is its number times the step from this.
+  const Bits* hidden;
+  size_t hidden_step;
   Half classes[2];
   // A shuffle by the first finds the slots under 16, and by the second the others.
   Half low_slots[2];
@@ -338,9 +389,11 @@ HWY_INLINE void LookWith(const LaneTile& tile, const Lanes& lanes, const Crowd& 
   do {
     const size_t query = *place;
     const Pick* picks = crowd.picks[query].data();
+    const Bits* const hidden = lanes.hidden + (query * lanes.hidden_step);
+    const auto shown = [&](size_t half) GENPIN_INLINED { return ~Load(&hidden->words[4 * half]); };
     pacer.Step(ahead);
     if constexpr (kShape.digits == 0) {
-      Half bits[2]{lanes.shown[0], lanes.shown[1]};
+      Half bits[2]{shown(0), shown(1)};
       constexpr int kLines = kShape.look.Lines();
 #pragma GCC unroll 16
       for (int i = 0; i < kLines; i += 2) {
@@ -366,9 +419,9 @@ HWY_INLINE void LookWith(const LaneTile& tile, const Lanes& lanes, const Crowd& 
         const uint64_t* own = codes + (4 * half);
         // Or GCC works out addresses before the loop, and keeps them on the stack.
         asm volatile("" : "+r"(own), "+r"(picks));
-        const Half within = Counter<kNumber>(starts[half], lanes.shown[half])
+        const Half within = Counter<kNumber>(starts[half])
                                 .Within(own, picks, std::make_integer_sequence<int, kShape.look.ranks[0]>());
-        Store(out++, kLast ? within | (IsZero(starts[half]) & lanes.shown[half]) : within);
+        Store(out++, shown(half) & (kLast ? within | IsZero(starts[half]) : within));
       }
     }
   } while (++place != end);
@@ -385,9 +438,10 @@ HWY_NOINLINE void LookFor(const LaneTile& tile, const Lanes& lanes, const Crowd&
 void LookAt(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
             VisitRoom& room, Fetching& fetching) {
   Lanes lanes;
+  lanes.hidden = crowd.hidden == nullptr ? &hidden : crowd.hidden;
+  lanes.hidden_step = crowd.hidden == nullptr ? 0 : 1;
   for (size_t half = 0; half < 2; ++half) {
     const Half slots = Load(&tile.slots[half * kHalf]);
-    lanes.shown[half] = ~Load(&hidden.words[4 * half]);
     lanes.classes[half] = Load(&tile.classes[half * kHalf]);
     lanes.low_slots[half] = _mm256_add_epi8(slots, Bytes(128 - 16));
     lanes.high_slots[half] = _mm256_sub_epi8(slots, Bytes(16));
@@ -397,12 +451,9 @@ void LookAt(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const 
     return std::array{LookFor<0, kNumbers...>, LookFor<1, kNumbers...>, LookFor<2, kNumbers...>};
   }(kAll);
   kByDensity[fetching.density](tile, lanes, crowd, plan, room.passed.data(), fetching);
-  for (size_t i = 0, end = crowd.hidden == nullptr ? 0 : plan.lookers(); i < end; ++i) {
-    for (size_t word = 0; word < kTileItems / 64; word += 4) {
-      uint64_t* const passed = &room.passed[i].words[word];
-      const Half before = i < plan.firsts[kBlind] ? Load(passed) : Bytes(UINT8_MAX);
-      Store(passed, AndNot(Load(&crowd.hidden[plan.order[i]].words[word]), before));
-    }
+  for (size_t i = plan.firsts[kBlind]; i < plan.lookers(); ++i) {
+    for (size_t word = 0; word < kTileItems / 64; word += 4)
+      Store(&room.passed[i].words[word], ~Load(&lanes.hidden[plan.order[i] * lanes.hidden_step].words[word]));
   }
 }
 
@@ -513,7 +564,6 @@ void AddPiece(const TurnedCodes& turned, const int8_t* weights, size_t stride, c
 
 // Moves to the front the pairs whose sums reach the cuts of their depths, and returns how many.
 size_t KeepPassing(const Crowd& crowd, size_t count, VisitRoom& room) {
-  static constexpr auto kSetBits = SetBits<uint8_t>([](int bit) { return bit; });
   const Table<kDepths> table(crowd.rules->table.cuts.data());
   const Half unit = _mm256_set1_epi16(static_cast<int16_t>(-CutUnit(crowd.axes) / 2 & UINT8_MAX));
   size_t kept = 0;

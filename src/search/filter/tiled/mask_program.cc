@@ -30,36 +30,53 @@ HWY_INLINE void ForEachTile(const Body& body) {
   for (size_t i = 0; i < kTogether; ++i) body(i);
 }
 
-// A rank is at least a bound if adding 2^digits less the bound to it carries out of the top.
-HWY_INLINE Words Carry(Words carry, Words rank, Words added) {
-#if HWY_TARGET <= HWY_AVX3
-  return Words{_mm512_ternarylogic_epi64(carry.raw, added.raw, rank.raw, 0xe8)};
-#else
-  return hn::Or(hn::And(carry, rank), hn::And(hn::Or(carry, rank), added));
-#endif
-}
+// One vector's width of a block's masks.
+class BlockWords {
+ public:
+  HWY_INLINE BlockWords(const Bits* block, size_t word) : first_(&block->words[word]) {
+    asm("" : "+r"(first_));  // or GCC keeps an offset for each tile, on the stack
+  }
+  HWY_INLINE Words operator[](size_t tile) const { return hn::Load(kWords, first_ + (tile * kTileWords)); }
 
-// Marks the ranks that reach an odd number of the bounds.
-template <size_t kBounds>
-HWY_INLINE void Compare(const Step& step, std::array<uint32_t, kBounds> bounds, const uint64_t* ranks,
-                        Words* marked) {
-  Words other[kTogether];
-  ForEachTile([&](size_t i) HWY_ATTR { other[i] = hn::Zero(kWords); });
-  const size_t stride = size_t{step.stride} * kTileWords;
-  for (size_t digit = 0; digit < step.digits; ++digit) {
-    const auto added = [&](uint32_t bound) HWY_ATTR {
-      static constexpr std::array<uint64_t, 2> kFilled{0, UINT64_MAX};
-      return hn::Set(kWords, kFilled[(-bound >> digit) & 1U]);
-    };
-    const uint64_t* first = ranks + (digit * stride);
-    asm("" : "+r"(first));  // or GCC keeps an offset for each tile, on the stack
+ private:
+  const uint64_t* first_;
+};
+
+// Marks the ranks that reach `bound`. Those are the ones that carry out of the top if 2^digits less the bound
+// is added. A digit of 0 in that lets the carry on only where the rank's is set, and a 1 also starts one there.
+HWY_INLINE void MarkFrom(const Step& step, uint32_t bound, const Bits* ranks, size_t word, Words* marked) {
+  ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
+  uint32_t added = -bound;
+#if HWY_TARGET <= HWY_AVX3
+  for (size_t left = step.digits; left > 0; --left, ranks += step.stride, added >>= 1U) {
+    const BlockWords own(ranks, word);
+    const Words digit = hn::Set(kWords, -uint64_t{added & 1U});
     ForEachTile([&](size_t i) HWY_ATTR {
-      const Words own = hn::Load(kWords, first + (i * kTileWords));
-      marked[i] = Carry(marked[i], own, added(bounds.front()));
-      if constexpr (kBounds == 2) other[i] = Carry(other[i], own, added(bounds.back()));
+      marked[i].raw = _mm512_ternarylogic_epi64(marked[i].raw, digit.raw, own[i].raw, 0xe8);
     });
   }
-  ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Xor(marked[i], other[i]); });
+#else
+  // A turn takes a 1 and then a 0. For one that is not next, it reads masks that change nothing.
+  static constexpr std::array<Bits, kTogether> kNone{};
+  static constexpr auto kAll = [] {
+    std::array<Bits, kTogether> all{};
+    for (Bits& tile : all) tile.words.fill(UINT64_MAX);
+    return all;
+  }();
+  for (size_t left = step.digits; left > 0;) {
+    const auto take = [&](size_t is_next, const Bits* neutral) HWY_ATTR {
+      const std::array<const Bits*, 2> either{neutral, ranks};
+      const BlockWords own(either[is_next], word);
+      left -= is_next;
+      ranks += step.stride & -is_next;
+      added >>= is_next;
+      return own;
+    };
+    const BlockWords starts = take(added & 1U, kNone.data());
+    const BlockWords goes_on = take(~added & (left > 0 ? 1U : 0U), kAll.data());
+    ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::And(hn::Or(marked[i], starts[i]), goes_on[i]); });
+  }
+#endif
 }
 
 // The open sets of branches, with the innermost last.
@@ -93,31 +110,46 @@ class Branches {
   Open open_[kMostNesting];
 };
 
-// For one vector's width of kTogether tiles, which stay in registers.
-HWY_INLINE void TakeStep(const Step& step, size_t tile, size_t word, Words* hidden, Words* listed) {
-  const auto with_items = [&](const auto& body) HWY_ATTR {
-    const uint64_t* first = &step.items[tile].words[word];
-    asm("" : "+r"(first));
-    ForEachTile([&](size_t i) HWY_ATTR { body(i, hn::Load(kWords, first + (i * kTileWords))); });
-  };
-  if (step.kind == Step::Kind::kHide)
-    return with_items([&](size_t i, Words items) HWY_ATTR { hidden[i] = hn::Or(hidden[i], items); });
-  if (step.kind == Step::Kind::kList)
-    return with_items([&](size_t i, Words items) HWY_ATTR { listed[i] = hn::Or(listed[i], items); });
+// Hides the step's items that are marked, or those that are not.
+template <bool kMarked>
+HWY_INLINE void HideOf(const Step& step, size_t tile, size_t word, const Words* marked, Words* hidden) {
+  const auto chosen = [&](size_t i) HWY_ATTR { return kMarked ? marked[i] : hn::Not(marked[i]); };
+  if (step.items == nullptr)
+    return ForEachTile([&](size_t i) HWY_ATTR { hidden[i] = hn::Or(hidden[i], chosen(i)); });
+  const BlockWords items(step.items + tile, word);
+  ForEachTile([&](size_t i) HWY_ATTR { hidden[i] = hn::OrAnd(hidden[i], items[i], chosen(i)); });
+}
 
-  if (step.first != 0 && step.end != 0) {
-    Compare<2>(step, {step.first, step.end}, &step.ranks[tile].words[word], listed);
-  } else if (step.first != 0 || step.end != 0) {
-    Compare<1>(step, {step.first | step.end}, &step.ranks[tile].words[word], listed);
-  }
-  const bool hides_listed = step.kind != Step::Kind::kHideUnlisted && step.first == 0;
-  const Words flip = hn::Set(kWords, hides_listed ? 0 : UINT64_MAX);
-  const auto hide = [&](size_t i, Words items) HWY_ATTR {
-    hidden[i] = hn::OrAnd(hidden[i], items, hn::Xor(listed[i], flip));
-    listed[i] = hn::Zero(kWords);
+// For one vector's width of kTogether tiles, which stay in registers. It takes one step, or a list and the
+// step that empties it, and returns the next.
+HWY_INLINE const Step* TakeSteps(const Step* step, Blocks blocks, size_t tile, size_t word, Words* hidden) {
+  const auto add = [&](Words* to) HWY_ATTR {
+    if ((step->blocks & blocks) == 0) return;
+    const BlockWords items(step->items + tile, word);
+    ForEachTile([&](size_t i) HWY_ATTR { to[i] = hn::Or(to[i], items[i]); });
   };
-  if (step.items != nullptr) return with_items(hide);
-  ForEachTile([&](size_t i) HWY_ATTR { hide(i, hn::Set(kWords, UINT64_MAX)); });
+  Words marked[kTogether];
+  if (step->kind == Step::Kind::kHide) {
+    add(hidden);
+  } else if (step->kind == Step::Kind::kHideOutside) {
+    if (step->first != 0) {
+      MarkFrom(*step, step->first, step->ranks + tile, word, marked);
+      HideOf<false>(*step, tile, word, marked, hidden);
+    }
+    if (step->end != 0) {
+      MarkFrom(*step, step->end, step->ranks + tile, word, marked);
+      HideOf<true>(*step, tile, word, marked, hidden);
+    }
+  } else {
+    ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
+    for (; step->kind == Step::Kind::kList; ++step) add(marked);
+    if (step->kind == Step::Kind::kHideListed) {
+      HideOf<true>(*step, tile, word, marked, hidden);
+    } else {
+      HideOf<false>(*step, tile, word, marked, hidden);
+    }
+  }
+  return step + 1;
 }
 
 // Branches would cost other programs their registers.
@@ -130,17 +162,15 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<
   Words counts[kTogether / 4] = {hn::Zero(kWords), hn::Zero(kWords)};
   for (size_t word = 0; word < kTileWords; word += kLanes) {
     Words hidden[kTogether];
-    Words listed[kTogether];
     ForEachTile([&](size_t i) HWY_ATTR {
       hidden[i] = hn::Load(kWords, &base[std::min(i, tiles - 1)].words[word]);
-      listed[i] = hn::Zero(kWords);
     });
     Branches branches;
-    for (const Step& step : steps) {
-      if (kHasBranches && step.kind >= Step::Kind::kFirstBranch) {
-        branches.Take(step.kind, hidden);
-      } else if ((step.blocks & blocks) != 0) {
-        TakeStep(step, tile, word, hidden, listed);
+    for (const Step* step = steps.data(); step != steps.data() + steps.size();) {
+      if (kHasBranches && step->kind >= Step::Kind::kFirstBranch) {
+        branches.Take(step++->kind, hidden);
+      } else {
+        step = TakeSteps(step, blocks, tile, word, hidden);
       }
     }
     ForEachTile([&](size_t i) HWY_ATTR {
