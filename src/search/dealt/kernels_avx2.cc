@@ -135,7 +135,8 @@ HWY_INLINE Half FoursFrom(const uint16_t* shown) {
 Half LeastDepths(const LaneTile& tile, const Crowd& crowd, size_t first) {
   Half least = Bytes(UINT8_MAX);
   for (const LaneTile::Part& part : tile.parts())
-    least = _mm256_min_epu8(least, _mm256_subs_epu8(Load(&crowd.depths[part.slot][first]), Bytes(part.least_class)));
+    least = _mm256_min_epu8(least,
+                            _mm256_subs_epu8(Load(&crowd.depths[part.slot][first]), Bytes(part.least_class)));
   return least;
 }
 
@@ -153,8 +154,9 @@ HWY_INLINE Half ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first
   const Half skipped = IsZero(_mm256_min_epu8(most, fours)) |
                        _mm256_cmpgt_epi8(Numbers(), Bytes(static_cast<int>(crowd.size - first - 1)));
   const Half blind = IsZero(_mm256_subs_epu8(fours, Table<16>(rules.most_blind.data())[shapes]));
-  const auto is_deep = [&](Half depths)
-                           GENPIN_INLINED { return IsZero(_mm256_subs_epu8(Bytes(rules.sweep_depth), depths)); };
+  const auto is_deep = [&](Half depths) GENPIN_INLINED {
+    return IsZero(_mm256_subs_epu8(Bytes(rules.sweep_depth), depths));
+  };
   if (const Half deep = AndNot(skipped, is_deep(soft)); MaskOf(deep) != 0)
     shapes = _mm256_max_epu8(shapes, deep & is_deep(LeastDepths(tile, crowd, first)) & Bytes(kSwept));
   return _mm256_blendv_epi8(_mm256_blendv_epi8(shapes, Bytes(kBlind), blind), Bytes(kSkipped), skipped);
@@ -215,7 +217,8 @@ HWY_INLINE void Order(const Half* shapes, TilePlan& plan) {
     for (int i = 0; i < kVectors; ++i) masks[i] = MaskOf(_mm256_cmpeq_epi8(shapes[i], Bytes(shape)));
     const size_t count = ListBits<kVectors>(masks, &plan.order[size]);
     size += count;
-    firsts = _mm256_blendv_epi8(firsts, Bytes(static_cast<int>(size)), _mm256_cmpgt_epi8(Numbers(), Bytes(shape)));
+    firsts =
+        _mm256_blendv_epi8(firsts, Bytes(static_cast<int>(size)), _mm256_cmpgt_epi8(Numbers(), Bytes(shape)));
     lines += count * kCosts[shape].first;
     work += count * kCosts[shape].second;
   }

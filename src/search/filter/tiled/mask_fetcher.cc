@@ -11,8 +11,8 @@ void MaskFetcher::Clear() {
   left_ = 0;
 }
 
-void MaskFetcher::Add(const MaskProgram& program, Blocks blocks) {
-  for (const MaskProgram::Step& step : program.steps()) {
+void MaskFetcher::Add(std::span<const MaskProgram::Step> steps, Blocks blocks) {
+  for (const MaskProgram::Step& step : steps) {
     step.ForEachMask([&](const Bits* masks) {
       uint32_t& slot = slots_[(std::bit_cast<uintptr_t>(masks) * 0x9e37'79b9'7f4a'7c15) >> (64 - kSlotBits)];
       if (slot == 0 || sources_[slot - 1].masks != masks) {

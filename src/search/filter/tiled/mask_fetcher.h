@@ -1,4 +1,4 @@
-// Fetches what the programs of a pass will read of the next block. Most of it is read by several of them, so
+// Fetches what the clauses of a pass will read of the next block. Most of it is read by several of them, so
 // it asks for each line once, and spreads that over the present block's tiles.
 #pragma once
 
@@ -14,8 +14,8 @@ namespace genpin {
 class MaskFetcher {
  public:
   void Clear();
-  // It will run in those blocks.
-  void Add(const MaskProgram& program, Blocks blocks);
+  // They will be taken in those blocks.
+  void Add(std::span<const MaskProgram::Step> steps, Blocks blocks);
 
   // For the block that starts at `tile`.
   void Begin(size_t tile);

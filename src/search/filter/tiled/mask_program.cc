@@ -42,41 +42,20 @@ class BlockWords {
   const uint64_t* first_;
 };
 
-// Marks the ranks that reach `bound`. Those are the ones that carry out of the top if 2^digits less the bound
-// is added. A digit of 0 in that lets the carry on only where the rank's is set, and a 1 also starts one there.
+// Marks the ranks that reach `bound`: those that carry out of the top if 2^digits less the bound is added.
 HWY_INLINE void MarkFrom(const Step& step, uint32_t bound, const Bits* ranks, size_t word, Words* marked) {
   ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
-  uint32_t added = -bound;
-#if HWY_TARGET <= HWY_AVX3
-  for (size_t left = step.digits; left > 0; --left, ranks += step.stride, added >>= 1U) {
+  for (size_t digit = 0; digit < step.digits; ++digit, ranks += step.stride) {
     const BlockWords own(ranks, word);
-    const Words digit = hn::Set(kWords, -uint64_t{added & 1U});
+    const Words added = hn::Set(kWords, -uint64_t{(-bound >> digit) & 1U});
     ForEachTile([&](size_t i) HWY_ATTR {
-      marked[i].raw = _mm512_ternarylogic_epi64(marked[i].raw, digit.raw, own[i].raw, 0xe8);
+#if HWY_TARGET <= HWY_AVX3
+      marked[i].raw = _mm512_ternarylogic_epi64(marked[i].raw, added.raw, own[i].raw, 0xe8);
+#else
+      marked[i] = hn::Xor(marked[i], hn::AndNot(hn::Xor(added, own[i]), hn::Xor(marked[i], added)));
+#endif
     });
   }
-#else
-  // A turn takes a 1 and then a 0. For one that is not next, it reads masks that change nothing.
-  static constexpr std::array<Bits, kTogether> kNone{};
-  static constexpr auto kAll = [] {
-    std::array<Bits, kTogether> all{};
-    for (Bits& tile : all) tile.words.fill(UINT64_MAX);
-    return all;
-  }();
-  for (size_t left = step.digits; left > 0;) {
-    const auto take = [&](size_t is_next, const Bits* neutral) HWY_ATTR {
-      const std::array<const Bits*, 2> either{neutral, ranks};
-      const BlockWords own(either[is_next], word);
-      left -= is_next;
-      ranks += step.stride & -is_next;
-      added >>= is_next;
-      return own;
-    };
-    const BlockWords starts = take(added & 1U, kNone.data());
-    const BlockWords goes_on = take(~added & (left > 0 ? 1U : 0U), kAll.data());
-    ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::And(hn::Or(marked[i], starts[i]), goes_on[i]); });
-  }
-#endif
 }
 
 // The open sets of branches, with the innermost last.
@@ -152,19 +131,13 @@ HWY_INLINE const Step* TakeSteps(const Step* step, Blocks blocks, size_t tile, s
   return step + 1;
 }
 
-// Branches would cost other programs their registers.
+// Branches would cost other steps their registers.
 template <bool kHasBranches>
-HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
-                            const MaskProgram::Output& out) {
-  const size_t tiles = base.size();
-  const Blocks blocks = BlockOf(tile) | BlockOf(tile + tiles - 1);
-  // Each tile's count of hidden items has 16 bits of these.
-  Words counts[kTogether / 4] = {hn::Zero(kWords), hn::Zero(kWords)};
+HWY_NOINLINE void HideWith(std::span<const Step> steps, size_t tile, MaskBlock& out) {
+  const Blocks blocks = BlockOf(tile) | BlockOf(tile + kTogether - 1);
   for (size_t word = 0; word < kTileWords; word += kLanes) {
     Words hidden[kTogether];
-    ForEachTile([&](size_t i) HWY_ATTR {
-      hidden[i] = hn::Load(kWords, &base[std::min(i, tiles - 1)].words[word]);
-    });
+    ForEachTile([&](size_t i) HWY_ATTR { hidden[i] = hn::Zero(kWords); });
     Branches branches;
     for (const Step* step = steps.data(); step != steps.data() + steps.size();) {
       if (kHasBranches && step->kind >= Step::Kind::kFirstBranch) {
@@ -173,28 +146,59 @@ HWY_INLINE void RunTogether(std::span<const Step> steps, size_t tile, std::span<
         step = TakeSteps(step, blocks, tile, word, hidden);
       }
     }
-    ForEachTile([&](size_t i) HWY_ATTR {
-      if (i < tiles) hn::Store(hidden[i], kWords, &out.hidden[i * out.stride].words[word]);
-      counts[i / 4] = hn::Add(counts[i / 4], hn::ShiftLeftSame(hn::PopulationCount(hidden[i]), 16 * (i % 4)));
-    });
+    ForEachTile([&](size_t i) HWY_ATTR { hn::Store(hidden[i], kWords, &out[i].words[word]); });
   }
-  const std::array sums{hn::ReduceSum(kWords, counts[0]), hn::ReduceSum(kWords, counts[1])};
-  ForEachTile([&](size_t i) HWY_ATTR {
-    if (i < tiles)
-      out.shown[i * out.stride] = kTileItems - static_cast<uint16_t>(sums[i / 4] >> (16 * (i % 4)));
-  });
 }
 
-template <bool kHasBranches>
-HWY_NOINLINE void RunBlock(std::span<const Step> steps, size_t tile, std::span<const Bits> base,
-                           const MaskProgram::Output& out) {
-  if (base.size() < kTogether) return RunTogether<kHasBranches>(steps, tile, base, out);
-  RunTogether<kHasBranches>(steps, tile, base.first(kTogether), out);
+void HideBy(std::span<const Step> steps, size_t tile, MaskBlock& hidden) {
+  const bool has_branches = std::ranges::find(steps, Step::Kind::kFirstBranch, &Step::kind) != steps.end();
+  (has_branches ? HideWith<true> : HideWith<false>)(steps, tile, hidden);
 }
 
-void RunSteps(std::span<const Step> steps, bool has_branches, size_t tile, std::span<const Bits> base,
-              const MaskProgram::Output& out) {
-  (has_branches ? RunBlock<true> : RunBlock<false>)(steps, tile, base, out);
+// Each lane has some of the count of a mask's bits.
+HWY_INLINE Words CountBits(const Words* mask) {
+#if HWY_TARGET <= HWY_AVX3_DL
+  return hn::PopulationCount(*mask);
+#else
+  constexpr hn::Repartition<uint8_t, decltype(kWords)> kBytes;
+  auto sums = hn::Zero(kBytes);
+#pragma GCC unroll 8
+  for (size_t i = 0; i < kTileWords / kLanes; ++i)
+    sums = hn::Add(sums, hn::PopulationCount(hn::BitCast(kBytes, mask[i])));
+  return hn::SumsOf8(sums);
+#endif
+}
+
+void JoinMasks(std::span<const Bits* const> blocks, size_t tiles, const MaskProgram::Output& out) {
+  // The counts of so many tiles fit a lane.
+  constexpr size_t kAtOnce = 4;
+  constexpr size_t kEach = kTileWords / kLanes;
+  const auto [all_hidden, all_shown, stride] = out;
+  for (size_t first = 0; first < tiles; first += kAtOnce) {
+    Words hidden[kAtOnce * kEach];
+    const auto words = [&](const Bits* block, size_t i) HWY_ATTR {
+      return hn::Load(kWords, reinterpret_cast<const uint64_t*>(block + first) + (i * kLanes));
+    };
+#pragma GCC unroll 32
+    for (size_t i = 0; i < kAtOnce * kEach; ++i) hidden[i] = words(blocks[0], i);
+    for (const Bits* const block : blocks.subspan(1)) {
+#pragma GCC unroll 32
+      for (size_t i = 0; i < kAtOnce * kEach; ++i) hidden[i] = hn::Or(hidden[i], words(block, i));
+    }
+    Words counts = hn::Zero(kWords);
+#pragma GCC unroll 4
+    for (size_t i = 0; i < kAtOnce; ++i)
+      counts = hn::Or(counts, hn::ShiftLeftSame(CountBits(&hidden[i * kEach]), static_cast<int>(16 * i)));
+    const uint64_t sums = hn::ReduceSum(kWords, counts);
+#pragma GCC unroll 4
+    for (size_t i = 0; i < kAtOnce; ++i) {
+      if (first + i == tiles) break;
+#pragma GCC unroll 8
+      for (size_t k = 0; k < kEach; ++k)
+        hn::Store(hidden[(i * kEach) + k], kWords, &all_hidden[(first + i) * stride].words[k * kLanes]);
+      all_shown[(first + i) * stride] = kTileItems - static_cast<uint16_t>(sums >> (16 * i));
+    }
+  }
 }
 
 }  // namespace
@@ -204,14 +208,14 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace genpin {
 
-HWY_EXPORT(RunSteps);
+HWY_EXPORT(HideBy);
+HWY_EXPORT(JoinMasks);
 
 void MaskProgram::Start(size_t first_tile, size_t tiles, const FoundLists* found_lists) {
   found_lists_ = found_lists;
   first_tile_ = first_tile;
   tiles_ = tiles;
   steps_.clear();
-  has_branches_ = false;
   bounds_.clear();
   // A thread would else keep, for each query of a pass, the most that any filter has needed.
   masks_.resize(std::min<size_t>(masks_.size(), 1));
@@ -299,18 +303,26 @@ void MaskProgram::FindRoughBounds() {
 void MaskProgram::Run(size_t tile, std::span<const Bits> base, const Output& out) {
   if (!bounds_.empty()) FindBounds({this, 1});
   for (size_t done = 0; done < base.size(); done += kTogether) {
-    const size_t next = tile + done + kTogether - first_tile_;
+    const size_t own = tile + done - first_tile_;
     for (const Step& step : steps_) {
-      if ((step.blocks & BlockOf(next)) != 0)
-        step.ForEachMask([&](const Bits* masks) { FetchBlock(masks + next); });
+      if ((step.blocks & BlockOf(own + kTogether)) != 0)
+        step.ForEachMask([&](const Bits* masks) { FetchBlock(masks + own + kTogether); });
     }
-    RunBlock(tile + done, base.subspan(done, std::min(kTogether, base.size() - done)),
-             {out.hidden + (done * out.stride), out.shown + (done * out.stride), out.stride});
+    MaskBlock hidden;
+    MaskBlock spare;
+    HideBy(steps_, own, hidden);
+    const std::array blocks{WholeBlock(base.subspan(done), spare), std::as_const(hidden).data()};
+    JoinMasks(blocks, std::min(kTogether, base.size() - done),
+              {out.hidden + (done * out.stride), out.shown + (done * out.stride), out.stride});
   }
 }
 
-void MaskProgram::RunBlock(size_t tile, std::span<const Bits> base, const Output& out) const {
-  HWY_DYNAMIC_DISPATCH(RunSteps)(steps_, has_branches_, tile - first_tile_, base, out);
+void HideBy(std::span<const MaskProgram::Step> steps, size_t tile, MaskBlock& hidden) {
+  HWY_DYNAMIC_DISPATCH(HideBy)(steps, tile, hidden);
+}
+
+void JoinMasks(std::span<const Bits* const> blocks, size_t tiles, const MaskProgram::Output& out) {
+  HWY_DYNAMIC_DISPATCH(JoinMasks)(blocks, tiles, out);
 }
 
 }  // namespace genpin

@@ -2,6 +2,8 @@
 // instructions for a tile.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -31,6 +33,7 @@ class MaskProgram {
       kNextBranch,
       kEndBranches,
     };
+    bool operator==(const Step&) const = default;
     // Visits all that it reads.
     void ForEachMask(const auto& visit) const {
       if (items != nullptr) visit(items);
@@ -58,10 +61,7 @@ class MaskProgram {
   void Add(const Step& step) { steps_.push_back(step); }
   std::span<const Step> steps() const { return steps_; }
   // Adds a step without items. Branches nest at most kMostNesting deep.
-  void Control(Step::Kind kind) {
-    steps_.push_back({.kind = kind});
-    has_branches_ |= kind == Step::Kind::kFirstBranch;
-  }
+  void Control(Step::Kind kind) { steps_.push_back({.kind = kind}); }
   // Adds a step of kHideOutside whose bounds are the condition's. The ranks are among `values`, which ascend.
   void AddRange(const Step& step, const Condition& condition, std::span<const Value> values);
   // Empty masks for its tiles and the spare ones, which a step may point to.
@@ -84,8 +84,6 @@ class MaskProgram {
   };
   // Adds to `base` the items that fail, for as many of its tiles from `tile` on. `base` may be the output.
   void Run(size_t tile, std::span<const Bits> base, const Output& out);
-  // The same for one block, whose lines the caller has fetched.
-  void RunBlock(size_t tile, std::span<const Bits> base, const Output& out) const;
 
  private:
   // A binary search for how many of `all` are less than `value`.
@@ -104,11 +102,24 @@ class MaskProgram {
   size_t tiles_ = 0;
   const FoundLists* found_lists_ = nullptr;
   std::vector<Step> steps_;
-  bool has_branches_ = false;
   std::vector<Bound> bounds_;  // that the steps still lack
   std::vector<std::vector<Bits>> masks_;
   size_t masks_used_ = 0;
 };
+
+using MaskBlock = std::array<Bits, kBlockTiles>;
+
+// The items that these steps hide, in the block from `tile` on. That counts from their program's first.
+void HideBy(std::span<const MaskProgram::Step> steps, size_t tile, MaskBlock& hidden);
+// The items that any of the `blocks` hides, for their first so many tiles. There is one at least.
+void JoinMasks(std::span<const Bits* const> blocks, size_t tiles, const MaskProgram::Output& out);
+
+// The first of `masks`, or a copy in `spare` if they are less than a block.
+inline const Bits* WholeBlock(std::span<const Bits> masks, MaskBlock& spare) {
+  if (masks.size() >= kBlockTiles) return masks.data();
+  std::fill(std::ranges::copy(masks, spare.begin()).out, spare.end(), Bits{});
+  return spare.data();
+}
 
 inline void FetchBlock(const Bits* masks) {
 #pragma GCC unroll 8

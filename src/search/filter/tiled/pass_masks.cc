@@ -52,15 +52,21 @@ void PassMasks::Compile() {
       own.possible = index_->CompileRoughly(*own.filter, program);
       if (own.possible == 0) continue;
       program.Shrink();
-      own.program = &programs_[used++];
+      ++used;
     }
     wanted_ |= own.possible;
   }
   MaskProgram::FindBounds(std::span(programs_).first(used));
-  fetcher_.Clear();
-  for (const Query& own : queries) {
-    if (own.program != nullptr) fetcher_.Add(*own.program, own.possible);
+  clauses_.Clear();
+  numbers_.clear();
+  for (const MaskProgram* program = programs_.data(); Query& own : queries) {
+    if (own.filter == nullptr || own.possible == 0) continue;
+    own.first = numbers_.size();
+    clauses_.Add(program++->steps(), own.possible, numbers_);
+    own.end = numbers_.size();
   }
+  clauses_.Close();
+  joined_.resize(numbers_.size() + 1);
 }
 
 size_t PassMasks::NextWanted(size_t tile) {
@@ -75,7 +81,7 @@ void PassMasks::Make(size_t tile) {
   if (!compiled_) Compile();
   const size_t own_tile = (tile - first_tile_) / kBlockTiles * kBlockTiles;
   tile = first_tile_ + own_tile;
-  fetcher_.Finish(own_tile);
+  clauses_.Make(own_tile);
   newer_ = 1 - newer_;
   made_[newer_] = static_cast<ptrdiff_t>(tile);
   const size_t row = RowOf(tile);
@@ -89,8 +95,13 @@ void PassMasks::Make(size_t tile) {
   for (const uint32_t query : std::span(visitors_).first(count)) {
     const Query& own = queries_[query];
     const std::span base = own.base->hidden().subspan(tile, tiles);
-    if (own.program != nullptr) {
-      own.program->RunBlock(tile, base, {&hidden_[row + query], &shown_[row + query], stride_});
+    if (own.filter != nullptr) {
+      MaskBlock spare;
+      size_t joined = 0;
+      joined_[joined++] = WholeBlock(base, spare);
+      for (size_t i = own.first; i < own.end; ++i) joined_[joined++] = clauses_.HiddenBy(numbers_[i]);
+      JoinMasks(std::span(joined_).first(joined), tiles,
+                {&hidden_[row + query], &shown_[row + query], stride_});
       continue;
     }
     for (size_t i = 0; i < tiles; ++i) {
@@ -98,7 +109,7 @@ void PassMasks::Make(size_t tile) {
       shown_[row + (i * stride_) + query] = kTileItems;
     }
   }
-  if (const size_t next = NextWanted(tile + tiles) - first_tile_; next < tiles_) fetcher_.Begin(next);
+  if (const size_t next = NextWanted(tile + tiles) - first_tile_; next < tiles_) clauses_.Foresee(next);
 }
 
 }  // namespace genpin

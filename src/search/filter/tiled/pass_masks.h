@@ -11,8 +11,8 @@
 
 #include "search/filter/tiled/attribute_index.h"
 #include "search/filter/tiled/found_lists.h"
-#include "search/filter/tiled/mask_fetcher.h"
 #include "search/filter/tiled/mask_program.h"
+#include "search/filter/tiled/shared_clauses.h"
 
 namespace genpin {
 
@@ -38,7 +38,7 @@ class PassMasks {
   void MoveTo(size_t tile) {
     if (!differ_) return;
     if (static_cast<ptrdiff_t>(tile - kBlockTiles) >= made_[newer_]) Make(tile);
-    fetcher_.FetchSome();
+    clauses_.FetchSome();
   }
 
   const Bits& Hidden(size_t query, size_t tile) const {
@@ -60,7 +60,9 @@ class PassMasks {
     const Eligibility* base = nullptr;
     const Filter* filter = nullptr;  // null if it is empty
     const FoundLists* found = nullptr;
-    const MaskProgram* program = nullptr;  // likewise
+    // Its clauses among the numbers.
+    uint32_t first = 0;
+    uint32_t end = 0;
     Blocks possible = kAllBlocks;
   };
 
@@ -82,7 +84,9 @@ class PassMasks {
   Blocks wanted_ = 0;  // by any query
   std::vector<Query> queries_;
   std::vector<MaskProgram> programs_;  // of those that are filtered, and spare ones
-  MaskFetcher fetcher_;
+  SharedClauses clauses_;
+  std::vector<uint32_t> numbers_;  // of all queries' clauses
+  std::vector<const Bits*> joined_;
   std::vector<uint32_t> visitors_;   // of the present block
   std::array<ptrdiff_t, 2> made_{};  // the first tile of each half of the rows
   size_t newer_ = 0;
