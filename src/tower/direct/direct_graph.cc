@@ -15,7 +15,7 @@ using direct::Shape;
 using direct::Tensor;
 using onnx::TensorProto;
 
-// Enough for a history of several hundred views.
+// Enough for a history of several hundred views, or for any if their rows are only multiplied by weights.
 constexpr size_t kScratchBytes = 512 << 10;
 
 // Their results are the same in any wider type.
@@ -114,9 +114,10 @@ bool DirectGraph::AddNode(const onnx::NodeProto& node) {
   for (const std::string& name : node.input()) {
     const auto found = named_.find(name);
     if (found == named_.end() && (!name.empty() || first == nullptr)) return false;
-    const Value* const operand = found == named_.end() ? nullptr : found->second;
+    Value* const operand = found == named_.end() ? nullptr : found->second;
     step.operands.push_back(operand == nullptr ? nullptr : &operand->tensor);
     if (operand == nullptr) continue;
+    if (!direct::ReadsInTable(node, step.operands.size() - 1)) step.to_copy.push_back(&operand->tensor);
     if (first == nullptr) first = operand;
     if (operand->widened && !absl::c_linear_search(kExact, node.op_type())) return false;
     if (operand->tensor.kind >= Tensor::kHalf && node.op_type() != "Gather") return false;
@@ -154,11 +155,14 @@ const Tensor* DirectGraph::Run(std::span<const char* const> names, std::span<con
     const auto input = inputs_.find(names[i]);
     if (input == inputs_.end() || !Bind(input->second->tensor, inputs[i])) return nullptr;
   }
+  const auto copy = [this](Tensor* tensor) { return direct::CopyFromTable(*tensor, scratch_); };
   for (const Step& step : steps_) {
-    if (!step.apply(step.operands, *step.result, scratch_)) return nullptr;
+    if (!std::ranges::all_of(step.to_copy, copy) || !step.apply(step.operands, *step.result, scratch_))
+      return nullptr;
   }
-  const Tensor& vectors = result->second->tensor;
-  return vectors.kind == Tensor::kFloat && AllFinite(vectors.values<float>()) ? &vectors : nullptr;
+  Tensor& vectors = result->second->tensor;
+  return vectors.kind == Tensor::kFloat && copy(&vectors) && AllFinite(vectors.values<float>()) ? &vectors
+                                                                                                : nullptr;
 }
 
 }  // namespace genpin

@@ -40,6 +40,7 @@ class DirectGraph {
     direct::Operator apply;
     std::vector<const direct::Tensor*> operands;
     direct::Tensor* result;
+    std::vector<direct::Tensor*> to_copy;  // those that it cannot read in a table
   };
 
   explicit DirectGraph(size_t model_bytes);

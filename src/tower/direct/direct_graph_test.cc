@@ -69,15 +69,31 @@ TEST_F(DirectGraphs, PoolAHistoryFromALargeTable) {
                       sum = MatMul(shares, rows) pooled = Squeeze(sum, one) hidden = Gemm(pooled, up, bias)
                       active = Relu(hidden) raw = Gemm<transB = 1>(active, down) y = LpNormalization(raw))",
                      {table, Weights("up", {131, 270}), Weights("bias", {270}), Weights("down", {37, 270})}));
-    for (const size_t views : {1, 200, 7}) {
+    for (const size_t views : {1, 200, 7, 10'000}) {
       std::vector<int64_t> ids(views);
       for (int64_t& id : ids) id = std::uniform_int_distribution<int64_t>(-9000, 8999)(random_);
       EXPECT_TRUE(RunsDirectly(ids));
     }
     for (const int64_t outside : {int64_t{9000}, int64_t{-9001}, INT64_MAX, INT64_MIN})
       EXPECT_FALSE(RunsDirectly({1, outside}));
-    EXPECT_FALSE(RunsDirectly(std::vector<int64_t>(10'000)));
   }
+}
+
+TEST_F(DirectGraphs, CopyRowsForOtherOperatorsWhileTheyFit) {
+  const std::vector<int64_t> shape = {9000, 131};
+  for (const TensorProto& table :
+       {Weights("table", shape), Weights<Ort::Float16_t>("table", shape), Weights<int8_t>("table", shape)}) {
+    for (const char* use : {"y = Identity(rows)", "y = ReduceSum(rows, one)",
+                            "sum = MatMul(shares, rows) y = Add(sum, rows)"}) {
+      ASSERT_TRUE(Open(absl::StrCat("packed = Gather(table, ids) rows = Cast<to = 1>(packed) ",
+                                    "shares = Unsqueeze(w, one) ", use),
+                       {table}));
+      EXPECT_TRUE(RunsDirectly()) << use;
+      EXPECT_FALSE(RunsDirectly(std::vector<int64_t>(10'000))) << use;
+    }
+  }
+  ASSERT_TRUE(Open("rows = Gather(table, zero) y = MatMul(w, rows)", {Weights("table", {9000, 3, 40})}));
+  EXPECT_TRUE(RunsDirectly());
 }
 
 TEST_F(DirectGraphs, LeaveWhatTheyWouldGetWrong) {

@@ -11,6 +11,10 @@ namespace genpin::direct {
 // Sets `out` to `row` times `matrix`, which is [row.size(), out.size()].
 void MultiplyRow(std::span<const float> row, const float* matrix, std::span<float> out);
 
+// The same, for a matrix whose rows lie apart, and have values of type T.
+template <class T>
+void MultiplyRow(std::span<const float> row, const T* const* matrix_rows, std::span<float> out);
+
 // Both read as many as `out` has room for.
 void Widen(const hwy::float16_t* values, std::span<float> out);
 void Widen(const int8_t* values, std::span<float> out);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <cstring>
 #include <numbers>
 #include <numeric>
 #include <optional>
@@ -238,45 +237,52 @@ bool Concat(int64_t axis, Operands in, Tensor& out, Scratch& scratch) {
   });
 }
 
-// Along the first axis. All rows are asked for before any is read, so that they come from memory together.
-bool Gather(Operands in, Tensor& out, Scratch& scratch) {
-  const Tensor& table = *in[0];
-  if (table.rank() == 0 || in[1]->kind != Tensor::kInt) return false;
+// Calls `visit` with the rows of a tensor that is `in_table`, as pointers of the table's type.
+void WithTableRows(const Tensor& tensor, auto visit) {
+  const Tensor::Kind kind = tensor.in_table->kind;
+  if (kind == Tensor::kHalf) return visit(static_cast<const hwy::float16_t* const*>(tensor.data));
+  if (kind == Tensor::kByte) return visit(static_cast<const int8_t* const*>(tensor.data));
+  visit(static_cast<const float* const*>(tensor.data));
+}
+
+// All rows are asked for before any is read, so that they come from memory together.
+template <class T>
+bool GatherRows(const Tensor& table, const Tensor& indices, Tensor& out, Scratch& scratch) {
   const size_t width = InnerSize(table.shape, 0);
-  const size_t bytes =
-      width * std::array{sizeof(float), sizeof(int64_t), sizeof(hwy::float16_t), sizeof(int8_t)}[table.kind];
-  Shape shape = in[1]->shape;
-  shape.insert(shape.end(), table.shape.begin() + 1, table.shape.end());
-  void* const rows = table.kind == Tensor::kInt ? static_cast<void*>(scratch.Make<int64_t>(out, shape))
-                                                : scratch.Make<float>(out, shape);
+  const T** const rows = scratch.Make<const T*>(out, indices.shape);
   if (rows == nullptr) return false;
-  const auto row_at = [&](int64_t index) {
-    return Locate(index, table.shape[0]) ? static_cast<const std::byte*>(table.data) + (index * bytes)
-                                         : nullptr;
-  };
-  for (const int64_t index : in[1]->values<int64_t>()) {
-    const std::byte* const row = row_at(index);
-    if (row == nullptr) return false;
-    for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch(row + at);
+  for (size_t i = 0; int64_t index : indices.values<int64_t>()) {
+    if (!Locate(index, table.shape[0])) return false;
+    const T* const row = rows[i++] = &table.values<T>()[index * width];
+    for (size_t at = 0; at < width; at += 64 / sizeof(T)) __builtin_prefetch(row + at);
   }
-  for (size_t i = 0; const int64_t index : in[1]->values<int64_t>()) {
-    const void* const row = row_at(index);
-    if (table.kind == Tensor::kHalf) {
-      Widen(static_cast<const hwy::float16_t*>(row), {static_cast<float*>(rows) + (i++ * width), width});
-    } else if (table.kind == Tensor::kByte) {
-      Widen(static_cast<const int8_t*>(row), {static_cast<float*>(rows) + (i++ * width), width});
-    } else {
-      std::memcpy(static_cast<std::byte*>(rows) + (i++ * bytes), row, bytes);
-    }
+  Shape shape = indices.shape;
+  shape.insert(shape.end(), table.shape.begin() + 1, table.shape.end());
+  if constexpr (std::is_same_v<T, int64_t>) {
+    auto* next = scratch.Make<int64_t>(out, shape);
+    for (size_t i = 0; next != nullptr && i < indices.size; ++i) next = std::copy_n(rows[i], width, next);
+    return next != nullptr;
   }
+  out = {Tensor::kFloat, std::move(shape), indices.size * width, rows, {{table.kind, width}}};
   return true;
+}
+
+// Along the first axis.
+bool Gather(Operands in, Tensor& out, Scratch& scratch) {
+  constexpr std::array kByKind = {GatherRows<float>, GatherRows<int64_t>, GatherRows<hwy::float16_t>,
+                                  GatherRows<int8_t>};
+  return in[0]->rank() > 0 && in[1]->kind == Tensor::kInt &&
+         kByKind[in[0]->kind](*in[0], *in[1], out, scratch);
 }
 
 // `right` is one matrix, or one for each of `left`'s.
 bool MatMul(Operands in, Tensor& out, Scratch& scratch) {
   const Tensor& left = *in[0];
-  const Tensor& right = *in[1];
+  Tensor right = *in[1];
   if (left.kind != Tensor::kFloat || left.rank() < 2 || right.rank() < 2) return false;
+  if (right.in_table && std::cmp_not_equal(right.in_table->width, right.shape.back()) &&
+      !CopyFromTable(right, scratch))
+    return false;
   const size_t inner = left.shape.back();
   const size_t columns = right.shape.back();
   const bool shared = right.rank() == 2;
@@ -289,8 +295,14 @@ bool MatMul(Operands in, Tensor& out, Scratch& scratch) {
   shape.back() = right.shape.back();
   auto* const products = scratch.Make<float>(out, shape);
   for (size_t row = 0; products != nullptr && row < left.size / inner; ++row) {
-    MultiplyRow(left.values<float>().subspan(row * inner, inner),
-                &right.values<float>()[row / rows * inner * columns], {products + (row * columns), columns});
+    const std::span factors = left.values<float>().subspan(row * inner, inner);
+    const std::span own(products + (row * columns), columns);
+    const size_t first = row / rows * inner;  // of `right`'s rows
+    if (right.in_table) {
+      WithTableRows(right, [&](auto* all) { MultiplyRow(factors, all + first, own); });
+    } else {
+      MultiplyRow(factors, &right.values<float>()[first * columns], own);
+    }
   }
   return products != nullptr;
 }
@@ -434,6 +446,28 @@ Operator AnyOperator(std::string_view type, Attributes& attributes) {
 
 bool Identity(Operands in, Tensor& out, Scratch& /*scratch*/) {
   out = *in[0];
+  return true;
+}
+
+bool ReadsInTable(const onnx::NodeProto& node, size_t operand) {
+  return node.op_type() == "Cast" || node.op_type() == "Identity" ||
+         (node.op_type() == "MatMul" && operand == 1);
+}
+
+bool CopyFromTable(Tensor& tensor, Scratch& scratch) {
+  if (!tensor.in_table) return true;
+  const Tensor apart = tensor;
+  auto* const values = scratch.Make<float>(tensor, apart.shape);
+  if (values == nullptr) return false;
+  WithTableRows(apart, [&, width = apart.in_table->width]<class T>(const T* const* rows) {
+    for (size_t first = 0; first < apart.size; first += width, ++rows) {
+      if constexpr (std::is_same_v<T, float>) {
+        std::copy_n(*rows, width, values + first);
+      } else {
+        Widen(*rows, {values + first, width});
+      }
+    }
+  });
   return true;
 }
 

@@ -20,6 +20,12 @@ using Operator = std::function<bool(Operands in, Tensor& out, Scratch& scratch)>
 
 bool Identity(Operands in, Tensor& out, Scratch& scratch);
 
+// Whether the node's operator reads that operand where it lies, if it is `in_table`. Any other must be
+// copied.
+bool ReadsInTable(const onnx::NodeProto& node, size_t operand);
+// Does nothing unless it is. False if there is no room.
+bool CopyFromTable(Tensor& tensor, Scratch& scratch);
+
 // Null if it is not known, or one of its attributes is not. ONNX Runtime has accepted the node. Only the data
 // of a Gather may be float16 or int8.
 Operator OperatorFor(const onnx::NodeProto& node);

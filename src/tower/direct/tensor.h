@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <type_traits>
 #include <utility>
@@ -29,6 +30,14 @@ struct Tensor {
   Shape shape;
   size_t size = 0;
   const void* data = nullptr;
+
+  // Floats that were looked up are copied only if an operator needs that. Until then `data` has a pointer to
+  // each row, in a table of this kind and width.
+  struct InTable {
+    Kind kind;
+    size_t width;
+  };
+  std::optional<InTable> in_table;
 };
 
 // Memory for tensors that all end at once.
