@@ -90,6 +90,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     error_code ignored;  // a socket that has already failed fails again on the first read
     std::ignore = socket_.set_option(tcp::no_delay(true), ignored);
     std::ignore = socket_.set_option(tcp::socket::keep_alive(true), ignored);
+    local_ = socket_.remote_endpoint(ignored).address() == socket_.local_endpoint(ignored).address();
     auto begin = [this] {
       error_code error;
       if (tls_) tls_->Begin(error);
@@ -122,6 +123,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     std::ignore = socket_.close(ignored);
   }
 
+  bool local() const override { return local_; }
   std::optional<Instant> owed_since() const override { return owed_since_; }
 
  private:
@@ -261,6 +263,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   ChannelOptions options_;
   std::atomic<bool> closed_ = false;
 
+  bool local_ = false;
   HeaderBytes next_header_{};
   bool greeted_ = false;
   std::optional<Instant> owed_since_ = BootClock::now();

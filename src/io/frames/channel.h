@@ -42,6 +42,8 @@ class Channel {
   virtual void Send(Frame frame) = 0;
   virtual void Close() = 0;
 
+  // Whether it is connected to this same machine, so that its bytes cross no network.
+  virtual bool local() const = 0;
   // Since when the peer has owed us its first frame, or the rest of one that it began.
   virtual std::optional<Instant> owed_since() const = 0;
 };

@@ -186,7 +186,6 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
                    .takedown_subsets = subsets,
                    .time_left_us = static_cast<uint64_t>((round_.deadline - now) / microseconds(1))},
          .shards = ask.shards,
-         .takes_packed_hits = true,
          .sections = round_.sections,
          .payload = round_.request,
          .storage = shared_from_this()},

@@ -248,6 +248,8 @@ void ReplicaLink::TellRestored(uint64_t version, uint32_t check,
 void ReplicaLink::Send(Frame frame, OnReply on_reply) {
   const Instant now = BootClock::now();
   frame.header.id = ++last_id_;
+  // Within one machine, packing costs more than its bytes save.
+  frame.takes_packed_hits = frame.header.kind == FrameKind::kScan && !channel_->local();
   if (IsOrdinaryScan(frame.header)) account_.Owe(now);
   sent_.emplace_hint(sent_.end(), last_id_, Sent{now, frame.header, frame.shards, std::move(on_reply)});
   channel_->Send(std::move(frame));

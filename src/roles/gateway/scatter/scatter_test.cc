@@ -39,10 +39,16 @@ class FakeReplica {
  public:
   using Script = std::function<bool(Frame& reply, Channel&)>;
 
-  explicit FakeReplica(Script script = nullptr) : script_(std::move(script)) { Accept(); }
+  explicit FakeReplica(Script script = nullptr, const char* host = "127.0.0.1")
+      : script_(std::move(script)), acceptor_(loop_.io(), {boost::asio::ip::make_address(host), 0}) {
+    Accept();
+  }
   ~FakeReplica() { loop_.Stop(); }
 
-  std::string address() const { return absl::StrCat("127.0.0.1:", acceptor_.local_endpoint().port()); }
+  std::string address() const {
+    return absl::StrCat(acceptor_.local_endpoint().address().to_string(), ":",
+                        acceptor_.local_endpoint().port());
+  }
   int scans() const { return scans_; }
   int connections() const { return connections_; }
 
@@ -56,6 +62,7 @@ class FakeReplica {
                             .id = frame.header.id,
                             .name = frame.header.name},
                  .shards = frame.shards,
+                 .takes_packed_hits = frame.takes_packed_hits,
                  .sections = frame.sections,
                  .payload = frame.payload,
                  .storage = frame.storage};
@@ -73,7 +80,7 @@ class FakeReplica {
   std::atomic<int> scans_ = 0;
   std::atomic<int> connections_ = 0;
   EventLoop loop_{"fake"};
-  tcp::acceptor acceptor_{loop_.io(), {boost::asio::ip::address_v4::loopback(), 0}};
+  tcp::acceptor acceptor_;
   std::vector<std::shared_ptr<Channel>> channels_;
 };
 
@@ -194,6 +201,21 @@ class ScatterTest : public testing::Test {
   std::vector<uint64_t> unreached_ ABSL_GUARDED_BY(mutex_);
   std::optional<Scatter> scatter_;
 };
+
+// A connection to 127.0.0.2 comes from 127.0.0.1, as if from another machine.
+TEST_F(ScatterTest, AsksForPackedHitsOnlyAcrossANetwork) {
+  for (const bool remote : {false, true}) {
+    std::atomic<bool> packed = !remote;
+    const auto note = [&](Frame& reply, Channel&) {
+      if (IsScan(reply)) packed = reply.takes_packed_hits;
+      return true;
+    };
+    const FakeReplica replica(note, remote ? "127.0.0.2" : "127.0.0.1");
+    Start({&replica});
+    ASSERT_TRUE(Complete());
+    EXPECT_EQ(packed, remote);
+  }
+}
 
 TEST_F(ScatterTest, ALinkThatAnswersOutranksTheDirectory) {
   const FakeReplica replica;
