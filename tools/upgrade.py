@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster from the last release to this one, as `status` directs, under load and the checker."""
+"""Upgrades a cluster from the last release to this one, as `status` directs, under load and the checker.
+
+Half of the requests have a filter or a cap.
+"""
 
 import argparse
 import signal
@@ -60,14 +63,21 @@ def main() -> None:
         tempfile.TemporaryDirectory() as scratch,
         local_cluster(Path(scratch) / "cluster", 16, 3, "--gateways", 3, hosts=9) as cluster,
     ):
-        first, second = (reference_export(Path(scratch), 20_000, run, requests=2_000) for run in (1, 2))
+        first, second = (
+            reference_export(Path(scratch), 20_000, run, requests=2_000, attributes=True) for run in (1, 2)
+        )
+        traffic = Path(scratch) / "traffic.jsonl"
+        filtered = first.directory / "filtered_requests.jsonl"
+        traffic.write_text(first.requests.read_text() + filtered.read_text())
         generation = cluster.publish(first)
         cluster.wait_until_ready()
         earlier, program.GENPIN = program.GENPIN, this
-        with checked_load(cluster, first) as load:
+        with checked_load(cluster, first, "--requests", traffic) as load:
             for controller in cluster.nodes("controller"):
                 take_down(cluster, earlier, this)
                 restart(cluster, [controller.name])
+            # Out of turn, so that the earlier replicas also meet a gateway of this release.
+            restart(cluster, [cluster.nodes("gateway")[0].name])
             for _ in range(2):
                 take_down(cluster, earlier, this)
                 take_a_step(cluster)
