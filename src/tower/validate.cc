@@ -81,6 +81,8 @@ absl::Status ValidateSources(const v1::CandidatesRequest& request) {
   size_t vectors = 0;
   for (int place = 0; const v1::Source& source : request.sources()) {
     if (source.count() == 0) return Refuse("sources[%d] has no count", place);
+    if (source.boosts_size() > kMaxRequestBoosts)
+      return Refuse("sources[%d] has %d boosts; the limit is %d", place, source.boosts_size(), kMaxRequestBoosts);
     items += source.count();
     vectors += std::max(1, source.like_item_ids_size());
     ++place;
@@ -97,9 +99,6 @@ absl::Status ValidateImplemented(const v1::CandidatesRequest& request) {
   const auto lacks = [](std::string_view field) {
     return absl::UnimplementedError(absl::StrFormat("this release does not have `%s`", field));
   };
-  const auto has_boosts = [](const auto& asked) { return !asked.boosts().empty(); };
-  if (has_boosts(request) || std::ranges::any_of(request.sources(), has_boosts)) return lacks("boosts");
-  if (!request.return_attributes().empty()) return lacks("return_attributes");
 
   if (request.generation() > 0) return lacks("generation");
   if (request.return_timing()) return lacks("return_timing");
@@ -124,6 +123,8 @@ absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
   }
   if (request.count() > kMaxRequestCount)
     return Refuse("count is %d; the limit is %d", request.count(), kMaxRequestCount);
+  if (request.boosts_size() > kMaxRequestBoosts)
+    return Refuse("there are %d boosts; the limit is %d", request.boosts_size(), kMaxRequestBoosts);
   if (!request.sources().empty()) RETURN_IF_ERROR(ValidateSources(request));
   if (request.min_per_vector() > 0 && request.has_cap())
     return Refuse("min_per_vector and cap cannot both be kept; give one of them");

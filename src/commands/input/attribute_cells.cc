@@ -75,11 +75,12 @@ Cells Each(const ArrayPtr& array, Convert convert) {
   return cells;
 }
 
-Cells Strings(const ArrayPtr& array) {
+Cells Strings(const ArrayPtr& array, TextsBuilder& texts) {
   absl::flat_hash_map<std::string_view, Value> hashed;  // Most repeat.
   return Each<arrow::LargeStringArray>(Cast(array, arrow::large_utf8()), [&](std::string_view text) {
     const auto [known, is_new] = hashed.try_emplace(text);
-    return is_new ? known->second = StringValue(text) : known->second;
+    if (is_new) texts.Add(known->second = StringValue(text), text);
+    return known->second;
   });
 }
 
@@ -143,10 +144,10 @@ Cells Floats(const ArrayPtr& array) {
   });
 }
 
-Cells Scalars(const ArrayPtr& stored, pb::Attribute::Type type) {
+Cells Scalars(const ArrayPtr& stored, pb::Attribute::Type type, TextsBuilder& texts) {
   const ArrayPtr array = Plain(stored);
   if (array->null_count() == array->length()) return Cells(array->length());
-  return type == pb::Attribute::STRING  ? Strings(array)
+  return type == pb::Attribute::STRING  ? Strings(array, texts)
          : type == pb::Attribute::INT64 ? Integers(array)
                                         : Floats(array);
 }
@@ -208,7 +209,7 @@ bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted) {
          (wanted.list() || !stored.list());
 }
 
-std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, std::span<uint32_t> counts) {
+std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, std::span<uint32_t> counts, TextsBuilder& texts) {
   ArrayPtr members = Plain(cells);
   std::shared_ptr<arrow::LargeListArray> lists;
   if (IsList(*members->type())) {
@@ -220,7 +221,7 @@ std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, s
   if (!lists && as.type() == pb::Attribute::STRING && !takes_any_text &&
       members->null_count() < members->length())
     RefuseListsAsText(members, as);
-  const Cells decoded = Scalars(members, as.type());
+  const Cells decoded = Scalars(members, as.type(), texts);
   std::vector<Value> values;
   values.reserve(decoded.size());
   for (int64_t i = 0; i < cells->length(); ++i) {

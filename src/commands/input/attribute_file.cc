@@ -12,6 +12,7 @@
 #include <map>
 #include <numeric>
 #include <set>
+#include <utility>
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
@@ -156,20 +157,39 @@ class Layout {
   std::map<std::string, std::optional<pb::Attribute>> types_;
 };
 
+// The strings of all columns. Thread-safe.
+class TextsRead {
+ public:
+  void Add(const Texts& texts) {
+    const absl::MutexLock lock(mutex_);
+    all_.Add(texts);
+  }
+  Texts Finish() {
+    const absl::MutexLock lock(mutex_);
+    return std::exchange(all_, {}).Build();
+  }
+
+ private:
+  absl::Mutex mutex_;
+  TextsBuilder all_ ABSL_GUARDED_BY(mutex_);
+};
+
 // One attribute, whose batches of rows come in any order and from any thread.
 class ColumnReader {
  public:
   ColumnReader(pb::Attribute attribute, size_t rows) : attribute_(std::move(attribute)), starts_(rows + 1) {}
 
-  absl::Status Add(size_t first, const std::shared_ptr<arrow::Array>& cells) try {
+  absl::Status Add(size_t first, const std::shared_ptr<arrow::Array>& cells, TextsRead& texts) try {
     const std::shared_ptr<arrow::Array> typed = IsJson(*cells->type()) ? ParseJsonLists(cells) : cells;
     if (typed == nullptr) throw std::invalid_argument("its JSON is not lists");
     ASSIGN_OR_RETURN(const std::optional<pb::Attribute> own,
                      AttributeOf(arrow::Field(name(), typed->type())));
     const pb::Attribute stored = own.value_or(attribute_);
     const bool fits = ReadsAs(stored, attribute_);
+    TextsBuilder strings;
     std::vector<Value> values =
-        DecodeCells(typed, fits ? attribute_ : stored, std::span(starts_).subspan(first + 1));
+        DecodeCells(typed, fits ? attribute_ : stored, std::span(starts_).subspan(first + 1), strings);
+    texts.Add(strings.Build());
     if (!fits && !values.empty()) return OtherType(stored, "in the cluster or in --schema", attribute_);
     const absl::MutexLock lock(mutex_);
     total_ += values.size();
@@ -212,7 +232,7 @@ class ColumnReader {
 };
 
 absl::StatusOr<std::vector<Column>> ReadColumns(const Table& table, const arrow::RecordBatch& partitions,
-                                                const Schema& schema) {
+                                                const Schema& schema, TextsRead& texts) {
   std::vector<std::unique_ptr<ColumnReader>> readers;
   for (const pb::Attribute& attribute : schema)
     readers.push_back(std::make_unique<ColumnReader>(attribute, table.rows()));
@@ -226,7 +246,7 @@ absl::StatusOr<std::vector<Column>> ReadColumns(const Table& table, const arrow:
         const auto value = partitions.GetColumnByName(reader->name())->GetScalar(part).ValueOrDie();
         cells = arrow::MakeArrayFromScalar(*value, batch.num_rows()).ValueOrDie();
       }
-      RETURN_IF_ERROR(reader->Add(first, cells));
+      RETURN_IF_ERROR(reader->Add(first, cells, texts));
     }
     return absl::OkStatus();
   }));
@@ -305,7 +325,9 @@ absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Option
     absl::StatusOr<std::vector<uint32_t>> by_id = RowsById(file.ids_);
     RETURN_IF_ERROR(Annotate(by_id.status(), path.string()));
     file.by_id_ = *std::move(by_id);
-    ASSIGN_OR_RETURN(file.attributes_.columns, ReadColumns(table, *partitions, schema));
+    TextsRead texts;
+    ASSIGN_OR_RETURN(file.attributes_.columns, ReadColumns(table, *partitions, schema, texts));
+    file.attributes_.texts = texts.Finish();
     for (size_t number = 0; pb::Attribute& attribute : schema) {
       const Column& column = file.attributes_.columns[number++];
       RETURN_IF_ERROR(Annotate(layout.CheckIsNoIntegerWithGaps(attribute, column), path.string()));

@@ -80,6 +80,8 @@ enum class SectionId : uint32_t {
   // (search/lookup/item_values.h).
   kValuesWanted = 521 | kRequired | kByQuery,
   kValues = 522 | kRequired | kByQuery,
+  // As kValuesWanted, for a gateway that can do without.
+  kValuesIfKnown = 523 | kByQuery,
 };
 
 // Those that this build takes into Frame::sections.
@@ -88,7 +90,7 @@ inline constexpr std::array kFeatureSections = {
     SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds,  SectionId::kSiblings,
     SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows,     SectionId::kCountAhead,
     SectionId::kAhead,         SectionId::kNoShards,    SectionId::kAddedCounts, SectionId::kBoosts,
-    SectionId::kValuesWanted,  SectionId::kValues};
+    SectionId::kValuesWanted,  SectionId::kValues, SectionId::kValuesIfKnown};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

@@ -43,7 +43,7 @@ Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vec
   round.queries = search.planned();
   round.sections = search.sections();
   round.skipped = std::move(skipped);
-  if (round.sections.Find(SectionId::kSelection))
+  if (round.sections.Find(SectionId::kSelection) || round.sections.Find(SectionId::kBoosts))
     round.sections = WithPosition(std::move(round.sections), SectionId::kLeastPosition, pin.item_position);
   return round;
 }

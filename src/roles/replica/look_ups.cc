@@ -1,5 +1,6 @@
 #include "roles/replica/look_ups.h"
 
+#include "roles/replica/value_look_ups.h"
 #include "search/lookup/found_item.h"
 
 namespace genpin {
@@ -27,6 +28,7 @@ Sections WithFoundItems(Sections reply, const Sections& request,
     }
     if (!found.empty()) more.AddEntry(SectionId::kFoundItems, {query, found});
   }
+  AddFoundValues(request, targets, more);
   return std::move(more).Build();
 }
 

@@ -8,7 +8,8 @@
 
 namespace genpin {
 
-// `reply`, and those of the items in the request's SectionId::kLookUp that the targets have.
+// `reply`, and those of the items in the request's SectionId::kLookUp that the targets have, and any values
+// that it wants besides.
 Sections WithFoundItems(Sections reply, const Sections& request, std::span<const QueuedScan::Target> targets);
 
 }  // namespace genpin

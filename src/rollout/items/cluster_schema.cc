@@ -27,6 +27,7 @@ pb::Attribute Bare(pb::Attribute attribute) {
   attribute.clear_items();
   attribute.clear_values();
   attribute.clear_distinct();
+  attribute.clear_text_bytes();
   return attribute;
 }
 

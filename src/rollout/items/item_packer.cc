@@ -33,6 +33,7 @@ std::map<std::string, Attributes> SplitByPlainName(const Attributes& all) {
   std::map<std::string, Attributes> parts;
   for (size_t number = 0; const pb::Attribute& attribute : all.schema) {
     Attributes& alike = parts[PlainName(attribute.name())];
+    alike.texts = all.texts;
     *alike.schema.Add() = attribute;
     alike.columns.push_back(all.columns[number++]);
   }

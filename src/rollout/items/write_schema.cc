@@ -69,7 +69,7 @@ absl::StatusOr<const pb::Attribute*> WriteSchema::Find(std::string_view name) co
 
 absl::StatusOr<Attributes> WriteSchema::Resolve(const Attributes& given, std::span<const int64_t> ids,
                                                 std::vector<std::string>& warnings) const {
-  Attributes resolved;
+  Attributes resolved{.texts = given.texts};
   Schema fresh;
   for (size_t number = 0; const pb::Attribute& column : given.schema) {
     const pb::Attribute* own = &column;

@@ -164,6 +164,7 @@ Items WeightedSample::Finish(std::span<const int64_t> ids, const Attributes& att
   std::vector<int64_t> own(chosen_.size());
   std::ranges::transform(chosen_, own.begin(), [&](uint32_t item) { return ids[item]; });
   Items sample{.dim = static_cast<size_t>(directions_.cols()), .attributes = attributes.Select(chosen_)};
+  sample.attributes.texts = {};
   sample.rows = sample.Keep(std::move(rows_));
   sample.ids = sample.Keep(std::move(own));
   std::vector<uint32_t> own_lists;

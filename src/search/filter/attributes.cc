@@ -262,7 +262,7 @@ Column ColumnBuilder::Build() && {
 }
 
 Attributes Attributes::Select(std::span<const uint32_t> items) const {
-  Attributes selected{.schema = schema};
+  Attributes selected{.schema = schema, .texts = texts};
   for (const Column& column : columns) selected.columns.push_back(column.Select(items));
   return selected;
 }
@@ -270,17 +270,27 @@ Attributes Attributes::Select(std::span<const uint32_t> items) const {
 Attributes Attributes::Copied() const {
   std::vector<uint32_t> all(columns.empty() ? 0 : columns[0].size());
   std::iota(all.begin(), all.end(), 0);
-  return Select(all);
+  return Attributes{schema, columns}.Select(all);
 }
 
 Attributes Attributes::Under(const Schema& other, size_t size) const {
-  Attributes under{.schema = other};
+  Attributes under{.schema = other, .texts = texts};
   for (const pb::Attribute& attribute : other) {
     const std::optional<uint32_t> own = FindColumn(schema, other, under.columns.size());
     under.columns.push_back(own ? ConvertedColumn(columns[*own], schema[static_cast<int>(*own)], attribute)
                                 : Column().Select(std::vector(size, kNoItem)));
   }
   return under;
+}
+
+Texts Attributes::TextsOf(size_t first, size_t count) const {
+  std::vector<Value> strings;
+  for (size_t number = 0; number < columns.size() && texts.size() > 0; ++number) {
+    if (schema[static_cast<int>(number)].type() != pb::Attribute::STRING) continue;
+    for (size_t item = first; item < first + count; ++item)
+      std::ranges::copy(columns[number][item], std::back_inserter(strings));
+  }
+  return texts.Only(std::move(strings));
 }
 
 Schema Attributes::Counted() const {
@@ -299,6 +309,9 @@ Schema Attributes::Counted() const {
     std::vector<Value> sorted(column.values().begin(), column.values().end());
     hwy::VQSort(sorted.data(), sorted.size(), hwy::SortAscending());
     attribute.set_distinct(std::ranges::unique(sorted).begin() - sorted.begin());
+    attribute.set_text_bytes(attribute.type() == pb::Attribute::STRING
+                                 ? texts.BytesOf(std::span(sorted).first(attribute.distinct()))
+                                 : 0);
   });
   return counted;
 }

@@ -12,6 +12,7 @@
 #include "absl/status/status.h"
 #include "genpin/internal/attributes.pb.h"
 #include "search/filter/packed_numbers.h"
+#include "search/filter/texts.h"
 
 namespace genpin {
 
@@ -20,7 +21,7 @@ inline constexpr size_t kLongestAttributeName = 128;
 // In one column, of all items together.
 inline constexpr size_t kMostColumnValues = UINT32_MAX;
 
-// A value of any type. It needs no dictionary, so gateways, shards and items that are added later agree on a
+// A value of any type. A search needs no dictionary, so gateways, shards and items that are added later agree on a
 // string that none of them has seen. An int64 is its own Value.
 using Value = int64_t;
 // 64 bits of the SHA-256 of its bytes, so that nobody can choose a string that passes for a given one.
@@ -136,10 +137,13 @@ struct Attributes {
 
   // Those of `items`, in that order.
   Attributes Select(std::span<const uint32_t> items) const;
-  // All of them, in memory that keeps nothing else alive.
+  // All of them, without texts, in memory that keeps nothing else alive.
   Attributes Copied() const;
   // These `size` items under another schema, by FindColumn and ConvertedColumn.
   Attributes Under(const Schema& other, size_t size) const;
+
+  // Those of `texts` that the columns have for so many items from `first` on.
+  Texts TextsOf(size_t first, size_t count) const;
 
   // The schema, with each attribute's counts.
   Schema Counted() const;
@@ -148,6 +152,9 @@ struct Attributes {
 
   Schema schema;
   std::vector<Column> columns;  // in the schema's order
+  // Of their strings, and perhaps of others. It lacks those that releases before 0.8 wrote, and those that a
+  // replica has from the item log.
+  Texts texts;
 };
 
 }  // namespace genpin

@@ -7,6 +7,7 @@ namespace genpin {
 namespace {
 
 constexpr std::string_view kSchema = "attributes";
+constexpr std::string_view kTexts = "texts";
 std::string ValuesOf(size_t attribute) { return absl::StrCat("values.", attribute); }
 std::string StartsOf(size_t attribute) { return absl::StrCat("starts.", attribute); }
 
@@ -49,6 +50,8 @@ AttributeSections::AttributeSections(const Attributes& attributes) {
     sections_.emplace_back(ValuesOf(number), std::as_bytes(column.values()));
     sections_.emplace_back(StartsOf(number++), std::as_bytes(column.starts()));
   }
+  texts_ = attributes.TextsOf(0, attributes.columns.front().size());
+  if (texts_.size() > 0) sections_.emplace_back(kTexts, std::as_bytes(texts_.words()));
 }
 
 void AttributeSections::AddTo(SectionTable& table) const {
@@ -64,7 +67,12 @@ absl::Status AttributeSections::Write(const SectionTable& table, const File& fil
 
 absl::StatusOr<Attributes> ReadAttributes(const SectionFile& file, size_t items) {
   const auto section = [&](std::string_view name) { return file.Section<char>(name); };
-  return Assemble(section, std::make_shared<const SectionFile>(file), items, file.Damaged());
+  ASSIGN_OR_RETURN(Attributes attributes,
+                   Assemble(section, std::make_shared<const SectionFile>(file), items, file.Damaged()));
+  std::optional<Texts> texts = Texts::Of(file.Section<int64_t>(kTexts));
+  if (!texts) return file.Damaged();
+  attributes.texts = *std::move(texts);
+  return attributes;
 }
 
 absl::StatusOr<Attributes> ReadAttributes(ReadRange read, size_t items) {

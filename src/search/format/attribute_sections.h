@@ -4,6 +4,7 @@
 //   attributes  a pb::AttributeSchema
 //   values.N    int64: Column::values() of attribute N
 //   starts.N    uint32: its starts()
+//   texts       int64: Texts::words() of all their strings, from 0.8 on; the sample has none
 #pragma once
 
 #include <string>
@@ -28,12 +29,13 @@ class AttributeSections {
 
  private:
   std::string schema_;
+  Texts texts_;
   std::vector<std::pair<std::string, std::span<const std::byte>>> sections_;
 };
 
 // The columns keep the file's memory.
 absl::StatusOr<Attributes> ReadAttributes(const SectionFile& file, size_t items);
-// Without the rest of the file, and so unverified: for reports, not for answers.
+// Without their texts or the rest of the file, and so unverified: for reports, not for answers.
 absl::StatusOr<Attributes> ReadAttributes(ReadRange read, size_t items);
 
 }  // namespace genpin

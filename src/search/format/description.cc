@@ -151,6 +151,7 @@ uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
     const uint64_t distinct = std::min(values, attribute.distinct());
     // The distinct values, each item's number among them or among the lists, and the masks of which have any.
     bytes += (distinct * sizeof(Value)) + packed(items, attribute.list() ? items : distinct) + (places / 4);
+    bytes += distinct * (attribute.text_bytes() / std::max<uint64_t>(1, attribute.distinct()));
     if (TakesRanges(attribute)) bytes += packed(places, distinct);
     if (TakesLists(attribute))
       bytes += (2 * distinct) + packed(distinct, values) + MaskAndListBytes(values, distinct, places);

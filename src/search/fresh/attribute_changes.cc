@@ -36,6 +36,13 @@ std::span<const Value> AttributeChanges::ValuesOf(size_t attribute, int64_t id,
   return found == changed_[attribute].end() ? own : std::span<const Value>(found->second.values);
 }
 
+void AttributeChanges::VisitStrings(absl::FunctionRef<void(Value)> visit) const {
+  for (int attribute = 0; attribute < schema_.size(); ++attribute) {
+    if (schema_[attribute].type() != pb::Attribute::STRING) continue;
+    for (const auto& [id, change] : changed_[attribute]) std::ranges::for_each(change.values, visit);
+  }
+}
+
 void AttributeChanges::ApplyTo(ShardAttributes& shard, const IdPlaces& places, uint64_t after) const {
   std::vector<ShardAttributes::Changes> all;
   for (size_t attribute = 0; attribute < changed_.size(); ++attribute) {

@@ -28,6 +28,9 @@ class AttributeChanges {
   // `own`, unless it has been changed.
   std::span<const Value> ValuesOf(size_t attribute, int64_t id, std::span<const Value> own) const;
 
+  // Shows each value that it has for an attribute of strings.
+  void VisitStrings(absl::FunctionRef<void(Value)> visit) const;
+
   // Applies those with positions above `after` to a shard, in one step. Column by column, an item could pass
   // a filter that neither its old values pass nor its new. It looks up the changes or the items, whichever
   // are fewer.

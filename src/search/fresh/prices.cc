@@ -13,7 +13,7 @@ uint64_t AddedBytes(size_t dim, size_t items, const Attributes& attributes) {
   uint64_t most_values = 0;
   for (const pb::Attribute& attribute : attributes.Counted()) {
     // The column, and its index.
-    bytes += (8 * items) + (24 * attribute.values()) + (48 * attribute.distinct());
+    bytes += (8 * items) + (24 * attribute.values()) + (48 * attribute.distinct()) + attribute.text_bytes();
     most_values = std::max(most_values, attribute.values());
   }
   // Columns are sorted one at a time.
@@ -31,7 +31,7 @@ uint64_t BytesBesideItems(size_t dim) {
 }
 
 uint64_t ChangedBytes(const Attributes& attributes) {
-  uint64_t bytes = 0;
+  uint64_t bytes = attributes.texts.words().size_bytes();
   for (const Column& column : attributes.columns) {
     for (size_t item = 0; item < column.size(); ++item) bytes += ChangedBytes(column[item].size());
   }

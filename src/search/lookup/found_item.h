@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "search/filter/boosts.h"
 #include "search/format/items.h"
 
 namespace genpin {
@@ -17,6 +18,11 @@ struct FoundItem {
   std::vector<float> vector;
   std::vector<std::vector<Value>> values;  // by attribute
 };
+
+// 0 if it has no score.
+inline double BoostOf(std::span<const Boost> boosts, const FoundItem& item) {
+  return BoostOf(boosts, [&](uint32_t attribute) { return std::span(item.values[attribute]); }).value_or(0);
+}
 
 // It is `item` in `attributes`, which are the current ones of its shard.
 void AppendFoundItem(int64_t id, uint32_t shard, std::span<const float> vector, const Attributes& attributes,

@@ -65,6 +65,12 @@ void Directions::AddBoosts(std::span<const Boost> boosts, const Searcher& search
   for (Direction& direction : all_) direction.scale = 1;
 }
 
+void Directions::SurveyBoosts(const Sample& sample) {
+  const Direction& longest = *std::ranges::max_element(all_, {}, &Direction::length);
+  const PreparedQueries prepared = sample.Prepare(ViewOf(longest.unit, sample.dim()));
+  boosts_->Survey({longest.unit, &prepared[0], longest.length}, nullptr);
+}
+
 std::string Directions::BoostsForReplicas(const QueryHeader& header) {
   if (boosts_ == nullptr) return "";
   std::vector<double> lengths;

@@ -50,6 +50,8 @@ class Directions {
   // From now on all scores are whole ones with these boosts, and so length() and every scale are 1. Call it
   // first. The arguments are BoostPlan's.
   void AddBoosts(std::span<const Boost> boosts, const Searcher& searcher, size_t wanted);
+  // In place of a cut, for a round whose threshold is known.
+  void SurveyBoosts(const Sample& sample);
   // After Append, the first one's entry in SectionId::kBoosts, if it needs one.
   std::string BoostsForReplicas(const QueryHeader& header);
   // What the boosts add to the replicas' CPU time in that round.

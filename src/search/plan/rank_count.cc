@@ -11,16 +11,21 @@
 namespace genpin {
 
 CountRequest PlanCount(const Searcher& searcher, const Query& query, int64_t id,
-                       std::span<const float> vector) {
+                       std::span<const float> vector, double boost) {
   std::vector<Direction> all(query.vector.size() / searcher.dim());
   std::vector<float> all_units(query.vector.size());
   std::span room(all);
   std::span units(all_units);
   Directions directions(query.vector, searcher.sample(), room, units);
+  const bool boosted = query.selection != nullptr && !query.selection->boosts.empty();
+  if (boosted) {
+    directions.AddBoosts(query.selection->boosts, searcher, query.count);
+    directions.SurveyBoosts(searcher.sample());
+  }
   RankedItem item{id, kNoThreshold};
   for (Direction& direction : std::span(all).first(directions.all().size())) {
     const float own = Score(direction.unit.data(), vector.data(), vector.size());
-    item.score = std::max(item.score, ToCommonUnit(own, direction.scale));
+    item.score = std::max(item.score, boosted ? BoostedScore(own, direction.length, boost) : ToCommonUnit(own, direction.scale));
     direction.highest = INFINITY;
   }
 
@@ -29,6 +34,7 @@ CountRequest PlanCount(const Searcher& searcher, const Query& query, int64_t id,
   const QueryHeader header{.threshold = item.score, .limit = 1, .caution = Caution::kExact};
   if (const std::string siblings = directions.Append(header, searcher, request.bytes); !siblings.empty())
     sections.AddEntry(SectionId::kSiblings, {0, siblings});
+  if (boosted) sections.AddEntry(SectionId::kBoosts, {0, directions.BoostsForReplicas(header)});
   if (query.selection != nullptr) {
     const Selection uncapped{.filter = query.selection->filter, .seen = query.selection->seen};
     if (!uncapped.empty())

@@ -17,7 +17,7 @@ struct CountRequest {
 
 // The order is that of the query's answer, were it without a cap and `min_per_vector`. The scan is exact.
 CountRequest PlanCount(const Searcher& searcher, const Query& query, int64_t id,
-                       std::span<const float> vector);
+                       std::span<const float> vector, double boost = 0);
 
 struct ItemsAhead {
   uint64_t count = 0;

@@ -42,13 +42,14 @@ absl::Status Split(std::string_view wire, int field, absl::FunctionRef<absl::Sta
 using CellVisitor = absl::FunctionRef<absl::Status(const v1::AttributeValue&, std::vector<Value>&)>;
 
 absl::Status VisitCells(std::string_view wire, v1::AttributeColumn& rest, CellVisitor visit,
-                        bool* has_list_text = nullptr) {
+                        bool* has_list_text, TextsBuilder* texts) {
   v1::AttributeValue numbers;
   std::vector<Value> strings;
   bool could_be_list = false;  // the last string
   const auto read_string = [&](std::string_view text) {
     could_be_list = CouldBeList(text);
     strings.push_back(StringValue(text));
+    if (texts != nullptr) texts->Add(strings.back(), text);
     return ValidUtf8(text) == text ? absl::OkStatus() : Malformed();
   };
   const auto read_cell = [&](std::string_view cell) {
@@ -76,7 +77,7 @@ absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire, bool& fixed, bool& h
         if (strings.size() + numbers.ints_size() + numbers.floats_size() > 1) attribute.set_list(true);
         return absl::OkStatus();
       },
-      &has_list_text));
+      &has_list_text, nullptr));
   if (has_strings && (has_ints || has_floats)) {
     return absl::InvalidArgumentError(
         absl::StrFormat("the attribute \"%s\" has both strings and numbers", column.name()));
@@ -88,7 +89,7 @@ absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire, bool& fixed, bool& h
   return attribute;
 }
 
-absl::StatusOr<Column> ValuesOf(std::string_view wire, const pb::Attribute& attribute) {
+absl::StatusOr<Column> ValuesOf(std::string_view wire, const pb::Attribute& attribute, TextsBuilder& texts) {
   v1::AttributeColumn unused;
   ColumnBuilder column;
   RETURN_IF_ERROR(
@@ -106,7 +107,7 @@ absl::StatusOr<Column> ValuesOf(std::string_view wire, const pb::Attribute& attr
         }
         column.Add(values);
         return absl::OkStatus();
-      }));
+      }, nullptr, &texts));
   return std::move(column).Build();
 }
 
@@ -116,6 +117,7 @@ absl::StatusOr<GivenColumns> ParseWithColumns(std::string_view wire, int field,
                                               google::protobuf::MessageLite& rest) {
   GivenColumns columns;
   Attributes& given = columns.attributes;
+  TextsBuilder texts;
   const auto read_column = [&](std::string_view column) -> absl::Status {
     bool fixed = false;
     bool has_list_text = false;
@@ -124,10 +126,11 @@ absl::StatusOr<GivenColumns> ParseWithColumns(std::string_view wire, int field,
     if (fixed) *columns.fixed.Add() = attribute;
     *given.schema.Add() = attribute;
     RETURN_IF_ERROR(CheckSchema(given.schema));
-    ASSIGN_OR_RETURN(given.columns.emplace_back(), ValuesOf(column, attribute));
+    ASSIGN_OR_RETURN(given.columns.emplace_back(), ValuesOf(column, attribute, texts));
     return absl::OkStatus();
   };
   RETURN_IF_ERROR(Split(wire, field, read_column, rest));
+  given.texts = texts.Build();
   return columns;
 }
 

@@ -55,8 +55,11 @@ absl::Status StreamPrices::Note(const pb::ItemStream& stream, const pb::ItemSegm
       const Column& column = given.columns[number++];
       const uint32_t known = FindAttribute(attributes_, attribute.name()).value_or(attributes_.size());
       if (std::cmp_equal(known, attributes_.size())) *attributes_.Add() = attribute;
+      const uint64_t texts = batch.columns(static_cast<int>(number) - 1).texts().empty()
+                                 ? 0
+                                 : given.texts.words().size_bytes() / batch.ids_size();
       for (size_t row = 0; const int64_t id : batch.ids())
-        Note(id, {position, static_cast<uint32_t>(ChangedBytes(column[row++].size())), known});
+        Note(id, {position, static_cast<uint32_t>(ChangedBytes(column[row++].size()) + texts), known});
     }
   }
   return absl::OkStatus();

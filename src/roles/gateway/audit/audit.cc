@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "absl/random/random.h"
 #include "io/net/timer.h"
 #include "io/sections/position.h"
 #include "roles/gateway/generation.h"
@@ -34,7 +35,35 @@ struct AuditedAnswer {
   std::optional<Selection> selection;  // without its Bloom filter, until the search
   std::string seen;
   uint32_t min_per_vector = 0;
+  // If it is a source, the items that those before it took.
+  EarlierItems earlier;
+  uint32_t earlier_count = 0;
 };
+
+AuditedAnswer SampleOf(const Query& query, const Answer& answer) {
+  AuditedAnswer sample{.vector = {query.vector.begin(), query.vector.end()},
+                       .count = query.count,
+                       .excluded = {query.excluded.begin(), query.excluded.end()},
+                       .served = {answer.item_ids.begin(), answer.item_ids.end()},
+                       .scores = {answer.scores.begin(), answer.scores.end()},
+                       .min_per_vector = query.min_per_vector};
+  if (query.selection == nullptr) return sample;
+  sample.selection = {
+      .filter = query.selection->filter, .cap = query.selection->cap, .boosts = query.selection->boosts};
+  sample.seen = query.selection->seen.bitset();
+  return sample;
+}
+
+// One of the sources, by chance. It is judged given what the earlier ones returned, as the promise is.
+AuditedAnswer SampleOfASource(const Query& query, const Answer& answer) {
+  const Source& source = query.sources[absl::Uniform(absl::InsecureBitGen(), 0U, query.sources.size())];
+  const Answer part = PartOf(answer, source);
+  AuditedAnswer sample = SampleOf(QueryOf(query, source), part);
+  const std::span earlier(answer.hits.begin(), part.hits.begin());
+  sample.earlier.Add(earlier);
+  sample.earlier_count = earlier.size();
+  return sample;
+}
 
 // Nothing if a replica cannot tell.
 std::optional<IdSet> ChangedIds(const RoundResult& result) {
@@ -92,7 +121,7 @@ void Audit::Earn(uint64_t cpu_us) {
 }
 
 void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer, uint64_t position) {
-  if (credit_us_ < 0 || searching_) return;
+  if (credit_us_ < 0 || searching_ || (!query.sources.empty() && query.sources.front().count == 0)) return;
   const Instant now = BootClock::now();
   if (now < next_sample_.load()) return;
   const absl::MutexLock lock(mutex_);
@@ -110,17 +139,7 @@ void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer, uint
     });
   }
   gathering_->position = std::min(gathering_->position, position);
-  gathering_->samples.push_back({{query.vector.begin(), query.vector.end()},
-                                 query.count,
-                                 {query.excluded.begin(), query.excluded.end()},
-                                 {answer.item_ids.begin(), answer.item_ids.end()},
-                                 {answer.scores.begin(), answer.scores.end()}});
-  gathering_->samples.back().min_per_vector = query.min_per_vector;
-  if (query.selection != nullptr) {
-    AuditedAnswer& sample = gathering_->samples.back();
-    sample.selection = {.filter = query.selection->filter, .cap = query.selection->cap};
-    sample.seen = query.selection->seen.bitset();
-  }
+  gathering_->samples.push_back(query.sources.empty() ? SampleOf(query, answer) : SampleOfASource(query, answer));
   if (gathering_->samples.size() == kBatchSamples) StartSearch(std::exchange(gathering_, nullptr));
 }
 
@@ -130,6 +149,7 @@ void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
     for (AuditedAnswer& sample : batch->samples) {
       Query& query = batch->queries.emplace_back(sample.vector, sample.count, sample.excluded);
       query.min_per_vector = sample.min_per_vector;
+      query.earlier = {&sample.earlier, sample.earlier_count};
       if (!sample.selection) continue;
       sample.selection->seen = BloomFilter(sample.seen);
       query.selection = &*sample.selection;

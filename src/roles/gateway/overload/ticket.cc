@@ -22,7 +22,8 @@ size_t SizeOf(const v1::CandidatesRequest& request, size_t dim) {
   constexpr size_t kTypical = 256;
   // Each replica reads a filter's lists, and a string is hashed first.
   const auto add_filter = [&](const auto& asked) {
-    ForEachCondition(asked.filter(), [&](const v1::Condition& condition) {
+    values += asked.boosts_size() * kTypical / 2;
+    ForEachConditionOf(asked, [&](const v1::Condition& condition) {
       values += (kTypical / 8) + ((condition.any_of_ints_size() + condition.none_of_ints_size()) / 4);
       for (const auto* texts : {&condition.any_of(), &condition.none_of()}) {
         for (const std::string& text : *texts) values += 1 + (text.size() / 64);
@@ -52,6 +53,10 @@ size_t SizeOf(const v1::CandidatesRequest& request, size_t dim) {
   // Replicas send a vector with each hit, and no search is for fewer than kLeastAnswer.
   if (request.return_item_vectors())
     values += std::clamp<size_t>(request.count() + source_items, kLeastAnswer, 2000) * dim / kReturnedForOne;
+  // Each value is looked up, and becomes a message of its own.
+  constexpr size_t kValuesForOne = 4;
+  values += std::min<size_t>(request.return_attributes_size(), kMostAttributes) *
+            std::clamp<size_t>(request.count() + source_items, kLeastAnswer, 2000) / kValuesForOne;
   if (request.return_user_vector()) values += std::min(vectors, kMaxRequestVectors) * dim / kReturnedForOne;
   if (request.has_explain_item_id()) values += 8 * kTypical * std::min(vectors, kMaxRequestVectors);
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;

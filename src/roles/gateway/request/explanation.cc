@@ -1,18 +1,36 @@
 #include "roles/gateway/request/explanation.h"
 
 #include <algorithm>
+#include <format>
 #include <ranges>
 
+#include "absl/strings/escaping.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "base/text.h"
 #include "search/filter/unreadable.h"
 
 namespace genpin {
 namespace {
 
-std::string_view DescribeLack(std::span<const Value> values) {
-  if (IsUnreadable(values)) return ", for which it has a value that this generation's type cannot hold";
-  return values.empty() ? ", for which it has no value" : "";
+std::string Shown(Value value, const pb::Attribute& attribute, const Texts& texts) {
+  constexpr size_t kLongestText = 100;
+  if (attribute.type() == pb::Attribute::INT64) return absl::StrCat(value);
+  if (attribute.type() == pb::Attribute::FLOAT) return std::format("{}", FloatOf(value));
+  const std::optional<std::string_view> text = texts.Find(value);
+  if (!text) return "a string of which only a hash is known";
+  return absl::StrCat("\"", absl::Utf8SafeCEscape(ValidUtf8(text->substr(0, kLongestText))),
+                      text->size() > kLongestText ? "\"..." : "\"");
+}
+
+std::string Shown(std::span<const Value> values, const pb::Attribute& attribute, const Texts& texts) {
+  constexpr size_t kMostMembers = 20;
+  if (IsUnreadable(values)) return "a value that this generation's type cannot hold";
+  if (values.empty()) return "no value";
+  if (!attribute.list()) return Shown(values[0], attribute, texts);
+  const auto append = [&](std::string* out, Value value) { out->append(Shown(value, attribute, texts)); };
+  return absl::StrCat("[", absl::StrJoin(values.first(std::min(values.size(), kMostMembers)), ", ", append),
+                      values.size() > kMostMembers ? ", ...]" : "]");
 }
 
 using v1::Explanation;
@@ -69,6 +87,10 @@ class Explainer {
       it_.set_score(score);
       if (query_.vector.size() > dim) it_.set_vector_index(i);
     }
+    if (boosts().empty()) return;
+    const double boost = BoostOf(boosts(), item);
+    it_.set_boost(static_cast<float>(boost));
+    it_.set_score(BoostedScore(it_.score(), 1, boost));
   }
 
   void CheckId(int64_t id) {
@@ -89,9 +111,7 @@ class Explainer {
   // Of each branch it names the first condition that fails.
   // NOLINTNEXTLINE(misc-no-recursion): branches are at most kMostNesting deep.
   std::string DescribeFailure(const Condition& failed, ItemValues values_of) const {
-    if (failed.either.empty())
-      return absl::StrFormat("on \"%s\"%s", NameOf(failed.attribute),
-                             DescribeLack(values_of(failed.attribute)));
+    if (failed.either.empty()) return OnValue(failed.attribute, values_of(failed.attribute));
     std::string text = "in every branch (";
     for (size_t i = 0; i < failed.either.size(); ++i) {
       const auto holds = [&](const Condition& inner) { return Admits({&inner, 1}, values_of); };
@@ -114,7 +134,11 @@ class Explainer {
     }
     if (const std::optional<Cap> cap = query_.selection == nullptr ? std::nullopt : query_.selection->cap;
         cap && IsUnreadable(item.values[cap->attribute])) {
-      Say(Explanation::CAPPED, "The cap is on \"%s\"%s.", NameOf(cap->attribute), DescribeLack(kUnreadable));
+      Say(Explanation::CAPPED, "The cap is %s.", OnValue(cap->attribute, kUnreadable));
+    }
+    for (const Boost& boost : boosts()) {
+      if (boost.attribute && IsUnreadable(item.values[*boost.attribute]))
+        Say(Explanation::FILTERED_OUT, "It has no score, since a boost is %s.", OnValue(*boost.attribute, kUnreadable));
     }
     if (std::ranges::binary_search(answer_.missing_shards, item.shard))
       Say(Explanation::MISSING_SHARD, "Its shard, %d, is missing from the answer.", item.shard);
@@ -160,8 +184,14 @@ class Explainer {
     if (!ahead.whole) it_.set_rank_is(Explanation::BEYOND);
   }
 
-  const std::string& NameOf(uint32_t attribute) const {
-    return searched_.searcher.schema()[static_cast<int>(attribute)].name();
+  std::string OnValue(uint32_t number, std::span<const Value> values) const {
+    const pb::Attribute& attribute = searched_.searcher.schema()[static_cast<int>(number)];
+    return absl::StrFormat("on \"%s\", for which it has %s", attribute.name(),
+                           Shown(values, attribute, searched_.texts));
+  }
+
+  std::span<const Boost> boosts() const {
+    return query_.selection == nullptr ? std::span<const Boost>() : query_.selection->boosts;
   }
 
   const v1::CandidatesRequest& request_;
@@ -178,7 +208,7 @@ Explanation ExplainInSource(const v1::CandidatesRequest& request, const Searched
   const Answer part = PartOf(searched.answer, source);
   const std::span earlier(searched.answer.hits.begin(), part.hits.begin());
   Explanation it =
-      Explainer(request, {searched.searcher, searched.taken_down, query, part, searched.ahead}, earlier)
+      Explainer(request, {searched.searcher, searched.taken_down, query, part, searched.ahead, searched.texts}, earlier)
           .Of(item, unasked);
   it.set_source_index(source.number);
   if (it.has_vector_index() || (it.has_score() && request.sources(source.number).like_item_ids_size() > 1))

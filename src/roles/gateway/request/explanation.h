@@ -13,6 +13,7 @@ struct Searched {
   const Query& query;
   const Answer& answer;
   ItemsAhead ahead;  // of the item that is to be explained, as far as they have been counted
+  Texts texts;       // of its strings, as far as they are known
 };
 
 // Of the request's `explain_item_id`. `item` is null unless a shard had it, and `unasked` are those that

@@ -17,6 +17,7 @@
 #include "roles/gateway/request/ranked_response.h"
 #include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
+#include "roles/gateway/request/value_look_up.h"
 
 namespace genpin {
 namespace {
@@ -172,6 +173,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
         Verify(query, answer, now, outcomes);
       });
     }
+    if (!awaiting_values_.empty()) AwaitValues(result);
     if (!early_.empty()) StartSoon(path_, std::exchange(early_, {}), 0);
     const Instant merged = BootClock::now();
     path_.metrics.Time(Step::kMerge, merged - replied);
@@ -226,17 +228,24 @@ class Flight : public std::enable_shared_from_this<Flight> {
       const absl::Status why = WhyNotWait(ticket, position_, now);
       return why.ok() ? early_.push_back(std::move(ticket)) : outcomes.Refuse(ticket, why);
     }
-    if (path_.audit != nullptr) OfferToAudit(queries_[request], answer);
-    if (ticket.request->return_item_vectors() && !queries_[request].item_vectors && !answer.item_ids.empty())
-      return RespondWithVectors(request, answer);
-    Respond(ticket, queries_[request], answer, position_, outcomes);
+    if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[request], answer, position_);
+    if (!ticket.request->return_attributes().empty())
+      return awaiting_values_.push_back({std::move(ticket), request, KeptAnswer(answer)});
+    Complete(ticket, request, answer, position_, outcomes);
   }
 
-  // Only the first source's items depend on no others'.
-  void OfferToAudit(const Query& query, const Answer& answer) const {
-    if (query.sources.empty()) return path_.audit->Offer(pin_, query, answer, position_);
-    const Source& first = query.sources.front();
-    if (first.count > 0) path_.audit->Offer(pin_, QueryOf(query, first), PartOf(answer, first), position_);
+  void AwaitValues(const RoundResult& searched) {
+    LookUpValues(path_, pin_, searched, position_, std::exchange(awaiting_values_, {}),
+                 [self = shared_from_this(), position = position_](AwaitingValues& told, Outcomes& outcomes) {
+                   self->Complete(told.ticket, told.query, told.answer.view(), position, outcomes);
+                 });
+  }
+
+  // It takes the ticket. The flight may go on meanwhile, so from here on only what stays as it is is read.
+  void Complete(Ticket& ticket, size_t request, const Answer& answer, uint64_t position, Outcomes& outcomes) {
+    if (ticket.request->return_item_vectors() && !queries_[request].item_vectors && !answer.item_ids.empty())
+      return RespondWithVectors(std::move(ticket), request, answer, position);
+    Respond(ticket, queries_[request], answer, position, outcomes);
   }
 
   void Respond(Ticket& ticket, const Query& query, const Answer& answer, uint64_t position,
@@ -252,14 +261,13 @@ class Flight : public std::enable_shared_from_this<Flight> {
     RespondWithRank(path_, std::move(ticket), pin_, {shared_from_this(), &query}, answer, position);
   }
 
-  // Takes the ticket. The flight goes on meanwhile, so this later reads only what stays as it is.
-  void RespondWithVectors(size_t request, const Answer& answer) {
+  void RespondWithVectors(Ticket asker, size_t request, const Answer& answer, uint64_t position) {
     Tickets asking;
-    asking.push_back(std::move(tickets_[request]));
+    asking.push_back(std::move(asker));
     asking[0].wanted_vectors.assign(answer.item_ids.begin(), answer.item_ids.end());
     // The first look-up has decided which liked items are known.
     const auto first_found = std::exchange(asking[0].found, nullptr);
-    const uint64_t position = first_found ? std::min(position_, first_found->position) : position_;
+    if (first_found) position = std::min(position, first_found->position);
     const auto respond = [self = shared_from_this(), request, position, kept = KeptAnswer(answer)](
                              Tickets told, uint64_t floor) {
       if (told.empty()) return;  // It was refused.
@@ -307,6 +315,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   uint64_t position_ = UINT64_MAX;  // of the item log; the lowest of any round
   bool behind_ = false;        // a shard is missing for that, and requests without a selection can have it
   std::vector<Ticket> early_;  // for that, or for their `min_position`; they start again
+  std::vector<AwaitingValues> awaiting_values_;  // of the round that is being merged
   int rounds_ = 0;
   Instant planned_;  // the latest round
   const bool looked_up_ = tickets_.front().found != nullptr;

@@ -9,12 +9,36 @@
 #include "roles/gateway/request/outcomes.h"
 #include "roles/gateway/request/request_vectors.h"
 #include "roles/gateway/request/selections.h"
+#include "search/lookup/item_values.h"
 
 namespace genpin {
 namespace {
 
 bool NeedsAttributes(const Ticket& ticket) {
   return ticket.request->has_explain_item_id() && HasSelection(*ticket.request);
+}
+
+// Their values come with the items, so this is only for their texts.
+ValuesWanted ValuesToExplain(const Pin& pin, const Tickets& tickets) {
+  ValuesWanted wanted;
+  for (uint64_t bit = 1; const pb::Attribute& attribute : GatewayGeneration::Of(pin).searcher->schema()) {
+    if (attribute.type() == pb::Attribute::STRING) wanted.attributes |= bit;
+    bit <<= 1U;
+  }
+  for (const Ticket& ticket : tickets) {
+    if (NeedsAttributes(ticket)) wanted.ids.push_back(ticket.request->explain_item_id());
+  }
+  return wanted;
+}
+
+Texts TextsIn(const RoundResult& result, const ValuesWanted& wanted) {
+  TextsBuilder texts;
+  for (const RoundResult::Answered& answer : result.answers) {
+    for (QueryEntry entry : answer.sections.Entries(SectionId::kValues)) {
+      if (const auto found = FoundValues::Consume(entry.bytes, wanted)) texts.Add(found->texts);
+    }
+  }
+  return texts.Build();
 }
 
 bool NeedsLookUp(const Ticket& ticket, const Pin& pin) {
@@ -42,17 +66,13 @@ Round RoundFor(const Pin& pin, const Tickets& tickets) {
   for (const int64_t id : ids) Append(bytes, &id);
   SectionsBuilder sections;
   sections.AddEntry(SectionId::kLookUp, {0, bytes});
+  if (needs_attributes) {
+    bytes.clear();
+    ValuesToExplain(pin, tickets).AppendTo(bytes);
+    sections.AddEntry(SectionId::kValuesIfKnown, {0, bytes});
+  }
 
-  Round round = GatewayGeneration::EmptyRound(pin);
-  const QueryHeader header{.threshold = std::numeric_limits<float>::max(),
-                           .limit = 1,
-                           .caution = GatewayGeneration::Of(pin).searcher->first_caution()};
-  const std::span any_direction = GatewayGeneration::Of(pin).searcher->sample().tie_breaker();
-  Append(round.request, &header);
-  Append(round.request, any_direction.data(), any_direction.size());
-  round.queries = 1;
-  round.sections = WithPosition(std::move(sections).Build(), SectionId::kLeastPosition,
-                                needs_attributes ? pin.item_position : 0);
+  Round round = RoundToLookUp(pin, std::move(sections).Build(), needs_attributes ? pin.item_position : 0);
   const ShardGuide& guide = GatewayGeneration::Of(pin).searcher->shard_guide();
   round.skipped = guide.ShardsWithout(std::vector(ids.begin(), ids.end()), round.shards);
   const auto [earliest, latest] = std::ranges::minmax_element(tickets, {}, &Ticket::deadline);
@@ -61,11 +81,12 @@ Round RoundFor(const Pin& pin, const Tickets& tickets) {
   return round;
 }
 
-FoundItems Read(const Pin& pin, const RoundResult& result) {
+FoundItems Read(const Pin& pin, const Tickets& tickets, const RoundResult& result) {
   const Searcher& searcher = *GatewayGeneration::Of(pin).searcher;
   const CatalogShape shape{searcher.dim(), static_cast<size_t>(searcher.schema().size()), searcher.shards()};
   FoundItems found{pin.generation->key.id, result.answers.empty() ? UINT64_MAX : PositionOf(result),
                    result.missing};
+  found.texts = TextsIn(result, ValuesToExplain(pin, tickets));
   std::vector<FoundItem> items;
   for (const RoundResult::Answered& answer : result.answers) {
     for (const QueryEntry& entry : answer.sections.Entries(SectionId::kFoundItems)) {
@@ -90,6 +111,19 @@ void RefuseExplanations(const RequestPath& path, Tickets& tickets, const absl::S
 }
 
 }  // namespace
+
+Round RoundToLookUp(const Pin& pin, Sections sections, uint64_t position) {
+  Round round = GatewayGeneration::EmptyRound(pin);
+  const QueryHeader header{.threshold = std::numeric_limits<float>::max(),
+                           .limit = 1,
+                           .caution = GatewayGeneration::Of(pin).searcher->first_caution()};
+  const std::span any_direction = GatewayGeneration::Of(pin).searcher->sample().tie_breaker();
+  Append(round.request, &header);
+  Append(round.request, any_direction.data(), any_direction.size());
+  round.queries = 1;
+  round.sections = WithPosition(std::move(sections), SectionId::kLeastPosition, position);
+  return round;
+}
 
 const FoundItem* FoundItems::Find(int64_t id) const {
   const auto item = items.find(id);
@@ -130,7 +164,7 @@ void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
       } else if (result.end == RoundResult::End::kBehind) {
         RefuseExplanations(path, asking, BehindAttributes(pin.item_position));
       } else {
-        const auto found = std::make_shared<const FoundItems>(Read(pin, result));
+        const auto found = std::make_shared<const FoundItems>(Read(pin, asking, result));
         if (!result.answers.empty()) path.seen->Note(found->position, BootClock::now());
         for (Ticket& ticket : asking) {
           if (!result.behind || NeedsAttributes(ticket)) ticket.found = found;

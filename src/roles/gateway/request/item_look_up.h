@@ -23,7 +23,12 @@ struct FoundItems {
   uint64_t position = 0;  // every covered shard had the item log up to here
   std::vector<uint32_t> missing_shards;
   absl::flat_hash_map<int64_t, FoundItem> items;
+  Texts texts;  // of the items that are to be explained, as far as their replicas have them
 };
+
+// A round that only looks up what `sections` name, on replicas that have the changes of attributes up to
+// `position`.
+Round RoundToLookUp(const Pin& pin, Sections sections, uint64_t position);
 
 // Starts tickets again, on a worker. `floor` is the lowest generation that is still worth asking for.
 using Resume = std::function<void(Tickets tickets, uint64_t floor)>;

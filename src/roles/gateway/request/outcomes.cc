@@ -8,6 +8,7 @@
 #include "io/grpc/applied_fields.h"
 #include "io/grpc/refusal.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/answer_values.h"
 #include "roles/gateway/request/explanation.h"
 #include "roles/gateway/request/item_look_up.h"
 #include "roles/gateway/request/request_vectors.h"
@@ -84,9 +85,10 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   if (ticket.request->return_user_vector())
     response.mutable_user_vector()->Add(query.vector.begin(), query.vector.end());
   response.mutable_item_vectors()->Add(answer.item_vectors.begin(), answer.item_vectors.end());
+  if (ticket.values != nullptr) ticket.values->WriteTo(response);
   if (const v1::CandidatesRequest& request = *ticket.request; request.has_explain_item_id()) {
     *response.mutable_explanation() =
-        Explain(request, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer, ahead},
+        Explain(request, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer, ahead, ticket.found->texts},
                 ticket.found->Find(request.explain_item_id()), ticket.found->missing_shards);
   }
   if (!ticket.request->query_vectors().empty() && query.sources.empty())

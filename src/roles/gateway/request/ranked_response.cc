@@ -18,14 +18,18 @@ std::vector<T> CopyOf(std::span<const T> values) {
 CountRequest PlanRank(const Ticket& ticket, const Searched& searched) {
   const FoundItem& item = *ticket.found->Find(ticket.request->explain_item_id());
   const Query& query = searched.query;
-  if (query.sources.empty()) return PlanCount(searched.searcher, query, item.id, item.vector);
+  const auto plan = [&](const Query& own) {
+    return PlanCount(searched.searcher, own, item.id, item.vector,
+                     own.selection == nullptr ? 0 : BoostOf(own.selection->boosts, item));
+  };
+  if (query.sources.empty()) return plan(query);
   const uint32_t number = Explain(*ticket.request, searched, &item, {}).source_index();
   Query own = QueryOf(query, *std::ranges::find(query.sources, number, &Source::number));
   std::vector<int64_t> excluded = CopyOf(query.excluded);
   for (size_t i = 0; i < searched.answer.item_ids.size() && searched.answer.source_index[i] < number; ++i)
     excluded.push_back(searched.answer.item_ids[i]);
   own.excluded = excluded;
-  return PlanCount(searched.searcher, own, item.id, item.vector);
+  return plan(own);
 }
 
 Round RoundFor(const Ticket& ticket, const Pin& pin, const Query& query, const Answer& answer,

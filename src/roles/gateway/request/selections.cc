@@ -5,11 +5,12 @@
 #include "absl/strings/str_format.h"
 #include "base/request_limits.h"
 #include "base/status.h"
+#include "roles/gateway/request/answer_values.h"
 #include "search/filter/from_request.h"
 
 namespace genpin {
 
-static_assert(kMaxRequestConditions == kMostConditions);
+static_assert(kMaxRequestConditions == kMostConditions && 2 * kMaxRequestBoosts == kMostBoosts);
 
 namespace {
 
@@ -17,8 +18,8 @@ namespace {
 absl::Status CheckConditionCount(const v1::CandidatesRequest& request) {
   size_t conditions = 0;
   const auto count = [&](const v1::Condition&) { ++conditions; };
-  ForEachCondition(request.filter(), count);
-  for (const v1::Source& source : request.sources()) ForEachCondition(source.filter(), count);
+  ForEachConditionOf(request, count);
+  for (const v1::Source& source : request.sources()) ForEachConditionOf(source, count);
   if (conditions <= kMostConditions) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
       "filter has %d conditions with those of the sources, and the most is %d", conditions, kMostConditions));
@@ -42,17 +43,20 @@ absl::Status CheckRequired(const Filter& filter, const Schema& schema,
 
 absl::StatusOr<const Selection*> Selections::Add(const v1::CandidatesRequest& request,
                                                  std::span<Source> sources) {
+  ASSIGN_OR_RETURN(const std::vector<uint32_t> returned, ReturnedAttributes(request, schema_));
+  std::bitset<kMostAttributes> used;
+  for (const uint32_t attribute : returned) used.set(attribute);
   if (!HasSelection(request)) {
     RETURN_IF_ERROR(CheckRequired({}, schema_, required_));
+    used_ |= used;
     return nullptr;
   }
   if (!request.sources().empty()) RETURN_IF_ERROR(CheckConditionCount(request));
-  std::bitset<kMostAttributes> used;
   ASSIGN_OR_RETURN(const Selection* const shared, Keep(request, v1::Source::default_instance(), used));
   if (request.sources().empty()) RETURN_IF_ERROR(CheckRequired(shared->filter, schema_, required_));
   for (int place = 0; place < request.sources_size(); ++place) {
     const v1::Source& asked = request.sources(place);
-    const absl::StatusOr<const Selection*> own = asked.filter().empty() ? shared : Keep(request, asked, used);
+    const absl::StatusOr<const Selection*> own = HasOwnSelection(asked) ? Keep(request, asked, used) : shared;
     if (!own.ok()) return Annotate(own.status(), absl::StrFormat("sources[%d]", place));
     RETURN_IF_ERROR(CheckRequired((*own)->filter, schema_, required_));
     const auto source = std::ranges::find(sources, place, &Source::number);
@@ -66,7 +70,12 @@ absl::StatusOr<const Selection*> Selections::Keep(const v1::CandidatesRequest& r
                                                   const v1::Source& source,
                                                   std::bitset<kMostAttributes>& used) {
   ASSIGN_OR_RETURN(Selection selection, SelectionOf(request, schema_, source));
-  ForEachTest(selection.filter, [&](const Condition& test) { used.set(test.attribute); });
+  const auto note = [&](const Condition& test) { used.set(test.attribute); };
+  ForEachTest(selection.filter, note);
+  for (const Boost& boost : selection.boosts) {
+    ForEachTest(boost.when, note);
+    if (boost.attribute) used.set(*boost.attribute);
+  }
   if (selection.cap) used.set(selection.cap->attribute);
   return &kept_.emplace_front(std::move(selection));
 }

@@ -1,4 +1,4 @@
-// The filters, caps and Bloom filters of a group's requests, checked against the generation that they pinned.
+// The filters, caps, Bloom filters and boosts of a group's requests, checked against the generation that they pinned.
 #pragma once
 
 #include <algorithm>
@@ -15,10 +15,11 @@
 
 namespace genpin {
 
+inline bool HasOwnSelection(const v1::Source& source) { return !source.filter().empty() || !source.boosts().empty(); }
+
 inline bool HasSelection(const v1::CandidatesRequest& request) {
   return !request.filter().empty() || request.has_cap() || !request.exclude_bloom().empty() ||
-         std::ranges::any_of(request.sources(),
-                             [](const v1::Source& source) { return !source.filter().empty(); });
+         !request.boosts().empty() || std::ranges::any_of(request.sources(), HasOwnSelection);
 }
 
 // One thread at a time. What it is made from must outlive it.
@@ -28,8 +29,8 @@ class Selections {
   Selections(const Schema& schema, std::span<const std::string> required)
       : schema_(schema), required_(required) {}
 
-  // Null if the request has none of the three. The result lives as long as both this and the request.
-  // It checks all of the request's sources, and gives each of `sources` its own.
+  // Null if the request has none of the four. The result lives as long as both this and the request.
+  // It checks the request's `return_attributes` and all of its sources, and gives each of `sources` its own.
   absl::StatusOr<const Selection*> Add(const v1::CandidatesRequest& request, std::span<Source> sources = {});
 
   // Notes the attributes that the valid requests named.

@@ -26,7 +26,7 @@ AddedShards::AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<
                          std::vector<uint32_t> shards, Path data_dir, const std::vector<uint32_t>& shelved)
     : manifest_(std::move(manifest)),
       reader_(std::move(reader), index(), data_dir, shelved.empty() ? shards : shelved),
-      versions_(index(), shards, std::move(data_dir)),
+      versions_(index(), shards, std::move(data_dir), texts_),
       shards_(std::move(shards)) {}
 
 std::shared_ptr<const AddedShards::View> AddedShards::view() const {
@@ -235,6 +235,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
           if (allowance.reserve)
             RETURN_IF_ERROR(allowance.reserve(growth().bytes() + later.bytes() + ChangedBytes(attributes)));
           recent_.Note(position, batch.ids());
+          texts_.KeepChanged(attributes.texts);
           later.Note(position, batch.ids(), attributes);
         }
         parked_through_ = std::max(parked_through_, name.position);
@@ -257,6 +258,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
   for (const std::shared_ptr<const View> now = view(); const auto& part : now->parts)
     later.ApplyTo(part->data().attributes(), part->served()->places(), 0);
   versions_.changes().Absorb(std::move(later));
+  texts_.Sweep([&changes = versions_.changes()](LoggedTexts::Visitor visit) { changes.VisitStrings(visit); });
   changed_bytes_ = versions_.changed_bytes();
   changes_cursor_ = reached;
   changes_read_ = whole;
@@ -280,6 +282,7 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemS
 absl::Status AddedShards::Take(const pb::ItemBatch& batch, const Attributes& given, uint64_t position) {
   const size_t before = taken_.size();
   absl::Status status = versions_.Add(batch, given, taken_);
+  changed_bytes_ = versions_.changed_bytes();
   for (const int64_t& id : std::span(taken_.ids).subspan(before)) recent_.Note(position, {&id, 1});
   return status;
 }

@@ -54,6 +54,7 @@ class AddedShards {
   std::vector<uint32_t> shards() const;
   std::shared_ptr<const View> view() const;
   const RecentIds& recent() const { return recent_; }
+  const LoggedTexts& texts() const { return texts_; }
   const SegmentShelf& shelf() const { return reader_.shelf(); }
   // It has all changes of attributes up to here, even while it is stuck on its additions.
   uint64_t changes_read() const { return changes_read_; }
@@ -110,6 +111,7 @@ class AddedShards {
 
   const std::shared_ptr<const pb::Manifest> manifest_;
   const LogReader reader_;
+  LoggedTexts texts_;
 
   absl::Mutex advancing_;
   std::string epoch_ ABSL_GUARDED_BY(advancing_);

@@ -8,9 +8,15 @@
 #include "search/filter/spelling.h"
 
 namespace genpin {
+namespace {
 
-ItemVersions::ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir)
-    : index_(index), parked_(std::move(data_dir)) {
+// The texts of a parked change are parked as the values of this attribute.
+uint32_t TextsOf(size_t attribute) { return kMostAttributes + attribute; }
+
+}  // namespace
+
+ItemVersions::ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir, LoggedTexts& texts)
+    : index_(index), texts_(texts), parked_(std::move(data_dir)) {
   HoldOnly(shards);
 }
 
@@ -41,6 +47,11 @@ absl::Status ItemVersions::Add(const pb::ItemBatch& batch, const Attributes& giv
     for (size_t number = 0; number < rows.columns.size(); ++number) {
       const std::span<const Value> earlier =
           parked.contains(number) ? parked.at(number) : attributes.columns[number][row];
+      if (parked.contains(TextsOf(number))) {
+        texts_.KeepAdded(earlier, Texts::Of(parked.at(TextsOf(number))).value_or(Texts()));
+      } else if (HoldsStrings(number)) {
+        texts_.KeepAdded(earlier, given.texts);
+      }
       rows.columns[number].Add(changes_.ValuesOf(number, id, earlier));
     }
   }
@@ -56,7 +67,12 @@ void ItemVersions::Park(std::span<const int64_t> ids, const Attributes& changes)
   for (int number = 0; number < index_.attributes_size(); ++number) {
     const std::optional<Column> column = ColumnFor(changes, index_.attributes(), number);
     for (size_t row = 0; column && row < ids.size(); ++row) {
-      if (MayBeAdded(ids[row])) parked_.Note(ids[row], number, (*column)[row]);
+      if (!MayBeAdded(ids[row])) continue;
+      const std::span<const Value> values = (*column)[row];
+      parked_.Note(ids[row], number, values);
+      if (!HoldsStrings(number)) continue;
+      const Texts texts = changes.texts.Only({values.begin(), values.end()});
+      if (texts.size() > 0) parked_.Note(ids[row], TextsOf(number), texts.words());
     }
   }
 }

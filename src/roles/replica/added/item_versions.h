@@ -11,6 +11,7 @@
 #include "absl/status/status.h"
 #include "genpin/internal/index.pb.h"
 #include "genpin/internal/item_log.pb.h"
+#include "roles/replica/added/logged_texts.h"
 #include "roles/replica/added/parked_changes.h"
 #include "search/format/homes.h"
 #include "search/fresh/attribute_changes.h"
@@ -18,10 +19,10 @@
 
 namespace genpin {
 
-// Not thread-safe. `index` must outlive it.
+// Not thread-safe. `index` and `texts` must outlive it.
 class ItemVersions {
  public:
-  ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir);
+  ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir, LoggedTexts& texts);
 
   bool HoldsShard(uint32_t shard) const { return held_[shard]; }
   bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }
@@ -42,13 +43,17 @@ class ItemVersions {
   void Park(std::span<const int64_t> ids, const Attributes& changes);
   // The later ones.
   AttributeChanges& changes() { return changes_; }
-  uint64_t changed_bytes() const { return changes_.bytes() + parked_.bytes(); }
+  uint64_t changed_bytes() const { return changes_.bytes() + parked_.bytes() + texts_.bytes(); }
 
  private:
   // False if it belongs elsewhere, or is known to be in the catalog.
   bool MayBeAdded(int64_t id) const;
+  bool HoldsStrings(size_t attribute) const {
+    return index_.attributes(static_cast<int>(attribute)).type() == pb::Attribute::STRING;
+  }
 
   const pb::IndexDescription& index_;
+  LoggedTexts& texts_;
   std::vector<bool> held_;  // by shard
   std::optional<std::vector<int64_t>> in_catalog_;
   absl::flat_hash_map<int64_t, uint64_t> added_;

@@ -69,9 +69,12 @@ class ShardAttributes {
  public:
   explicit ShardAttributes(AttributeIndex index)
       : schema_(index.attributes().schema),
+        texts_(index.attributes().texts),
         current_(std::make_shared<const AttributeIndex>(std::move(index))) {}
 
   const Schema& schema() const { return schema_; }
+  // Those that it began with.
+  const Texts& texts() const { return texts_; }
   std::shared_ptr<const AttributeIndex> Current() const;
   // As AttributeIndex::With takes them.
   struct Changes {
@@ -87,6 +90,7 @@ class ShardAttributes {
 
  private:
   const Schema schema_;
+  const Texts texts_;
   absl::Mutex settling_ ABSL_ACQUIRED_BEFORE(changing_);
   absl::Mutex changing_ ABSL_ACQUIRED_BEFORE(mutex_);
   // By attribute: how many changed items have been indexed since it settled.
