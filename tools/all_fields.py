@@ -42,9 +42,7 @@ ATTEMPTS_AT_REST = 5
 PASSING_REFUSALS = {"UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "NOT_FOUND"}
 CODE_NAMES = {code.value[0]: code.name for code in grpc.StatusCode}
 UNDRAWN_FIELDS = {"features"}  # The reference tower has none.
-UNDRAWN_FIELDS |= {"boosts", "return_attributes"}  # These are refused.
-
-UNDRAWN_FIELDS |= {"generation", "return_timing"}  # So are these.
+UNDRAWN_FIELDS |= {"generation", "return_timing"}  # These are refused.
 
 
 @dataclass(frozen=True)
@@ -216,11 +214,11 @@ class Story:
         ids = self._noticed_items(rng, 100)
         values: dict[str, list[Any]] = {
             "creator": rng.choice(self._creators, 20).tolist(),
-            "language": LANGUAGES[:4],
+            "language": [*LANGUAGES[:4], f"x-{rng.integers(10**9)}"],  # No index has that text.
             "regions": [REGIONS[:1], REGIONS[1:3], REGIONS[:5]],
             "age_rating": [0, 12, 18],
             "uploaded": [NOW, NOW - 3600, 0],
-            "quality": rng.random(20).tolist(),
+            "quality": [*rng.random(18).tolist(), 1e6, -50.0],  # Boosts must follow them.
         }
         cells = {
             name: [[*values[name], None][i] for i in rng.integers(len(values[name]) + 1, size=len(ids))]

@@ -1,13 +1,15 @@
 """Judges whole responses of one generation against its reference."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from itertools import islice
 
 import numpy as np
 
+from harness.boosts import Boosting
 from harness.cap import RowCap
-from harness.eligibility import Rule, TakenDown, cap_of, owed, rules_of
+from harness.eligibility import Rule, TakenDown, cap_of, in_force_for, owed, rules_of
 from harness.record import Exchange
 from harness.reference import Best, Query, Reference
 from harness.sources import parts_of
@@ -37,28 +39,32 @@ def judge(reference: Reference, sample: list[tuple[Exchange, TakenDown]], cores:
     for exchange, down in _source_by_source(reference, sample, verdict):
         try:
             _check_form(exchange)
-            user, rows, exact = _check_generation(reference, exchange)
-            rules, cap = rules_of(reference, exchange, down), cap_of(reference, exchange)
+            boosting = Boosting(reference, exchange)
+            user, rows, exact = _check_generation(reference, exchange, boosting)
+            rules, cap = rules_of(reference, exchange, down) + boosting.rules(), cap_of(reference, exchange)
             _check_eligibility(rows, rules, cap)
             _check_length(reference, rows, exchange.request.count, rules, cap)
-            _check_explanation(reference, exchange, user, rules)
+            _check_explanation(reference, exchange, user, rules, boosting)
         except BrokenError as error:
             verdict.fail(error.promise, f"line {exchange.line}: {error.how}")
             continue
         if len(rows) < (1 if cap else exchange.request.count):
             _note_recall(exchange, 1.0, 0, verdict)  # It holds every eligible item.
         else:
-            queries = [Query(user, len(rows), exact.min(), partial(_counts, rules, rows), cap)]
+            added = boosting.added if exchange.request.boosts else None
+            queries = [Query(user, len(rows), exact.min(), partial(_counts, rules, rows), cap, added)]
             if each := exchange.request.min_per_vector:
-                bars = np.sort(reference.vectors(rows) @ user.T, axis=0)[-each]
-                queries += [Query(own[None], each, bar, queries[0].eligible) for own, bar in zip(user, bars)]
+                bars = np.sort(_scores(reference, queries[0], rows), axis=0)[-each]
+                queries += [
+                    replace(queries[0], vectors=own[None], count=each, bar=bar) for own, bar in zip(user, bars)
+                ]
             searches.append((exchange, rows, exact, queries))
     found = iter(reference.best([query for *_, queries in searches for query in queries], cores))
     for exchange, rows, exact, queries in searches:
         bests = list(islice(found, len(queries)))
         if each := exchange.request.min_per_vector:
             rivals = np.setdiff1d(np.concatenate([best.rows for best in bests]), rows)
-            scores = reference.vectors(np.concatenate([rows, rivals])) @ queries[0].vectors.T
+            scores = _scores(reference, queries[0], np.concatenate([rows, rivals]))
             counted = _counted_with_own_best(scores, len(rows), each)
         else:
             counted = _counted(rows, exact, bests[0], queries[0].cap)
@@ -66,14 +72,21 @@ def judge(reference: Reference, sample: list[tuple[Exchange, TakenDown]], cores:
     return verdict
 
 
+def _scores(reference: Reference, query: Query, rows: np.ndarray) -> np.ndarray:
+    """As [rows, vectors]."""
+    products = reference.vectors(rows) @ query.vectors.T
+    return np.asarray(products + query.added(rows)[:, None] if query.added else products, np.float32)
+
+
 def _source_by_source(
     reference: Reference, sample: list[tuple[Exchange, TakenDown]], verdict: Verdict
 ) -> Iterator[tuple[Exchange, TakenDown]]:
     for exchange, down in sample:
-        if not exchange.request.sources:
-            yield exchange, down
-            continue
         try:
+            _check_attributes(reference, exchange)
+            if not exchange.request.sources:
+                yield exchange, down
+                continue
             _check_whole(exchange)
             own = not exchange.request.return_user_vector or from_tower(reference, exchange)
             require(own, "one generation", f"not generation {exchange.response.generation}'s user vector")
@@ -142,7 +155,17 @@ def _check_whole(exchange: Exchange) -> None:
     require(len(set(missing)) == len(missing), "coverage", "a missing shard is listed twice")
 
 
-def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+def _check_attributes(reference: Reference, exchange: Exchange) -> None:
+    columns, rows = exchange.response.attributes, reference.rows(exchange.response.item_ids)
+    names = [column.name for column in columns]
+    require(names == exchange.request.return_attributes, "form", "attributes are not those asked for")
+    for column in columns:
+        require(len(column.counts) == len(rows), "form", f"{column.name} has a wrong number of values")
+        right = reference.attributes[column.name].may_have(rows, column, in_force_for(reference, exchange))
+        require(np.all(right | (rows < 0)), "eligibility", f"a value of {column.name} is stale or wrong")
+
+
+def _check_generation(reference: Reference, exchange: Exchange, boosting: Boosting) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Returns the exact user vectors, and the returned items' rows and exact scores."""
     response, named = exchange.response, f"generation {exchange.response.generation}"
     if response.training_run:
@@ -164,11 +187,14 @@ def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndar
     scores = vectors @ user.T
     exact = scores.max(1)
     limits = _SCORE_TOLERANCE * np.linalg.norm(user, axis=1)[index] * np.linalg.norm(vectors, axis=1)
-    wrong = np.count_nonzero(~(np.abs(response.scores - exact) <= limits))
+    boosting.settle(rows, response.scores - exact)
+    whole = exact + boosting.added(rows)
+    limits = limits + boosting.slack(rows)
+    wrong = np.count_nonzero(~(np.abs(response.scores - whole) <= limits))
     require(wrong == 0, "one generation", f"{wrong} scores are not {named}'s")
     named_scores = scores[np.arange(len(rows)), index]
     require(np.all(exact - named_scores <= limits), "form", "vector_index is not that of the highest score")
-    return user, rows, exact
+    return user, rows, whole.astype(np.float32)
 
 
 def _check_item_vectors(exchange: Exchange, exact: np.ndarray) -> None:
@@ -190,7 +216,7 @@ def _check_eligibility(rows: np.ndarray, rules: list[Rule], cap: RowCap | None) 
     require(cap is None or cap.keeps(rows).all(), "eligibility", "a value has more items than the cap")
 
 
-def _check_explanation(reference: Reference, exchange: Exchange, user: np.ndarray, rules: list[Rule]) -> None:
+def _check_explanation(reference: Reference, exchange: Exchange, user: np.ndarray, rules: list[Rule], boosting: Boosting) -> None:
     item, told = exchange.request.explained, exchange.response.explanation
     require((item is None) == (told is None), "form", "an explanation is lacking, or was not asked for")
     if item is None or told is None:
@@ -207,8 +233,8 @@ def _check_explanation(reference: Reference, exchange: Exchange, user: np.ndarra
     if len(row) and "score" in told:
         (vector,) = reference.vectors(row)
         limit = _SCORE_TOLERANCE * np.linalg.norm(user, axis=1).max() * np.linalg.norm(vector)
-        error = abs(told["score"] - (user @ vector).max())
-        require(error <= limit, "one generation", "a wrong score is explained")
+        error = abs(told["score"] - (user @ vector).max() - boosting.versions(row)).min()
+        require(error <= limit + boosting.slack(row)[0], "one generation", "a wrong score is explained")
 
 
 def _check_length(

@@ -11,7 +11,7 @@ import pyarrow as pa
 from pyarrow import compute, parquet
 
 from harness.cap import NO_GROUP
-from harness.record import Condition
+from harness.record import Condition, ReturnedColumn
 
 RowsOf = Callable[[np.ndarray], np.ndarray]  # from ids to their rows, or -1
 
@@ -68,6 +68,21 @@ class Column:
         groups, valued = np.full(len(rows), NO_GROUP), self.counts[rows] > 0
         groups[valued] = np.unique(self.values[self.starts[rows[valued]]], return_inverse=True)[1]
         return groups
+
+    def numbers(self, rows: np.ndarray) -> np.ndarray:
+        """NaN for a row without a value."""
+        numbers, valued = np.full(len(rows), np.nan), self.counts[rows] > 0
+        numbers[valued] = self.values[self.starts[rows[valued]]]
+        return numbers
+
+    def equals(self, rows: np.ndarray, given: ReturnedColumn) -> np.ndarray:
+        """Which rows have just the members that were returned for them, in that order."""
+        members = np.array([self.codes.get(one, -1) if isinstance(one, str) else one for one in given.members])
+        same, starts = self.counts[rows] == given.counts, np.cumsum(given.counts) - given.counts
+        for member in range(given.counts.max(initial=0)):
+            own = np.flatnonzero(same & (given.counts > member))
+            same[own] = self.values[self.starts[rows[own]] + member] == members[starts[own] + member]
+        return np.asarray(same)
 
     def _exactly(self, bound: float, rounded: Callable[[float], int]) -> float:
         """NumPy would round 64-bit integers to compare them with a float."""
@@ -133,6 +148,13 @@ class History:
             by_some[places] |= passing
             by_all[places] &= passing
         return by_some, by_all
+
+    def numbers(self, rows: np.ndarray, changes: int) -> np.ndarray:
+        return self._column.numbers(self._after(changes, rows))
+
+    def may_have(self, rows: np.ndarray, given: ReturnedColumn, in_force: range) -> np.ndarray:
+        versions = [self._column.equals(self._after(changes, rows), given) for changes in in_force]
+        return np.asarray(np.any(versions, axis=0))
 
     def changing(self, rows: np.ndarray, in_force: range) -> np.ndarray:
         return np.asarray(self._set_by[self._after(in_force[-1], rows)] > in_force[0])

@@ -134,10 +134,7 @@ def _judge(
     pairs = list(zip(sample, _taken_down(reference, sample, takedowns)))
     if not forks:
         return [answers.judge(reference, pairs)]
-    filters = [one.filter for exchange in sample for one in exchange.request.sources]
-    filters += [one.request.filter for one in sample]
-    names = {name for own in filters for each in own for name in each.attributes()}
-    for name in names | {cap.attribute for exchange in sample if (cap := exchange.request.cap)}:
+    for name in {name for exchange in sample for name in exchange.request.attributes()}:
         reference.attributes[name]  # It is read once, for all forks.
     size = min(_MOST_IN_A_FORK, -(-len(pairs) // len(os.sched_getaffinity(0))))
     parts = [pairs[first : first + size] for first in range(0, len(pairs), size)]

@@ -20,6 +20,7 @@ MOST_EXCLUDED = 10_000
 MOST_NESTING = 4
 UNKNOWN_ITEM = -5
 _CAPS = [("creator", 3), ("creator", 3), ("creator", 1), ("language", 40), ("topic", 25), ("age_rating", 150)]
+_ATTRIBUTES = ["creator", "topic", "language", "regions", "age_rating", "tags", "uploaded", "seconds", "quality"]
 
 Fields = dict[str, Any]
 
@@ -93,6 +94,8 @@ class RequestDraws:
                 source["like_item_ids"] = [
                     UNKNOWN_ITEM if self._chance(0.2) else i for i in self._some_items(4)
                 ]
+            if self._chance(0.2):
+                source["boosts"] = self._boosts()
             items -= source["count"]
             vectors -= _vectors_in(source if "like_item_ids" in source else request)
             if vectors >= 0 and source["count"] > 0:
@@ -142,10 +145,29 @@ class RequestDraws:
             return list(self._filters.at_random(self._rng.uniform(0.1, 1))["filter"])
         return list(self._filters.kinds[self._one_of("combined", "region", *self._filters.kinds)]()["filter"])
 
+    def _boost(self) -> Fields:
+        """From one that only breaks near ties to one that outweighs every product."""
+        size = self._one_of(1, 1, 1, -1) * 10 ** self._rng.uniform(-2.5, self._one_of(-0.5, -0.5, 1))
+        half_life = DAY * 10 ** self._rng.uniform(-2, 1.5)
+        boost: Fields = self._one_of(
+            {"weight": size, "when": self._conditions()},
+            {"weight": size, "attribute": "quality"},
+            {"weight": size / 100, "attribute": self._one_of("seconds", "age_rating")},
+            {"weight": size / 100 / DAY, "attribute": "uploaded"},
+            {"weight": size, "attribute": "uploaded", "origin": NOW, "half_life": half_life},
+            {"weight": size, "attribute": "seconds", "origin": 30, "half_life": 10},
+        )
+        return {"when": self._conditions()} | boost if self._chance(0.15) else boost
+
+    def _boosts(self) -> list[Fields]:
+        return [self._boost() for _ in range(self._one_of(1, 1, 1, 2, 2, 4))]
+
     def _selection(self) -> Fields:
         fields: Fields = {
             "filter": [one for _ in range(self._one_of(0, 1, 1, 1, 2)) for one in self._conditions()]
         }
+        if self._chance(0.3):
+            fields["boosts"] = self._boosts()
         if self._chance(0.5):
             fields["cap"] = dict(zip(("attribute", "most"), self._one_of(*_CAPS)))
         return fields
@@ -168,6 +190,8 @@ class RequestDraws:
             "return_currency": self._chance(0.1),
             "timeout_ms": self._one_of(0, 0, 900),
         }
+        if self._chance(0.2):
+            fields["return_attributes"] = self._rng.permutation(_ATTRIBUTES)[: self._one_of(1, 2, 3)].tolist()
         if self._chance(0.08):
             items = [UNKNOWN_ITEM, *self._some_items(1), *self._seen[user][-3:].tolist()]
             fields["explain_item_id"] = self._one_of(*items)

@@ -52,9 +52,9 @@ def rules_of(reference: Reference, exchange: Exchange, down: TakenDown) -> list[
     def seen(rows: np.ndarray) -> np.ndarray:
         return bloom.may_hold(exchange.request.exclude_bloom, reference.ids[rows])
 
-    in_force = _in_force(reference, exchange)
+    in_force = in_force_for(reference, exchange)
     return [
-        *(_condition_rule(each, reference.attributes, in_force) for each in exchange.request.filter),
+        *(condition_rule(each, reference.attributes, in_force) for each in exchange.request.filter),
         *_log_rules(reference, exchange, in_force),
         *(
             [Rule("eligibility", "an item is in the Bloom filter", seen)]
@@ -71,7 +71,7 @@ def cap_of(reference: Reference, exchange: Exchange) -> RowCap | None:
     """An item whose value is being changed counts for no value, and is not owed."""
     if (cap := exchange.request.cap) is None:
         return None
-    groups = partial(reference.attributes[cap.attribute].groups, in_force=_in_force(reference, exchange))
+    groups = partial(reference.attributes[cap.attribute].groups, in_force=in_force_for(reference, exchange))
     return RowCap(groups, cap.most, reference.known_rows(exchange.request.earlier))
 
 
@@ -85,11 +85,11 @@ def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:
     return counted
 
 
-def _in_force(reference: Reference, exchange: Exchange) -> range:
+def in_force_for(reference: Reference, exchange: Exchange) -> range:
     return changes_in_force(reference.changes, exchange.received_ns, exchange.response.position)
 
 
-def _condition_rule(condition: Condition, attributes: "Attributes", in_force: range) -> Rule:
+def condition_rule(condition: Condition, attributes: "Attributes", in_force: range) -> Rule:
     histories = {name: attributes[name] for name in condition.attributes()}
 
     def passes(rows: np.ndarray, asked: Condition = condition) -> np.ndarray:

@@ -15,11 +15,12 @@ DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
     return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position
     query_vectors min_per_vector routing_key routing_id like_item_ids return_item_vectors explain_item_id
-    cluster_id sources"""
+    cluster_id sources boosts return_attributes"""
 _CONDITION_FIELDS = """attribute any_of none_of min max any_of_ints none_of_ints allow_missing min_int max_int
     either"""
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
-    model applied_fields position vector_index item_vectors explanation cluster_id source_index"""
+    model applied_fields position vector_index item_vectors explanation cluster_id source_index
+    attributes"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
 _CONFIRMED_FIELDS = {
     "filter": 12,
@@ -31,6 +32,8 @@ _CONFIRMED_FIELDS = {
     "like_item_ids": 14,
     "return_item_vectors": 21,
     "sources": 24,
+    "boosts": 25,
+    "return_attributes": 26,
 }
 _EXPLAIN_FIELD = 22  # which may be set to 0
 _ROUTING_ID_FIELD = 27  # which may be "0"
@@ -120,16 +123,33 @@ class Vector:
 
 
 @dataclass
+class Boost:
+    weight: float
+    when: list[Condition]
+    attribute: str
+    origin: float
+    half_life: float
+
+    @staticmethod
+    def from_json(message: dict[str, Any]) -> "Boost":
+        get = _fields(message, "weight when attribute origin half_life").get
+        weight, when = float(np.float32(get("weight", 0))), list(map(Condition.from_json, get("when", [])))
+        return Boost(weight, when, get("attribute", ""), float(get("origin", 0)), float(get("half_life", 0)))
+
+
+@dataclass
 class Source:
     count: int
     filter: list[Condition]
     liked: np.ndarray
+    boosts: list[Boost]
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Source":
-        get = _fields(message, "count filter like_item_ids").get
+        get = _fields(message, "count filter like_item_ids boosts").get
         conditions = list(map(Condition.from_json, get("filter", [])))
-        return Source(int(get("count", 0)), conditions, _ids(get("like_item_ids", [])))
+        boosts = list(map(Boost.from_json, get("boosts", [])))
+        return Source(int(get("count", 0)), conditions, _ids(get("like_item_ids", [])), boosts)
 
 
 @dataclass
@@ -157,6 +177,17 @@ class Request:
     to_confirm: set[int]  # the numbers of fields that an older gateway would pass over
     sources: list[Source]
     earlier: np.ndarray  # If this stands for one source, the items of those before it.
+    boosts: list[Boost]
+    return_attributes: list[str]
+
+    def attributes(self) -> set[str]:
+        """All that it names."""
+        own: list[Request | Source] = [self, *self.sources]
+        boosts = [boost for each in own for boost in each.boosts]
+        filters = [each.filter for each in own] + [boost.when for boost in boosts]
+        tested = [name for conditions in filters for one in conditions for name in one.attributes()]
+        others = [*(boost.attribute for boost in boosts), self.cap.attribute if self.cap else ""]
+        return {*tested, *others, *self.return_attributes} - {""}
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Request":
@@ -187,11 +218,29 @@ class Request:
             routing_key=get("routing_id", "").encode() or base64.b64decode(get("routing_key", "")),
             sources=sources,
             earlier=_ids([]),
+            boosts=list(map(Boost.from_json, get("boosts", []))),
+            return_attributes=list(get("return_attributes", [])),
             explained=None if explained is None else int(explained),
             to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET}
             | ({_ROUTING_ID_FIELD} if get("routing_id") else set())
             | (set() if explained is None else {_EXPLAIN_FIELD}),
         )
+
+
+@dataclass
+class ReturnedColumn:
+    name: str
+    counts: np.ndarray  # of each item's members
+    members: list[str | int | float]  # end to end
+
+    @staticmethod
+    def from_json(message: dict[str, Any]) -> "ReturnedColumn":
+        cells = [
+            [*cell.get("strings", ()), *map(int, cell.get("ints", ())), *map(float, cell.get("floats", ()))]
+            for cell in message.get("values", [])
+        ]
+        counts = np.fromiter(map(len, cells), np.int32, len(cells))
+        return ReturnedColumn(message["name"], counts, [member for cell in cells for member in cell])
 
 
 @dataclass
@@ -211,6 +260,7 @@ class Response:
     vector_index: list[int] = field(default_factory=list)
     item_vectors: np.ndarray = field(default_factory=lambda: np.zeros(0))
     source_index: list[int] = field(default_factory=list)
+    attributes: list[ReturnedColumn] = field(default_factory=list)
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Response":
@@ -231,6 +281,7 @@ class Response:
             explanation=get("explanation"),
             vector_index=get("vector_index", []),
             source_index=get("source_index", []),
+            attributes=list(map(ReturnedColumn.from_json, get("attributes", []))),
         )
 
 

@@ -73,6 +73,7 @@ class Query:
     bar: float
     eligible: Callable[[np.ndarray], np.ndarray]  # For each of these rows.
     cap: RowCap | None = None
+    added: Callable[[np.ndarray], np.ndarray] | None = None  # to the scores of these rows
 
 
 @dataclass
@@ -198,9 +199,17 @@ class _Scan:
     def run(self) -> list[Best]:
         users = np.concatenate([query.vectors for query in self._queries])
         owners = np.repeat(np.arange(len(self._queries)), [len(query.vectors) for query in self._queries])
-        gathered = 0
+        gathered, rows = 0, np.arange(len(self._reference.ids))
+        # A few pieces at a time, since each call has a cost of its own.
+        added = [(owners == number, query.added) for number, query in enumerate(self._queries) if query.added]
+        boosts, known = list[np.ndarray](), range(0)
         for first, vectors in self._reference.pieces():
             scores = users @ vectors.T
+            if first + len(vectors) > known.stop:
+                known = range(first, first + 16 * _ITEMS)
+                boosts = [of(rows[known.start : known.stop]) for _, of in added]
+            for (own, _), boost in zip(added, boosts):
+                scores[own] += boost[first - known.start :][: len(vectors)]
             places = np.flatnonzero(scores > self._bars[owners, None])
             vector, column = np.divmod(places, scores.shape[1])
             self._hits.append((owners[vector], first + column, scores.ravel()[places]))

@@ -47,6 +47,7 @@ def parts_of(reference: Reference, exchange: Exchange) -> Iterator[Exchange]:
             sources=[],
             count=source.count,
             filter=request.filter + source.filter,
+            boosts=request.boosts + source.boosts,
             excluded=np.concatenate([request.excluded, earlier]),
             earlier=earlier,
             return_user_vector=False,

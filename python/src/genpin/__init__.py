@@ -1,6 +1,7 @@
 """Client for genpin: a viewing history in, candidates from one generation out."""
 
 from genpin._async_client import AsyncClient
+from genpin._boosts import Boost
 from genpin._client import Client
 from genpin._filters import Cap, Condition, Either
 from genpin._messages import Candidates, Explanation, Refused, Request, Source, Vector
@@ -10,6 +11,7 @@ from genpin._writer import LogState, Writer
 
 __all__ = [
     "AsyncClient",
+    "Boost",
     "Candidates",
     "Cap",
     "Client",

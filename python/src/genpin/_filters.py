@@ -44,7 +44,7 @@ class Cap:
     most: int
 
 
-def _all_of(values: Any) -> list[Any]:
+def all_of(values: Any) -> list[Any]:
     if isinstance(values, Iterator):
         raise TypeError  # The request would go unfiltered the second time that it is sent.
     return as_list(values)
@@ -52,19 +52,25 @@ def _all_of(values: Any) -> list[Any]:
 
 def _listed(name: str, values: Values | None) -> dict[str, Any]:
     single = plain_value(values) if getattr(values, "ndim", 0) == 0 else values
-    members = [single] if isinstance(single, str | int) else _all_of(single)
+    members = [single] if isinstance(single, str | int) else all_of(single)
     if values is not None and not members and name == "any_of":
         raise ValueError  # It would arrive as no test at all, and pass what it is meant to stop.
     return {name: members} if members and isinstance(members[0], str) else {f"{name}_ints": int64s(members)}
 
 
-def _bound(name: str, value: Any) -> dict[str, Any]:
-    if value is None:
-        return {}
+def number_of(value: Any) -> int | float:
+    """A time or a duration is in seconds."""
     number = attribute_value(value)
     is_vague = isinstance(value, date) and not getattr(value, "tzinfo", None)  # Local time, or UTC?
     if is_vague or not isinstance(number, int | float):
         raise ValueError
+    return number
+
+
+def _bound(name: str, value: Any) -> dict[str, Any]:
+    if value is None:
+        return {}
+    number = number_of(value)
     if isinstance(number, float) or not 2**53 <= abs(number) < 2**63 or number == 2**63 - 1:
         return {name: float(number)}  # The doubles nearest to int64's ends stand for those.
     # A gateway before 0.8 goes by the double alone, and refuses NaN.
@@ -72,7 +78,7 @@ def _bound(name: str, value: Any) -> dict[str, Any]:
 
 
 def _encode_either(either: Either) -> pb.Condition:
-    branches = [pb.Branch(all=encode_filter(branch)) for branch in _all_of(either.branches)]
+    branches = [pb.Branch(all=encode_filter(branch)) for branch in all_of(either.branches)]
     if not branches or not all(branch.all for branch in branches):
         raise ValueError
     return pb.Condition(either=branches)
@@ -92,7 +98,7 @@ def _encode_test(condition: Condition) -> pb.Condition:
 def encode_filter(conditions: Collection[Condition | Either] | None) -> list[pb.Condition]:
     return [
         _encode_either(each) if isinstance(each, Either) else _encode_test(each)
-        for each in _all_of(conditions)
+        for each in all_of(conditions)
     ]
 
 

@@ -7,13 +7,15 @@ from typing import Any
 
 import grpc
 
-from genpin._filters import Cap, Condition, Either, encode_bloom, encode_cap, encode_filter
+from genpin._boosts import Boost, encode_boosts
+from genpin._filters import Cap, Condition, Either, all_of, encode_bloom, encode_cap, encode_filter
 from genpin._packed_ids import packed_ids, request_of
 from genpin._seen import SeenFilter
 from genpin._values import as_list, floats, in_order, int64s, lasting, plain_value
 from genpin.v1 import candidates_pb2 as pb
 
 Feature = int | float | str | Collection[int] | Collection[float] | Collection[str]
+AttributeValue = int | float | str | list[int] | list[str] | None
 
 
 @dataclass(frozen=True)
@@ -34,6 +36,7 @@ class Source:
     count: int
     filter: Collection[Condition | Either] = ()  # besides the request's
     like_item_ids: Collection[int] = field(default=(), repr=False)  # in place of the request's vectors
+    boosts: Collection[Boost] = ()  # besides the request's
 
     def __post_init__(self) -> None:
         vars(self)["like_item_ids"] = lasting(self.like_item_ids, {})
@@ -69,6 +72,8 @@ class Request:
     cluster_id: str = ""  # whose numbers min_generation and min_position are
     routing_id: str = ""  # the routing key as text, such as the user's id; not both
     sources: Collection[Source] = ()  # in place of `count`; they are filled in order
+    boosts: Collection[Boost] = ()  # added to each item's inner product
+    return_attributes: Collection[str] = ()  # their names
 
     def __post_init__(self) -> None:
         own, copies = vars(self), dict[Any, list[Any]]()
@@ -101,6 +106,8 @@ class Candidates:
     model: str = "default"  # whose generation it is, also if the request named a route
     cluster_id: str = ""  # Each cluster numbers its own generations and positions.
     source_index: list[int] = field(default_factory=list)  # with sources, which took each item
+    # For each of `return_attributes`, each item's value. One without any has None, or an empty list.
+    attributes: dict[str, list[AttributeValue]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -116,6 +123,7 @@ class Explanation:
     vector_index: int | None
     shard: int | None
     source_index: int | None = None  # with sources, the one that all but `message` tell of
+    boost: float | None = None  # with boosts, their part of `score`
 
 
 class Refused(Exception):
@@ -162,9 +170,14 @@ def _encode_sources(sources: Collection[Source] | None) -> list[pb.Source]:
             count=plain_value(each.count),
             filter=encode_filter(each.filter),
             like_item_ids=int64s(in_order(each.like_item_ids)),
+            boosts=encode_boosts(each.boosts),
         )
         for each in in_order(sources)
     ]
+
+
+def _encode_names(names: Collection[str] | None) -> list[str]:
+    return [names] if isinstance(names, str) else list(map(plain_value, all_of(names)))
 
 
 _BAD_VALUE = (AttributeError, TypeError, ValueError, OverflowError)
@@ -202,8 +215,14 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "routing_id": (plain_value, "a string"),
     "sources": (
         _encode_sources,
-        "a list of Sources, each with a whole number, and with a filter and like_item_ids as in a Request",
+        "a list of Sources, each with a whole number, and a filter, like_item_ids and boosts as in a Request",
     ),
+    "boosts": (
+        encode_boosts,
+        "a list of Boosts, whose weight is a number, whose when is as a filter, whose origin is a number or a "
+        "datetime with a zone, and whose half_life is a number or a duration, and not 0",
+    ),
+    "return_attributes": (_encode_names, "a list of names"),
 }
 _UNSET = {each.name: each.default for each in fields(Request) if not each.default}
 # An older gateway would ignore these, and not say so.
@@ -221,6 +240,8 @@ _TO_CONFIRM = {
         "explain_item_id",
         "routing_id",
         "sources",
+        "boosts",
+        "return_attributes",
     )
 }
 
@@ -268,7 +289,13 @@ def _decode_explanation(it: pb.Explanation) -> Explanation:
         it.vector_index if it.HasField("vector_index") else None,
         it.shard if it.HasField("shard") else None,
         it.source_index if it.HasField("source_index") else None,
+        it.boost if it.HasField("boost") else None,
     )
+
+
+def _decode_value(value: pb.CandidatesResponse.AttributeValue) -> AttributeValue:
+    members: Any = value.strings or value.ints or value.floats
+    return list(members) if value.list else members[0] if members else None
 
 
 def _rows(values: list[float], count: int) -> list[list[float]]:
@@ -292,6 +319,7 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         response.model or "default",
         response.cluster_id,
         response.source_index[:],
+        {column.name: list(map(_decode_value, column.values)) for column in response.attributes},
     )
 
 

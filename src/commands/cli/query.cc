@@ -1,5 +1,7 @@
+#include <format>
 #include <iostream>
 
+#include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
@@ -20,6 +22,7 @@ constexpr std::string_view kFeaturesExample = R"({"hour": {"floats": [20.5]}})";
 constexpr std::string_view kFilterExample =
     R"([{"attribute": "regions", "any_of": ["DE"]}, {"attribute": "creator", "any_of_ints": [7]}])";
 constexpr std::string_view kSourcesExample = R"([{"count": 150}, {"count": 50, "like_item_ids": [12, 34]}])";
+constexpr std::string_view kBoostsExample = R"([{"weight": 0.1, "attribute": "quality"}])";
 constexpr std::string_view kVectorsExample = R"([{"training_run": "run-7", "values": [0.1, 0.7]}])";
 
 struct QueryFlags {
@@ -34,6 +37,8 @@ struct QueryFlags {
   Path exclude_bloom;
   std::optional<std::string> query_vectors;
   std::optional<std::string> sources;
+  std::optional<std::string> boosts;
+  std::vector<std::string> return_attributes;
   uint32_t min_per_vector = 0;
   uint32_t count = 0;
   uint64_t min_generation = 0;
@@ -87,6 +92,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   if (flags.query_vectors)
     RETURN_IF_ERROR(AddJson("query_vectors", *flags.query_vectors, kVectorsExample, request));
   if (flags.sources) RETURN_IF_ERROR(AddJson("sources", *flags.sources, kSourcesExample, request));
+  if (flags.boosts) RETURN_IF_ERROR(AddJson("boosts", *flags.boosts, kBoostsExample, request));
   if (flags.cap) RETURN_IF_ERROR(ParseCap(*flags.cap, *request.mutable_cap()));
   if (!flags.exclude_bloom.empty()) {
     ASSIGN_OR_RETURN(*request.mutable_exclude_bloom(), ReadFile(flags.exclude_bloom));
@@ -95,6 +101,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   RETURN_IF_ERROR(ParseIds("--like", flags.like, *request.mutable_like_item_ids()));
   RETURN_IF_ERROR(ParseIds("--exclude", flags.exclude, *request.mutable_exclude_item_ids()));
   request.mutable_weights()->Assign(flags.weights.begin(), flags.weights.end());
+  request.mutable_return_attributes()->Assign(flags.return_attributes.begin(), flags.return_attributes.end());
   request.set_count(flags.count);
   request.set_min_per_vector(flags.min_per_vector);
   request.set_min_generation(flags.min_generation);
@@ -105,6 +112,16 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   request.set_require_complete(flags.require_complete);
   request.set_return_item_vectors(flags.return_item_vectors);
   return request;
+}
+
+// As JSON would have it, or a dash for none.
+std::string CellOf(const v1::CandidatesResponse::AttributeValue& value) {
+  std::vector<std::string> members;
+  for (const std::string& text : value.strings()) members.push_back(absl::StrCat("\"", absl::Utf8SafeCEscape(text), "\""));
+  for (const int64_t number : value.ints()) members.push_back(absl::StrCat(number));
+  for (const double number : value.floats()) members.push_back(std::format("{}", number));
+  if (value.list()) return absl::StrCat("[", absl::StrJoin(members, ","), "]");
+  return members.empty() ? "-" : members.front();
 }
 
 void PrintTable(const v1::CandidatesResponse& response) {
@@ -121,7 +138,11 @@ void PrintTable(const v1::CandidatesResponse& response) {
       std::cout << absl::StrFormat("%6d  ", response.source_index(rank));
     if (rank < response.vector_index_size())
       std::cout << absl::StrFormat("%6d  ", response.vector_index(rank));
-    std::cout << absl::StrFormat("%g\n", response.scores(rank));
+    std::cout << absl::StrFormat("%g", response.scores(rank));
+    for (const auto& column : response.attributes()) {
+      if (rank < column.values_size()) std::cout << "  " << column.name() << '=' << CellOf(column.values(rank));
+    }
+    std::cout << '\n';
   }
 }
 
@@ -160,6 +181,9 @@ void AddQuery(CLI::App& app) {
   command
       .add_option("--exclude-bloom", flags->exclude_bloom, "A file with a Bloom filter of ids to leave out")
       ->check(CLI::ExistingFile);
+  command.add_option("--boosts", flags->boosts, absl::StrCat("What to add to the scores, as ", kBoostsExample));
+  command.add_option("--return-attributes", flags->return_attributes, "Show these of each item, as creator,language")
+      ->delimiter(',');
   command.add_option("--count", flags->count, "Items to return; 200 if not given");
   command.add_option(
       "--sources", flags->sources,

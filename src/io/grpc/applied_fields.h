@@ -13,12 +13,6 @@ namespace genpin {
 
 using FieldNumbers = absl::InlinedVector<uint32_t, 4>;
 
-// Its own or a source's.
-inline bool HasBoosts(const v1::CandidatesRequest& request) {
-  const auto has_any = [](const auto& asked) { return !asked.boosts().empty(); };
-  return has_any(request) || std::ranges::any_of(request.sources(), has_any);
-}
-
 // Those that are set, of the fields that 0.5.0 lacks. Ascending.
 inline FieldNumbers FieldsToConfirm(const v1::CandidatesRequest& request) {
   using Request = v1::CandidatesRequest;
@@ -33,7 +27,7 @@ inline FieldNumbers FieldsToConfirm(const v1::CandidatesRequest& request) {
   if (request.return_item_vectors()) fields.push_back(Request::kReturnItemVectorsFieldNumber);
   if (request.has_explain_item_id()) fields.push_back(Request::kExplainItemIdFieldNumber);
   if (!request.sources().empty()) fields.push_back(Request::kSourcesFieldNumber);
-  if (HasBoosts(request)) fields.push_back(Request::kBoostsFieldNumber);
+  if (!request.boosts().empty()) fields.push_back(Request::kBoostsFieldNumber);
   if (!request.return_attributes().empty()) fields.push_back(Request::kReturnAttributesFieldNumber);
   if (!request.routing_id().empty()) fields.push_back(Request::kRoutingIdFieldNumber);
   if (request.generation() > 0) fields.push_back(Request::kGenerationFieldNumber);

@@ -19,8 +19,10 @@ namespace {
 
 // Well over what the longest legal request has.
 constexpr size_t kMaxValues = 262'144;
-// Each feature is an object, and so is each condition and the branch that it may have to itself.
-constexpr size_t kMaxObjects = kMaxRequestFeatures + (2 * kMaxRequestConditions) + 3;
+// The request, its cap and its map of features are objects. So is each feature, vector, source and boost, and
+// each condition with the branch that it may have to itself.
+constexpr size_t kMaxObjects = 3 + kMaxRequestFeatures + kMaxQueryVectors + kMaxRequestSources +
+                               (size_t{1 + kMaxRequestSources} * kMaxRequestBoosts) + (2 * kMaxRequestConditions);
 
 constexpr size_t kValueBytes = 100;
 constexpr size_t kObjectBytes = 500;

@@ -25,17 +25,21 @@ bool HaveRoom(const std::vector<size_t>& bytes) {
   return std::reduce(bytes.begin(), bytes.end()) - std::ranges::max(bytes) <= kMostBytes;
 }
 
-// A generation may require a condition on some.
+// A generation may lack some, or require a condition on some.
 size_t AttributesOf(const v1::CandidatesRequest& request) {
-  std::set<std::string_view> names;
-  const auto note = [&](const v1::Condition& condition) { names.insert(condition.attribute()); };
-  ForEachCondition(request.filter(), note);
-  size_t hash = absl::HashOf(names);
-  for (const v1::Source& source : request.sources()) {
-    names.clear();
-    ForEachCondition(source.filter(), note);
-    hash = absl::HashOf(hash, names);
-  }
+  const auto hash_of = [](const auto& asked) {
+    std::set<std::string_view> tested;
+    std::set<std::string_view> boosted;
+    ForEachCondition(asked.filter(), [&](const v1::Condition& test) { tested.insert(test.attribute()); });
+    for (const v1::Boost& boost : asked.boosts()) {
+      boosted.insert(boost.attribute());
+      ForEachCondition(boost.when(), [&](const v1::Condition& test) { boosted.insert(test.attribute()); });
+    }
+    return absl::HashOf(tested, boosted);
+  };
+  size_t hash = hash_of(request);
+  for (const std::string& name : request.return_attributes()) hash = absl::HashOf(hash, name);
+  for (const v1::Source& source : request.sources()) hash = absl::HashOf(hash, hash_of(source));
   return hash;
 }
 
