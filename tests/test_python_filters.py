@@ -7,7 +7,7 @@ import pytest
 from grpc import StatusCode
 from scripted_gateway import ScriptedGateway
 
-from genpin import Cap, Client, Condition, Either, Refused, Request, SeenFilter, Source
+from genpin import Boost, Cap, Client, Condition, Either, Refused, Request, SeenFilter, Source
 from genpin._messages import encode
 from genpin.v1 import candidates_pb2 as pb
 
@@ -81,6 +81,8 @@ def test_what_would_arrive_as_something_else_is_refused(fields):
         {"exclude_bloom": SeenFilter(0)},
         {"min_position": 1},
         {"sources": [Source(1)]},
+        {"boosts": [Boost(1)]},
+        {"return_attributes": ["a"]},
     ],
 )
 def test_the_answer_of_a_gateway_that_ignored_a_field_is_refused(fields):

@@ -1,6 +1,7 @@
 """Requests with sources on a running cluster, through each interface. tools/all_fields.py draws many more."""
 
 import json
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -117,7 +118,8 @@ def test_an_explanation_tells_of_the_source_that_came_nearest(shared, page, tmp_
     (tmp_path / "request.json").write_text(json.dumps(good_first))
     item = ids_of(shared.query(poor)[1])[-1]
     printed = shared.run("explain", "--request", tmp_path / "request.json", "--item", item).stdout
-    assert 'OUTSCORED\nIn source 0: It fails the source\'s filter[0], on "quality". In source 1: ' in printed
+    failure = r'It fails the source.s filter\[0\], on "quality", for which it has 0\.\d+\.'
+    assert re.search(f"OUTSCORED\nIn source 0: {failure} In source 1: ", printed)
     assert "source 1\nscore" in printed
 
 

@@ -153,10 +153,25 @@ def restored(scratch, out):
     shutil.copytree(copy, out / "store", ignore=PASSING)
 
 
+def titled(cluster, titles):
+    path = cluster.directory / "titles.csv"
+    path.write_text("item_id,title,rating\n" + "".join(f"{item},{text},7\n" for item, text in titles.items()))
+    return "--attributes", path
+
+
+def strings(scratch, out):
+    """An index and a log with only the hashes of strings. Item 100 is set to "common", and 101 to "gone"."""
+    with local_cluster(scratch / "cluster", 2, 1, hosts=1) as cluster:
+        publish(cluster, sealed_export(scratch / "0", 0), titled(cluster, dict.fromkeys(CATALOG, "old")))
+        cluster.run("items set", *titled(cluster, {100: "common", 101: "gone"}))
+    shutil.copytree(cluster.directory / "store", out / "store", ignore=PASSING)
+
+
 if __name__ == "__main__":
     kind, name = sys.argv[1:]
     with TemporaryDirectory() as scratch, TemporaryDirectory() as out:
-        {"plain": plain, "full": full, "restored": restored}[kind](Path(scratch), Path(out))
+        kinds = {"plain": plain, "full": full, "restored": restored, "strings": strings}
+        kinds[kind](Path(scratch), Path(out))
         with tarfile.open(name, "w:xz") as archive:
             for path in Path(out).iterdir():
                 archive.add(path, path.name)

@@ -17,7 +17,8 @@ constexpr float kSurplusForMisses = 4;
 absl::StatusOr<std::unique_ptr<Searcher>> Searcher::Open(const pb::IndexDescription& index,
                                                          const pb::SearchSettings& settings,
                                                          const Path& path) {
-  ASSIGN_OR_RETURN(const Items items, LoadSampleItems(index, path));
+  ASSIGN_OR_RETURN(Items items, LoadSampleItems(index, path));
+  items.attributes.schema = index.attributes();  // the same, with the catalog's counts
   ASSIGN_OR_RETURN(Sample sample, Sample::Build(items, settings, index.items()));
   std::optional<ShardGuide> guide = ShardGuide::Of(items.sampling.shard_guide);
   if (!guide) return DamagedIndexFile(path.string());
