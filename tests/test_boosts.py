@@ -47,7 +47,9 @@ def test_each_interface_gives_the_same_answer(shared, attributed, user, tmp_path
 
     boosts = [
         Boost(0.2, attribute="quality"),
-        Boost(0.3, attribute="uploaded", origin=datetime.fromtimestamp(NOW, UTC), half_life=timedelta(days=1)),
+        Boost(
+            0.3, attribute="uploaded", origin=datetime.fromtimestamp(NOW, UTC), half_life=timedelta(days=1)
+        ),
         Boost(np.float32(0.1), when=[Condition("language", any_of="de")]),
     ]
     with Client.local(shared.directory) as client:
@@ -67,8 +69,13 @@ def test_the_checker_judges_by_the_whole_score(shared, attributed, user):
     request, plain = user | {"boosts": [GOOD]}, shared.query(user)[1]
     qualities = parquet.read_table(attributed[0].attributes, columns=["item_id", "quality"]).to_pydict()
     quality = dict(zip(qualities["item_id"], qualities["quality"]))
-    rescored = sorted(((score + 0.2 * quality[i], i) for score, i in zip(plain["scores"], ids_of(plain))), reverse=True)
-    for wrong, finding in [({}, "scores are not"), (dict(zip(["scores", "itemIds"], zip(*rescored))), "recall is")]:
+    rescored = sorted(
+        ((score + 0.2 * quality[i], i) for score, i in zip(plain["scores"], ids_of(plain))), reverse=True
+    )
+    for wrong, finding in [
+        ({}, "scores are not"),
+        (dict(zip(["scores", "itemIds"], zip(*rescored))), "recall is"),
+    ]:
         with pytest.raises(AssertionError, match=finding):
             check_answers(shared, [(request, plain | {"appliedFields": [25]} | wrong)]).require_pass()
 
@@ -126,7 +133,9 @@ def test_json_takes_a_request_that_is_at_every_limit(shared):
 def test_a_value_that_is_set_far_above_all_others_comes_first_at_once(shared, attributed, user):
     request = user | {"boosts": [GOOD]}
     away = {"query_vectors": [{"training_run": attributed[0].training_run}]}
-    away["query_vectors"][0]["values"] = [-x for x in shared.query(user | {"return_user_vector": True})[1]["userVector"]]
+    away["query_vectors"][0]["values"] = [
+        -x for x in shared.query(user | {"return_user_vector": True})[1]["userVector"]
+    ]
     worst = ids_of(shared.query(away)[1])[0]
     with RecordingWriter(shared, list(attributed)) as writer:
         writer.set_attributes([worst], {"quality": [1e9]})

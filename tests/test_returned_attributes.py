@@ -33,7 +33,9 @@ def test_each_interface_returns_the_values_of_the_export(shared, attributed, tmp
         answer = client.get(Request(history, sources=[Source(900), Source(100)], return_attributes=NAMES))
         nothing = client.get(Request(filter=[Condition("quality", min=2)], return_attributes=NAMES))
     rows = {row["item_id"]: row for row in parquet.read_table(attributed[0].attributes).to_pylist()}
-    assert list(answer.attributes.items()) == [(name, [rows[i][name] for i in answer.item_ids]) for name in NAMES]
+    assert list(answer.attributes.items()) == [
+        (name, [rows[i][name] for i in answer.item_ids]) for name in NAMES
+    ]
     assert None in answer.attributes["language"] and [] in answer.attributes["tags"]
     assert nothing.attributes == {name: [] for name in NAMES}
 
@@ -88,7 +90,9 @@ def titles(cluster, *items):
     """All others are excluded."""
     others = np.setdiff1d([*made.CATALOG, *made.ADDED], items).tolist()
     with Client.local(cluster.directory) as client:
-        answer = client.get(Request([1], exclude_item_ids=others, require_complete=True, return_attributes="title"))
+        answer = client.get(
+            Request([1], exclude_item_ids=others, require_complete=True, return_attributes="title")
+        )
     return dict(zip(answer.item_ids, answer.attributes["title"]))
 
 
@@ -96,7 +100,9 @@ def add(cluster, seed, titles):
     np.save(vectors := cluster.directory / "vectors.npy", made.vectors_of(seed)[: len(titles)])
     np.save(ids := cluster.directory / "ids.npy", list(titles))
     files = "--vectors", vectors, "--ids", ids, *made.titled(cluster, titles)
-    position = cluster.run("items add", "--training-run", f"run{seed}", *files, "--unsealed").stdout.split()[-1]
+    position = cluster.run("items add", "--training-run", f"run{seed}", *files, "--unsealed").stdout.split()[
+        -1
+    ]
     wait_until(lambda: cluster.query({"min_position": position})[0] == 200, "the upload")
 
 
@@ -107,7 +113,9 @@ def test_strings_that_only_the_item_log_has_outlast_a_publish_and_a_restart(tmp_
         add(cluster, 0, {5001: "größer"})
         with Writer.local(cluster.directory) as writer:
             long = [f"{item}" * 400_000 for item in range(102, 106)]
-            writer.set_attributes([100, 5002, *range(102, 106)], {"title": ["", "set before its upload", *long]})
+            writer.set_attributes(
+                [100, 5002, *range(102, 106)], {"title": ["", "set before its upload", *long]}
+            )
         assert titles(cluster, 100, 101, 102, 5001) == {100: "", 101: "built", 102: long[0], 5001: "größer"}
         with pytest.raises(Refused, match="over 4 MiB"):
             titles(cluster, *range(102, 106))

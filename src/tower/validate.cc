@@ -82,7 +82,8 @@ absl::Status ValidateSources(const v1::CandidatesRequest& request) {
   for (int place = 0; const v1::Source& source : request.sources()) {
     if (source.count() == 0) return Refuse("sources[%d] has no count", place);
     if (source.boosts_size() > kMaxRequestBoosts)
-      return Refuse("sources[%d] has %d boosts; the limit is %d", place, source.boosts_size(), kMaxRequestBoosts);
+      return Refuse("sources[%d] has %d boosts; the limit is %d", place, source.boosts_size(),
+                    kMaxRequestBoosts);
     items += source.count();
     vectors += std::max(1, source.like_item_ids_size());
     ++place;

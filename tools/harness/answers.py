@@ -56,7 +56,8 @@ def judge(reference: Reference, sample: list[tuple[Exchange, TakenDown]], cores:
             if each := exchange.request.min_per_vector:
                 bars = np.sort(_scores(reference, queries[0], rows), axis=0)[-each]
                 queries += [
-                    replace(queries[0], vectors=own[None], count=each, bar=bar) for own, bar in zip(user, bars)
+                    replace(queries[0], vectors=own[None], count=each, bar=bar)
+                    for own, bar in zip(user, bars)
                 ]
             searches.append((exchange, rows, exact, queries))
     found = iter(reference.best([query for *_, queries in searches for query in queries], cores))
@@ -165,7 +166,9 @@ def _check_attributes(reference: Reference, exchange: Exchange) -> None:
         require(np.all(right | (rows < 0)), "eligibility", f"a value of {column.name} is stale or wrong")
 
 
-def _check_generation(reference: Reference, exchange: Exchange, boosting: Boosting) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+def _check_generation(
+    reference: Reference, exchange: Exchange, boosting: Boosting
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Returns the exact user vectors, and the returned items' rows and exact scores."""
     response, named = exchange.response, f"generation {exchange.response.generation}"
     if response.training_run:
@@ -216,7 +219,9 @@ def _check_eligibility(rows: np.ndarray, rules: list[Rule], cap: RowCap | None) 
     require(cap is None or cap.keeps(rows).all(), "eligibility", "a value has more items than the cap")
 
 
-def _check_explanation(reference: Reference, exchange: Exchange, user: np.ndarray, rules: list[Rule], boosting: Boosting) -> None:
+def _check_explanation(
+    reference: Reference, exchange: Exchange, user: np.ndarray, rules: list[Rule], boosting: Boosting
+) -> None:
     item, told = exchange.request.explained, exchange.response.explanation
     require((item is None) == (told is None), "form", "an explanation is lacking, or was not asked for")
     if item is None or told is None:

@@ -77,7 +77,9 @@ class Column:
 
     def equals(self, rows: np.ndarray, given: ReturnedColumn) -> np.ndarray:
         """Which rows have just the members that were returned for them, in that order."""
-        members = np.array([self.codes.get(one, -1) if isinstance(one, str) else one for one in given.members])
+        members = np.array(
+            [self.codes.get(one, -1) if isinstance(one, str) else one for one in given.members]
+        )
         same, starts = self.counts[rows] == given.counts, np.cumsum(given.counts) - given.counts
         for member in range(given.counts.max(initial=0)):
             own = np.flatnonzero(same & (given.counts > member))

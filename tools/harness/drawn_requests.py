@@ -20,7 +20,17 @@ MOST_EXCLUDED = 10_000
 MOST_NESTING = 4
 UNKNOWN_ITEM = -5
 _CAPS = [("creator", 3), ("creator", 3), ("creator", 1), ("language", 40), ("topic", 25), ("age_rating", 150)]
-_ATTRIBUTES = ["creator", "topic", "language", "regions", "age_rating", "tags", "uploaded", "seconds", "quality"]
+_ATTRIBUTES = [
+    "creator",
+    "topic",
+    "language",
+    "regions",
+    "age_rating",
+    "tags",
+    "uploaded",
+    "seconds",
+    "quality",
+]
 
 Fields = dict[str, Any]
 

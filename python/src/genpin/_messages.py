@@ -219,8 +219,8 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     ),
     "boosts": (
         encode_boosts,
-        "a list of Boosts, whose weight is a number, whose when is as a filter, whose origin is a number or a "
-        "datetime with a zone, and whose half_life is a number or a duration, and not 0",
+        "a list of Boosts, whose weight is a number, whose when is as a filter, whose origin is a number or "
+        "a datetime with a zone, and whose half_life is a number or a duration, and not 0",
     ),
     "return_attributes": (_encode_names, "a list of names"),
 }

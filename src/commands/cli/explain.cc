@@ -55,7 +55,8 @@ void Print(int64_t item, const v1::CandidatesResponse& response, const pb::Logge
   if (it.has_source_index()) std::cout << "source " << it.source_index() << '\n';
   if (it.has_score()) {
     std::cout << "score " << it.score();
-    if (it.has_boost()) std::cout << ", of which boosts give " << it.boost() << (it.has_vector_index() ? "," : "");
+    if (it.has_boost())
+      std::cout << ", of which boosts give " << it.boost() << (it.has_vector_index() ? "," : "");
     if (it.has_vector_index()) std::cout << " with vector " << it.vector_index();
     if (const std::optional<float> last = LastScore(response))
       std::cout << (it.has_source_index() ? "; the source's last has " : "; the answer's last has ") << *last;

@@ -117,7 +117,8 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
 // As JSON would have it, or a dash for none.
 std::string CellOf(const v1::CandidatesResponse::AttributeValue& value) {
   std::vector<std::string> members;
-  for (const std::string& text : value.strings()) members.push_back(absl::StrCat("\"", absl::Utf8SafeCEscape(text), "\""));
+  for (const std::string& text : value.strings())
+    members.push_back(absl::StrCat("\"", absl::Utf8SafeCEscape(text), "\""));
   for (const int64_t number : value.ints()) members.push_back(absl::StrCat(number));
   for (const double number : value.floats()) members.push_back(std::format("{}", number));
   if (value.list()) return absl::StrCat("[", absl::StrJoin(members, ","), "]");
@@ -140,7 +141,8 @@ void PrintTable(const v1::CandidatesResponse& response) {
       std::cout << absl::StrFormat("%6d  ", response.vector_index(rank));
     std::cout << absl::StrFormat("%g", response.scores(rank));
     for (const auto& column : response.attributes()) {
-      if (rank < column.values_size()) std::cout << "  " << column.name() << '=' << CellOf(column.values(rank));
+      if (rank < column.values_size())
+        std::cout << "  " << column.name() << '=' << CellOf(column.values(rank));
     }
     std::cout << '\n';
   }
@@ -181,8 +183,11 @@ void AddQuery(CLI::App& app) {
   command
       .add_option("--exclude-bloom", flags->exclude_bloom, "A file with a Bloom filter of ids to leave out")
       ->check(CLI::ExistingFile);
-  command.add_option("--boosts", flags->boosts, absl::StrCat("What to add to the scores, as ", kBoostsExample));
-  command.add_option("--return-attributes", flags->return_attributes, "Show these of each item, as creator,language")
+  command.add_option("--boosts", flags->boosts,
+                     absl::StrCat("What to add to the scores, as ", kBoostsExample));
+  command
+      .add_option("--return-attributes", flags->return_attributes,
+                  "Show these of each item, as creator,language")
       ->delimiter(',');
   command.add_option("--count", flags->count, "Items to return; 200 if not given");
   command.add_option(

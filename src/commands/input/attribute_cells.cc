@@ -209,7 +209,8 @@ bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted) {
          (wanted.list() || !stored.list());
 }
 
-std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, std::span<uint32_t> counts, TextsBuilder& texts) {
+std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, std::span<uint32_t> counts,
+                               TextsBuilder& texts) {
   ArrayPtr members = Plain(cells);
   std::shared_ptr<arrow::LargeListArray> lists;
   if (IsList(*members->type())) {

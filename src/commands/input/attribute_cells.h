@@ -26,8 +26,8 @@ absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& fie
 // single value is a list of one.
 bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted);
 
-// Returns the values of all cells, sets how many each has, and adds their strings to `texts`. Nulls and NaN are no values. Throws if Arrow
-// cannot convert them.
+// Returns the values of all cells, sets how many each has, and adds their strings to `texts`. Nulls and NaN
+// are no values. Throws if Arrow cannot convert them.
 std::vector<Value> DecodeCells(const std::shared_ptr<arrow::Array>& cells, const pb::Attribute& as,
                                std::span<uint32_t> counts, TextsBuilder& texts);
 

@@ -64,7 +64,8 @@ template <class Asked>  // a request or a source
 void VaryFilter(Asked& asked, const Asked& other, absl::BitGenRef random) {
   VaryConditions(*asked.mutable_filter(), other.filter(), random);
   for (int place = 0; v1::Boost& boost : *asked.mutable_boosts()) {
-    if (place < other.boosts_size()) VaryConditions(*boost.mutable_when(), other.boosts(place++).when(), random);
+    if (place < other.boosts_size())
+      VaryConditions(*boost.mutable_when(), other.boosts(place++).when(), random);
     boost.set_weight(boost.weight() * absl::Uniform(random, 0.9F, 1.F));
   }
 }

@@ -86,11 +86,11 @@ enum class SectionId : uint32_t {
 
 // Those that this build takes into Frame::sections.
 inline constexpr std::array kFeatureSections = {
-    SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,   SectionId::kPosition,
-    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds,  SectionId::kSiblings,
-    SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows,     SectionId::kCountAhead,
-    SectionId::kAhead,         SectionId::kNoShards,    SectionId::kAddedCounts, SectionId::kBoosts,
-    SectionId::kValuesWanted,  SectionId::kValues, SectionId::kValuesIfKnown};
+    SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection,    SectionId::kPosition,
+    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds,   SectionId::kSiblings,
+    SectionId::kLookUp,        SectionId::kFoundItems,  SectionId::kHitRows,      SectionId::kCountAhead,
+    SectionId::kAhead,         SectionId::kNoShards,    SectionId::kAddedCounts,  SectionId::kBoosts,
+    SectionId::kValuesWanted,  SectionId::kValues,      SectionId::kValuesIfKnown};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

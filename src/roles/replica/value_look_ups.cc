@@ -39,13 +39,15 @@ class ValueFinder {
   FoundValues Find(const ValuesWanted& wanted) {
     Locate(wanted.ids);
     std::vector<uint32_t> numbers;
-    for (uint64_t rest = wanted.attributes; rest != 0; rest &= rest - 1) numbers.push_back(std::countr_zero(rest));
+    for (uint64_t rest = wanted.attributes; rest != 0; rest &= rest - 1)
+      numbers.push_back(std::countr_zero(rest));
     for (const uint32_t number : numbers) Fetch(number);
     FoundValues found;
     std::vector<Value> strings = wanted.texts;
     for (const auto& [attributes, item] : places_) {
       for (const uint32_t number : numbers) {
-        const std::span own = attributes == nullptr ? std::span<const Value>() : attributes->columns[number][item];
+        const std::span own =
+            attributes == nullptr ? std::span<const Value>() : attributes->columns[number][item];
         const std::span shown = own.first(IsUnreadable(own) ? 0 : own.size());
         found.counts.push_back(attributes == nullptr ? FoundValues::kNotHere : shown.size());
         found.values.insert(found.values.end(), shown.begin(), shown.end());

@@ -8,7 +8,8 @@
 
 namespace genpin {
 
-// Adds a SectionId::kValues for each entry of kValuesWanted, or else of kValuesIfKnown, as far as that is well-formed.
+// Adds a SectionId::kValues for each entry of kValuesWanted, or else of kValuesIfKnown, as far as that is
+// well-formed.
 void AddFoundValues(const Sections& request, std::span<const QueuedScan::Target> targets,
                     SectionsBuilder& reply);
 

@@ -21,8 +21,8 @@ inline constexpr size_t kLongestAttributeName = 128;
 // In one column, of all items together.
 inline constexpr size_t kMostColumnValues = UINT32_MAX;
 
-// A value of any type. A search needs no dictionary, so gateways, shards and items that are added later agree on a
-// string that none of them has seen. An int64 is its own Value.
+// A value of any type. A search needs no dictionary, so gateways, shards and items that are added later agree
+// on a string that none of them has seen. An int64 is its own Value.
 using Value = int64_t;
 // 64 bits of the SHA-256 of its bytes, so that nobody can choose a string that passes for a given one.
 Value StringValue(std::string_view text);

@@ -54,7 +54,8 @@ std::optional<std::string_view> Texts::Find(int64_t value) const {
   size_t low = absl::Uint128High64(absl::uint128(rank) * all.size());
   size_t high = low;
   constexpr size_t kGrowth = 8;
-  for (size_t step = 1; low > 0 && all[low] > value; step *= kGrowth) high = std::exchange(low, low - std::min(low, step));
+  for (size_t step = 1; low > 0 && all[low] > value; step *= kGrowth)
+    high = std::exchange(low, low - std::min(low, step));
   for (size_t step = 1; high < all.size() && all[high] <= value; step *= kGrowth)
     high = std::min(all.size(), high + step);
   const std::span near = all.subspan(low, high - low);

@@ -35,7 +35,8 @@ TEST(Texts, KeepsOnlyTheWanted) {
 
 TEST(Texts, RefusesDamagedWords) {
   const Texts texts = FirstTexts(3);
-  for (size_t size = 1; size < texts.words().size(); ++size) EXPECT_FALSE(Texts::Of(texts.words().first(size)));
+  for (size_t size = 1; size < texts.words().size(); ++size)
+    EXPECT_FALSE(Texts::Of(texts.words().first(size)));
   for (const size_t word : {0, 2, 4, 6}) {
     for (const int64_t wrong : {INT64_MIN, INT64_MAX}) {
       std::vector words(texts.words().begin(), texts.words().end());

@@ -25,7 +25,8 @@ CountRequest PlanCount(const Searcher& searcher, const Query& query, int64_t id,
   RankedItem item{id, kNoThreshold};
   for (Direction& direction : std::span(all).first(directions.all().size())) {
     const float own = Score(direction.unit.data(), vector.data(), vector.size());
-    item.score = std::max(item.score, boosted ? BoostedScore(own, direction.length, boost) : ToCommonUnit(own, direction.scale));
+    item.score = std::max(item.score, boosted ? BoostedScore(own, direction.length, boost)
+                                              : ToCommonUnit(own, direction.scale));
     direction.highest = INFINITY;
   }
 

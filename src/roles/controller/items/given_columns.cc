@@ -92,8 +92,9 @@ absl::StatusOr<pb::Attribute> TypeOf(std::string_view wire, bool& fixed, bool& h
 absl::StatusOr<Column> ValuesOf(std::string_view wire, const pb::Attribute& attribute, TextsBuilder& texts) {
   v1::AttributeColumn unused;
   ColumnBuilder column;
-  RETURN_IF_ERROR(
-      VisitCells(wire, unused, [&](const v1::AttributeValue& numbers, std::vector<Value>& values) {
+  RETURN_IF_ERROR(VisitCells(
+      wire, unused,
+      [&](const v1::AttributeValue& numbers, std::vector<Value>& values) {
         for (const int64_t number : numbers.ints()) {
           const std::optional<Value> value = Converted(number, pb::Attribute::INT64, attribute.type());
           if (!value || (numbers.fixed_type() && attribute.type() != pb::Attribute::INT64)) {
@@ -107,7 +108,8 @@ absl::StatusOr<Column> ValuesOf(std::string_view wire, const pb::Attribute& attr
         }
         column.Add(values);
         return absl::OkStatus();
-      }, nullptr, &texts));
+      },
+      nullptr, &texts));
   return std::move(column).Build();
 }
 

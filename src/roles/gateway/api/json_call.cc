@@ -22,7 +22,8 @@ constexpr size_t kMaxValues = 262'144;
 // The request, its cap and its map of features are objects. So is each feature, vector, source and boost, and
 // each condition with the branch that it may have to itself.
 constexpr size_t kMaxObjects = 3 + kMaxRequestFeatures + kMaxQueryVectors + kMaxRequestSources +
-                               (size_t{1 + kMaxRequestSources} * kMaxRequestBoosts) + (2 * kMaxRequestConditions);
+                               (size_t{1 + kMaxRequestSources} * kMaxRequestBoosts) +
+                               (2 * kMaxRequestConditions);
 
 constexpr size_t kValueBytes = 100;
 constexpr size_t kObjectBytes = 500;

@@ -139,7 +139,8 @@ void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer, uint
     });
   }
   gathering_->position = std::min(gathering_->position, position);
-  gathering_->samples.push_back(query.sources.empty() ? SampleOf(query, answer) : SampleOfASource(query, answer));
+  gathering_->samples.push_back(query.sources.empty() ? SampleOf(query, answer)
+                                                      : SampleOfASource(query, answer));
   if (gathering_->samples.size() == kBatchSamples) StartSearch(std::exchange(gathering_, nullptr));
 }
 

@@ -138,7 +138,8 @@ class Explainer {
     }
     for (const Boost& boost : boosts()) {
       if (boost.attribute && IsUnreadable(item.values[*boost.attribute]))
-        Say(Explanation::FILTERED_OUT, "It has no score, since a boost is %s.", OnValue(*boost.attribute, kUnreadable));
+        Say(Explanation::FILTERED_OUT, "It has no score, since a boost is %s.",
+            OnValue(*boost.attribute, kUnreadable));
     }
     if (std::ranges::binary_search(answer_.missing_shards, item.shard))
       Say(Explanation::MISSING_SHARD, "Its shard, %d, is missing from the answer.", item.shard);
@@ -208,7 +209,9 @@ Explanation ExplainInSource(const v1::CandidatesRequest& request, const Searched
   const Answer part = PartOf(searched.answer, source);
   const std::span earlier(searched.answer.hits.begin(), part.hits.begin());
   Explanation it =
-      Explainer(request, {searched.searcher, searched.taken_down, query, part, searched.ahead, searched.texts}, earlier)
+      Explainer(request,
+                {searched.searcher, searched.taken_down, query, part, searched.ahead, searched.texts},
+                earlier)
           .Of(item, unasked);
   it.set_source_index(source.number);
   if (it.has_vector_index() || (it.has_score() && request.sources(source.number).like_item_ids_size() > 1))

@@ -87,9 +87,10 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   response.mutable_item_vectors()->Add(answer.item_vectors.begin(), answer.item_vectors.end());
   if (ticket.values != nullptr) ticket.values->WriteTo(response);
   if (const v1::CandidatesRequest& request = *ticket.request; request.has_explain_item_id()) {
-    *response.mutable_explanation() =
-        Explain(request, {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer, ahead, ticket.found->texts},
-                ticket.found->Find(request.explain_item_id()), ticket.found->missing_shards);
+    *response.mutable_explanation() = Explain(
+        request,
+        {*GatewayGeneration::Of(pin).searcher, pin.taken_down, query, answer, ahead, ticket.found->texts},
+        ticket.found->Find(request.explain_item_id()), ticket.found->missing_shards);
   }
   if (!ticket.request->query_vectors().empty() && query.sources.empty())
     NumberAsRequested(*ticket.request, response);

@@ -1,4 +1,5 @@
-// The filters, caps, Bloom filters and boosts of a group's requests, checked against the generation that they pinned.
+// The filters, caps, Bloom filters and boosts of a group's requests, checked against the generation that they
+// pinned.
 #pragma once
 
 #include <algorithm>
@@ -15,7 +16,9 @@
 
 namespace genpin {
 
-inline bool HasOwnSelection(const v1::Source& source) { return !source.filter().empty() || !source.boosts().empty(); }
+inline bool HasOwnSelection(const v1::Source& source) {
+  return !source.filter().empty() || !source.boosts().empty();
+}
 
 inline bool HasSelection(const v1::CandidatesRequest& request) {
   return !request.filter().empty() || request.has_cap() || !request.exclude_bloom().empty() ||

@@ -108,7 +108,8 @@ class ValueLookUp : public std::enable_shared_from_this<ValueLookUp> {
   }
 
   void CountDown() {
-    if (--awaited_ == 0) path_.workers.PostShort(path_.priority, [self = shared_from_this()] { self->Finish(); });
+    if (--awaited_ == 0)
+      path_.workers.PostShort(path_.priority, [self = shared_from_this()] { self->Finish(); });
   }
 
   Round RoundFor(Question& question) const {
@@ -194,7 +195,8 @@ class ValueLookUp : public std::enable_shared_from_this<ValueLookUp> {
     if (!unfinished.empty())
       all.overdue ? Shed(path_, std::move(unfinished)) : StartSoon(path_, std::move(unfinished), all.floor);
     asked_for_texts_ = true;
-    if (std::ranges::any_of(requests_, [](const AwaitingValues& one) { return one.ticket.call != nullptr; })) Ask();
+    if (std::ranges::any_of(requests_, [](const AwaitingValues& one) { return one.ticket.call != nullptr; }))
+      Ask();
   }
 
   // Answers or refuses the request, or has the next Ask seek its texts. False if it can do none of those.
@@ -206,7 +208,8 @@ class ValueLookUp : public std::enable_shared_from_this<ValueLookUp> {
     if (why.ok() && values.too_large()) why = TooLarge();
     if (why.ok() && values.lacks_items()) return false;
     // An earlier release wrote only their hashes. Other items, on any shard, may have the same strings.
-    if (const std::vector<Value> lacked = why.ok() ? values.LackedTexts() : std::vector<Value>(); !lacked.empty()) {
+    if (const std::vector<Value> lacked = why.ok() ? values.LackedTexts() : std::vector<Value>();
+        !lacked.empty()) {
       if (!asked_for_texts_) {
         for (Question& question : questions_) question.parts[request].wanted.texts = lacked;
         return true;
@@ -253,7 +256,8 @@ class ValueLookUp : public std::enable_shared_from_this<ValueLookUp> {
 }  // namespace
 
 void LookUpValues(const RequestPath& path, const Pin& pin, const RoundResult& searched, uint64_t position,
-                  std::vector<AwaitingValues> requests, std::function<void(AwaitingValues&, Outcomes&)> go_on) {
+                  std::vector<AwaitingValues> requests,
+                  std::function<void(AwaitingValues&, Outcomes&)> go_on) {
   std::make_shared<ValueLookUp>(path, pin, position, std::move(requests), std::move(go_on))->Start(searched);
 }
 

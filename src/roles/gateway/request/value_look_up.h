@@ -19,9 +19,10 @@ struct AwaitingValues {
 };
 
 // `searched` is the round that has settled the answers, and `position` theirs. The values are at least as
-// fresh as that, and as a filter must be. `go_on` is called on a worker for each request whose ticket then has
-// its `values`. The others are refused, or start again.
+// fresh as that, and as a filter must be. `go_on` is called on a worker for each request whose ticket then
+// has its `values`. The others are refused, or start again.
 void LookUpValues(const RequestPath& path, const Pin& pin, const RoundResult& searched, uint64_t position,
-                  std::vector<AwaitingValues> requests, std::function<void(AwaitingValues&, Outcomes&)> go_on);
+                  std::vector<AwaitingValues> requests,
+                  std::function<void(AwaitingValues&, Outcomes&)> go_on);
 
 }  // namespace genpin

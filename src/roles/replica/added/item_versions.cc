@@ -15,7 +15,8 @@ uint32_t TextsOf(size_t attribute) { return kMostAttributes + attribute; }
 
 }  // namespace
 
-ItemVersions::ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir, LoggedTexts& texts)
+ItemVersions::ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir,
+                           LoggedTexts& texts)
     : index_(index), texts_(texts), parked_(std::move(data_dir)) {
   HoldOnly(shards);
 }

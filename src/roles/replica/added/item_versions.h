@@ -22,7 +22,8 @@ namespace genpin {
 // Not thread-safe. `index` and `texts` must outlive it.
 class ItemVersions {
  public:
-  ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir, LoggedTexts& texts);
+  ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir,
+               LoggedTexts& texts);
 
   bool HoldsShard(uint32_t shard) const { return held_[shard]; }
   bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }

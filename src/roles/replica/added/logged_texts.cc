@@ -12,7 +12,9 @@ constexpr uint64_t kLeastSweptBytes = 1 << 20;
 }  // namespace
 
 // With its place in a table that is growing.
-uint64_t LoggedTexts::BytesOf(const Kept& kept) { return (2 * (sizeof(Value) + sizeof(Kept))) + kept.text.size(); }
+uint64_t LoggedTexts::BytesOf(const Kept& kept) {
+  return (2 * (sizeof(Value) + sizeof(Kept))) + kept.text.size();
+}
 
 void LoggedTexts::Keep(Value value, std::string_view text, Use use) {
   const auto [place, is_new] = all_.try_emplace(value);
@@ -51,7 +53,9 @@ void LoggedTexts::Sweep(absl::FunctionRef<void(Visitor)> visit_all) {
   new_bytes_ = swept_bytes_ = 0;
   for (auto& [value, kept] : all_) {
     if (kept.use != Use::kAdded)
-      kept.use = met.contains(value) ? Use::kChanged : kept.use == Use::kChanged ? Use::kInDoubt : Use::kUnmet;
+      kept.use = met.contains(value)         ? Use::kChanged
+                 : kept.use == Use::kChanged ? Use::kInDoubt
+                                             : Use::kUnmet;
     if (kept.use <= Use::kChanged) swept_bytes_ += BytesOf(kept);
     if (kept.use == Use::kUnmet) bytes_ -= BytesOf(kept);
   }

@@ -1,5 +1,5 @@
-// The strings that the item log has given to the items of some shards. Those of the catalog are in the shards'
-// own files.
+// The strings that the item log has given to the items of some shards. Those of the catalog are in the
+// shards' own files.
 #pragma once
 
 #include <cstdint>
@@ -21,8 +21,8 @@ class LoggedTexts {
   // Those of a change stay until Sweep finds that later changes have replaced them.
   void KeepChanged(const Texts& texts);
   // Does nothing until enough has been kept for it to pay. `visit_all` is to show each value that a change
-  // still gives. A text goes only when two sweeps in a row have not met it, so a reader of an item's old value
-  // still finds it.
+  // still gives. A text goes only when two sweeps in a row have not met it, so a reader of an item's old
+  // value still finds it.
   using Visitor = absl::FunctionRef<void(Value)>;
   void Sweep(absl::FunctionRef<void(Visitor)> visit_all);
 
