@@ -5,6 +5,7 @@ import tarfile
 import time
 from pathlib import Path
 
+import numpy as np
 from plan import PORTS, Plan
 
 from genpin import Writer
@@ -30,6 +31,19 @@ def forget(directory: Path) -> None:
 
 def chosen(directory: Path) -> Feed | None:
     return _read(directory) if (directory / "feed.json").exists() else None
+
+
+def check_catalog(feed: Feed) -> None:
+    """The requests may have been made on another machine, and NumPy's versions draw different catalogs."""
+    with feed.requests.open() as lines:
+        liked = [
+            int(item)
+            for line in lines
+            if "like_item_ids" in line
+            for item in json.loads(line)["like_item_ids"]
+        ]
+    if not np.isin(liked, np.load(feed.exports[0].ids)).all():
+        raise SystemExit(f"{feed.requests} is of another catalog; make it with NumPy {np.__version__} too")
 
 
 def _pack(plan: Plan, directory: Path, name: str, folder: Path) -> None:
@@ -64,17 +78,21 @@ def write(plan: Plan, directory: Path, until: float) -> None:
     controllers = plan.addresses("controller", PORTS["items"])
     with Writer(controllers, tls_dir=plan.certs and plan.certs / "writer", unsealed=True) as writer:
         writers = Writers(feed, writer, plan.cluster_flags(), timeline, writes, done_s)
+        (writes / "under-way").touch()
         try:
             with writers.running():
                 time.sleep(max(0, until - time.time()))
         finally:
             timeline.write(writes / "timeline.json")
             progress.write_text(json.dumps({"done_s": writers.done_s, "failures": writers.failures}))
+            (writes / "under-way").unlink()
     _pack(plan, directory, "writes", writes)
     print(writers, *writers.failures[:3], sep="\n")
 
 
 def add_writes(directory: Path, timeline: Timeline) -> None:
+    if (directory / "writes/under-way").exists():
+        raise SystemExit("`write` has not returned, so its writes are not known yet")
     if (path := directory / "writes/timeline.json").exists():
         writes = Timeline.read(path)
         timeline.additions += writes.additions

@@ -42,6 +42,7 @@ def _writes(plan: Plan, me: Host) -> bool:
 
 def share_feed(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
     feed = feeding.choose(flags.dir, flags.items, flags.seed, flags.lines, 60 * flags.aged, flags.generation)
+    feeding.check_catalog(feed)
     if _writes(plan, me):
         _share(plan, flags, feed.requests, feed.exports[0].load_flags)
         feeding.share_uploads(plan, flags.dir, feed)

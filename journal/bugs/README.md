@@ -108,7 +108,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2483](B2483-a-tight-fleet-leaves-a-canary-short-of-copies.md) | A tight fleet that loses half of its replicas leaves a canary short of copies (open) |
 | [B2486](B2486-changes-are-kept-once-for-each-arrival.md) | A replica keeps all changed attributes once for each arrival of shards, fixed in part (open) |
 | [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch (open) |
-| [B3148](B3148-a-trial-in-a-lull-ended-at-once.md) | A model had no peak although it had made the cluster's, and went live without its trial |
 
 ## Fixed
 
@@ -875,3 +874,5 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B3145](B3145-next-keep-hid-a-lost-one.md) | The next `keep` hid that one was lost |
 | [B3146](B3146-replica-slept-through-a-restore.md) | A replica that slept through a restore answered from the lost log |
 | [B3147](B3147-killed-backup-kept-its-hold.md) | A killed backup kept its hold after it was repeated |
+| [B3148](B3148-a-trial-in-a-lull-ended-at-once.md) | A model had no peak although it had made the cluster's, and went live without its trial |
+| [B3149](B3149-each-takedown-read-every-id.md) | Each `takedown add` read every id of the catalog from the store |

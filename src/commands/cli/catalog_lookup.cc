@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_set.h"
 #include "base/status.h"
 #include "rollout/items/catalog_ids.h"
 
@@ -12,10 +11,8 @@ absl::StatusOr<std::vector<int64_t>> MissingFromIndex(const StoreLayout& layout,
                                                       std::span<const int64_t> ids) {
   ASSIGN_OR_RETURN(const pb::Claim claim, layout.ReadClaim(generation));
   ASSIGN_OR_RETURN(const pb::Manifest manifest, layout.ReadManifest(claim.generation().manifest()));
-  const absl::flat_hash_set<int64_t> asked(ids.begin(), ids.end());
-  ASSIGN_OR_RETURN(
-      const std::vector<int64_t> found,
-      ReadCatalogIds(layout.store(), manifest.index(), [&](int64_t id) { return asked.contains(id); }));
+  ASSIGN_OR_RETURN(const std::vector<int64_t> found,
+                   FindCatalogIds(layout.store(), manifest.index(), {ids.begin(), ids.end()}));
   std::vector<int64_t> missing;
   std::ranges::copy_if(ids, std::back_inserter(missing),
                        [&](int64_t id) { return !std::ranges::binary_search(found, id); });

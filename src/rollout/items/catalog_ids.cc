@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <numeric>
+#include <ranges>
 
 #include "base/parallel_try.h"
 #include "base/status.h"
@@ -18,6 +20,8 @@ namespace {
 constexpr size_t kShardsAtOnce = 8;
 // Controllers compare catalogs, and have little memory.
 constexpr uint64_t kIdsAtOnce = 8 << 20;
+
+absl::StatusOr<File> NoFile(std::string_view /*digest*/) { return absl::NotFoundError(""); }
 
 absl::StatusOr<std::string> ReadLocalPart(const File& file, uint64_t offset, uint64_t bytes) {
   if (bytes > file.Size().value_or(0)) return absl::DataLossError("the file is truncated");
@@ -88,13 +92,37 @@ absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::Inde
                                                     absl::FunctionRef<bool(int64_t)> wanted) {
   std::vector<uint32_t> shards(index.shards_size());
   std::iota(shards.begin(), shards.end(), 0);
-  const auto none = [](std::string_view) -> absl::StatusOr<File> { return absl::NotFoundError(""); };
-  return ReadIds(store, index, shards, none, wanted);
+  return ReadIds(store, index, shards, NoFile, wanted);
 }
 
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::IndexDescription& index,
                                                       const std::vector<uint32_t>& shards, LocalFiles local) {
   return ReadIds(store, index, shards, local, [](int64_t) { return true; });
+}
+
+absl::StatusOr<std::vector<int64_t>> FindCatalogIds(Store& store, const pb::IndexDescription& index,
+                                                    std::vector<int64_t> ids) {
+  std::ranges::sort(ids);
+  std::map<uint32_t, std::vector<int64_t>> by_home;
+  for (const int64_t id : ids) by_home[HomeShard(id, index.shards_size())].push_back(id);
+  const auto keys = std::views::keys(by_home);
+  const std::vector<uint32_t> homes(keys.begin(), keys.end());
+  if (index.format() < kFormatWithSortedHomes)
+    return ReadIds(store, index, homes, NoFile,
+                   [&](int64_t id) { return std::ranges::binary_search(ids, id); });
+  const auto keep_found = [&, terms = StoreDeadline::Current()](size_t i) -> absl::Status {
+    const StoreDeadline deadline(terms);
+    const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(homes[i])).sha256());
+    const auto read = [&](uint64_t offset, uint64_t bytes) { return store.GetPart(key, offset, bytes); };
+    std::vector<int64_t>& own = by_home.at(homes[i]);
+    ASSIGN_OR_RETURN(own, FindHomedIds(read, own));
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(ParallelTry(homes.size(), keep_found, kShardsAtOnce));
+  ids.clear();
+  std::ranges::copy(by_home | std::views::values | std::views::join, std::back_inserter(ids));
+  std::ranges::sort(ids);
+  return ids;
 }
 
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsNotIn(Store& store, const pb::IndexDescription& index,

@@ -26,6 +26,9 @@ absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::Inde
 // Those whose home is one of `shards`, which ascend. It reads only their part.
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::IndexDescription& index,
                                                       const std::vector<uint32_t>& shards, LocalFiles local);
+// Those of `ids` that it has, ascending. It reads little for a few, and so no checksum covers the result.
+absl::StatusOr<std::vector<int64_t>> FindCatalogIds(Store& store, const pb::IndexDescription& index,
+                                                    std::vector<int64_t> ids);
 // Those that `other` lacks, in no order.
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsNotIn(Store& store, const pb::IndexDescription& index,
                                                          const pb::IndexDescription& other);
