@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -32,6 +34,30 @@ class ChainedIds {
     while (next != 0 && links_[next - 1].id != id) next = links_[next - 1].next;
     return next != 0;
   }
+  // Sets found[i] for each of `things` whose `id` it holds. Where a good part are, `contains` would mispredict
+  // a branch or two for each. This walks all chains a link at a time, and takes none.
+  void FindEach(const auto& things, auto id, std::span<uint8_t> found) const {
+    if (empty()) return;
+    thread_local std::vector<Walk> room;
+    room.resize(std::max(room.size(), things.size()));
+    Walk* const walks = room.data();
+    size_t count = 0;
+    for (uint32_t i = 0; i < things.size(); ++i) {
+      const size_t hash = absl::HashOf(std::invoke(id, things[i]));
+      const Chain chain = chains_[ChainOf(hash)];
+      walks[count] = {i, chain.first};
+      count += (chain.marks & MarkOf(hash)) != 0 ? 1 : 0;
+    }
+    while (count > 0) {
+      for (const Walk walk : std::span(walks, std::exchange(count, 0))) {
+        const Link& link = links_[walk.next - 1];
+        const auto same = static_cast<uint8_t>(link.id == std::invoke(id, things[walk.thing]));
+        walks[count] = {walk.thing, link.next};
+        count += static_cast<size_t>(link.next != 0) & (same ^ 1U);
+        found[walk.thing] |= same;
+      }
+    }
+  }
   // Asks for all of its memory. After a trip to the replicas it has left the cache, and each `contains` would
   // wait for two or three lines in turn.
   void Fetch() const {
@@ -53,6 +79,11 @@ class ChainedIds {
   struct Chain {
     uint32_t first;
     uint32_t marks;  // of its ids, so that it is seldom walked in vain
+  };
+
+  struct Walk {
+    uint32_t thing;
+    uint32_t next;
   };
 
   static uint32_t MarkOf(size_t hash) { return 1U << (hash % 32); }

@@ -8,6 +8,7 @@ Certificate::Certificate(const RoundTerms& terms, uint32_t count, uint32_t cap)
     : terms_(terms),
       count_(count),
       cap_(cap),
+      counts_spares_(cap > 0 && terms.exclusions && terms.caution == Caution::kLoose && !terms.ranks_capped),
       fatal_(FatalFor(std::max<uint32_t>(count, kLeastAnswer))),
       tallied_(std::max<uint32_t>(count, kLeastAnswer) - (cap > 0 ? 0 : fatal_)),
       head_(terms.passed_over + fatal_),
@@ -15,16 +16,8 @@ Certificate::Certificate(const RoundTerms& terms, uint32_t count, uint32_t cap)
   counts_[terms.worst] = fatal_;
 }
 
-void Certificate::Take(const Hit& hit) {
-  ++head_;
-  if (cap_ > 0 && hit.has_value && terms_.exclusions && !terms_.ranks_capped) ++values_[hit.value].taken;
-  Tally(hit);
-  if (taken_++ == tallied_) --counts_[hit.chance];
-  if (taken_ < kLeastAnswer && mean_loss_ > taken_ * mean_loss_each_) heads_hold_ = false;
-}
-
 void Certificate::PassOver(const Hit& hit) {
-  if (cap_ > 0 && hit.has_value && terms_.caution == Caution::kLoose && !terms_.ranks_capped) {
+  if (counts_spares_ && hit.has_value) {
     OfAValue& own = values_[hit.value];
     // The places of a value that earlier sources have taken are further spares.
     const uint32_t earlier = terms_.earlier.WithValue(hit.value);
@@ -38,9 +31,21 @@ void Certificate::PassOver(const Hit& hit) {
   Tally(hit);
 }
 
-void Certificate::Tally(const Hit& hit) {
-  if (taken_ <= tallied_) ++counts_[hit.chance];
-  mean_loss_ += kChances[hit.chance];
+void Certificate::PassOverAll(std::span<const Hit> hits, std::span<const Hit> answer) {
+  const auto at = [&](size_t rank) { return rank < answer.size() ? answer[rank] : Hit{INT64_MAX, kNoThreshold}; };
+  const auto above = [](const Hit& hit, const Hit& other) {
+    return static_cast<uint32_t>(hit.score > other.score) |
+           (static_cast<uint32_t>(hit.score == other.score) & static_cast<uint32_t>(hit.id <= other.id));
+  };
+  const size_t whole = std::max<uint32_t>(count_, kLeastAnswer);
+  const Hit last = at(whole - 1);
+  const Hit last_tallied = at(std::min<size_t>(tallied_, whole - 1));
+  uint64_t head = 0;
+  for (const Hit& hit : hits) {
+    head += above(hit, last);
+    counts_[hit.chance] += above(hit, last_tallied);
+  }
+  head_ += head;
 }
 
 bool Certificate::Shallow() const {

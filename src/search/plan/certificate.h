@@ -77,9 +77,20 @@ class Certificate {
   // of a value, or 0.
   Certificate(const RoundTerms& terms, uint32_t count, uint32_t cap = 0);
 
-  void Take(const Hit& hit);  // into the answer
+  // Into the answer.
+  void Take(const Hit& hit) {
+    ++head_;
+    if (counts_spares_ && hit.has_value) ++values_[hit.value].taken;
+    Tally(hit);
+    if (taken_++ == tallied_) --counts_[hit.chance];
+    if (taken_ < kLeastAnswer && mean_loss_ > taken_ * mean_loss_each_) heads_hold_ = false;
+  }
   // One that is excluded, or that the cap skips in a query with exclusions. A query without any gives none.
   void PassOver(const Hit& hit);
+  // Whether it matters where among the others each such hit ranks.
+  bool needs_order() const { return counts_spares_ || (terms_.caution == Caution::kLoose && count_ <= kLeastAnswer); }
+  // If not, they may come all at once after the answer, in any order. Those under its last count for nothing.
+  void PassOverAll(std::span<const Hit> hits, std::span<const Hit> answer);
   // The answer also draws on so many vectors' own rankings, none of them deeper than that.
   void Reserve(uint32_t rankings, uint64_t deepest) { own_heads_ = rankings * (deepest + fatal_); }
 
@@ -96,11 +107,15 @@ class Certificate {
     uint32_t passed_over = 0;
   };
 
-  void Tally(const Hit& hit);
+  void Tally(const Hit& hit) {
+    if (taken_ <= tallied_) ++counts_[hit.chance];
+    mean_loss_ += kChances[hit.chance];
+  }
 
   RoundTerms terms_;
   uint32_t count_;
   uint32_t cap_;
+  bool counts_spares_;
   uint32_t fatal_;
   uint32_t tallied_;  // hits are, until the answer has more than this
   uint32_t taken_ = 0;

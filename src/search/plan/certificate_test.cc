@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "search/codes/loss_table.h"
 
 namespace genpin {
@@ -36,6 +38,37 @@ Certificate Of(const RoundTerms& terms, std::initializer_list<Stretch> all, uint
 TEST(Certificate, TalliesTheHitsThatCanRankAboveTheLastLoss) {
   EXPECT_TRUE(Of(kLoose, {{175}, {14, kWorst}, {11, kWorst}}).Tallies());
   EXPECT_FALSE(Of(kLoose, {{174}, {15, kWorst}, {11}}).Tallies());
+}
+
+TEST(Certificate, ExcludedHitsCountAlikeInTheirPlacesAndAllAtOnce) {
+  constexpr uint32_t kCount = 400;
+  RoundTerms terms = kLoose;
+  terms.exclusions = terms.ranks_capped = true;
+  std::mt19937 random(1);
+  int shallow = 0;
+  for (uint32_t trial = 0; trial < 40; ++trial) {
+    const uint32_t cap = trial % 2;
+    Certificate in_order(terms, kCount, cap);
+    Certificate at_once(terms, kCount, cap);
+    ASSERT_FALSE(at_once.needs_order());
+    std::vector<Hit> answer;
+    std::vector<Hit> excluded;
+    for (int64_t id = 0; id < 4000; ++id) {
+      const int64_t tied = id / 10;
+      const Hit hit{id, -static_cast<float>(tied), static_cast<ChanceCode>(100 + (random() % 8))};
+      const bool taken = answer.size() < kCount && random() % 1000 < 175;
+      if (answer.size() < kCount) taken ? in_order.Take(hit) : in_order.PassOver(hit);
+      if (taken) at_once.Take(hit);
+      (taken ? answer : excluded).push_back(hit);
+    }
+    std::ranges::shuffle(excluded, random);
+    at_once.PassOverAll(excluded, answer);
+    EXPECT_EQ(at_once.tally(), in_order.tally());
+    EXPECT_EQ(at_once.Shallow(), in_order.Shallow());
+    shallow += in_order.Shallow() ? 1 : 0;
+  }
+  EXPECT_GT(shallow, 0);
+  EXPECT_LT(shallow, 40);
 }
 
 TEST(Certificate, UnderACapThoseAreAll) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/cleanup/cleanup.h"
+#include "search/math/ranking.h"
 #include "search/plan/capped_cut.h"
 #include "search/plan/ladder.h"
 #include "search/plan/own_best.h"
@@ -37,6 +38,43 @@ constexpr double kCrowdingOfSpares = 1.25;
 // pages took a second round. See journal/sources.md.
 constexpr double kSurplusUnderAUsedCap = 1.3;
 
+// One round's hits that reach its threshold. It keeps its memory for the next.
+class Sorting {
+ public:
+  // Those that are excluded stay unranked, unless it `sorts_all`.
+  void Split(std::span<const Hit> hits, float threshold, const Exclusions& exclusions, bool sorts_all) {
+    exclusions.FindEach(hits, excluded);
+    room_.resize(std::max(room_.size(), 2 * hits.size()));
+    Hit* const first = room_.data();
+    Hit* const second = first + hits.size();
+    uint8_t* const flags = excluded.data();
+    size_t firsts = 0;
+    size_t seconds = 0;
+    for (size_t i = 0; i < hits.size(); ++i) {
+      const Hit hit = hits[i];
+      const auto reaches = static_cast<size_t>(hit.score >= threshold);
+      const size_t aside = flags[i] & static_cast<size_t>(!sorts_all);
+      flags[firsts] = flags[i];
+      first[firsts] = second[seconds] = hit;
+      firsts += reaches & ~aside;
+      seconds += reaches & aside;
+    }
+    ranked = {first, firsts};
+    unranked = {second, seconds};
+  }
+  // The places of `ranked`, best first. Ties go by id, so that an answer does not depend on which replicas gave
+  // it.
+  std::span<const uint32_t> Order() { return ranking_.Of(ranked, &Hit::score, &Hit::id); }
+
+  std::span<const Hit> ranked;
+  std::vector<uint8_t> excluded;  // by place in those
+  std::span<const Hit> unranked;
+
+ private:
+  std::vector<Hit> room_;
+  Ranking ranking_;
+};
+
 }  // namespace
 
 QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Directions directions,
@@ -46,16 +84,15 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
       count_(query.count),
       as_fitted_(query.from_tower && query.count <= kLeastAnswer),
       min_per_vector_(directions_.all().size() > 1 ? query.min_per_vector : 0),
-      excluded_(query.excluded),
-      earlier_(query.earlier),
+      exclusions_(query.excluded, query.selection == nullptr ? BloomFilter() : query.selection->seen, query.earlier),
       // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
-      limit_(wanted() + listed() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
+      limit_(wanted() + exclusions_.listed() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
   if (query.selection != nullptr && !query.selection->empty())
-    selection_.emplace(*query.selection, catalog.searcher.stand_ins(), wanted(), listed(),
-                       catalog.takedowns() > 0, earlier_);
+    selection_.emplace(*query.selection, catalog.searcher.stand_ins(), wanted(), exclusions_.listed(),
+                       catalog.takedowns() > 0, query.earlier);
   if (selection_) directions_.AddBoosts(query.selection->boosts, catalog.searcher, wanted());
-  if (earlier_.most > 0 && selection_ && selection_->capped()) surplus_ = kSurplusUnderAUsedCap;
+  if (query.earlier.most > 0 && selection_ && selection_->capped()) surplus_ = kSurplusUnderAUsedCap;
   if (min_per_vector_ == 0) return;
   directions_.SeekOwnBest(static_cast<double>(min_per_vector_) / wanted());
   if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
@@ -63,7 +100,7 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
 
 Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
   const bool after_exclusions = counted == Counted::kEligible;
-  const bool by_list = after_exclusions && listed() > 0;
+  const bool by_list = after_exclusions && exclusions_.listed() > 0;
   size_t met = 0;
   const absl::Cleanup note = [&] {
     if (met > 0) catalog_.searcher.NoteTakedownsMet(met);
@@ -71,7 +108,7 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
   const auto eligible = [&](int64_t id) {
     const bool down = catalog_.TakenDown(id);
     met += down ? 1 : 0;
-    return !down && !(by_list && Lists(id));
+    return !down && !(by_list && exclusions_.Lists(id));
   };
   const Sample::IdCheck check =
       by_list || catalog_.takedowns() > 0 ? Sample::IdCheck(eligible) : std::nullopt;
@@ -84,7 +121,7 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
 }
 
 std::optional<size_t> QuerySearch::FindsNeeded(std::span<const Sample::Find> finds, Sample::Goal goal) const {
-  const auto eligible = [&](int64_t id) { return !Excludes(id); };
+  const auto eligible = [&](int64_t id) { return !exclusions_.contains(id); };
   const std::optional<Cap> cap = selection_ ? selection_->whole_cap() : std::nullopt;
   if (!cap) return FindsFor(goal, finds, eligible);
   return FindsUnderCap(finds, goal, *cap, catalog_.searcher.sample().attributes().attributes(), eligible);
@@ -106,18 +143,18 @@ std::optional<Sample::Cut> QuerySearch::FittedCut(Sample::Goal goal) {
   double ineligible = 0;
   for (const Sample::Find& find : cut.best) {
     all += find.weight;
-    if (Excludes(find.id) || catalog_.TakenDown(find.id)) ineligible += find.weight;
+    if (exclusions_.contains(find.id) || catalog_.TakenDown(find.id)) ineligible += find.weight;
   }
   return ineligible <= kMostIneligibleOfFitted * all ? std::optional(cut) : std::nullopt;
 }
 
 bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal, bool ranks_capped) const {
-  if (!excludes_any()) return true;
+  if (!exclusions_.any()) return true;
   HeadCount all;
   HeadCount left;
   for (const Sample::Find& find : cut.best) {
     all.Add(find.weight);
-    if (!Excludes(find.id)) left.Add(find.weight);
+    if (!exclusions_.contains(find.id)) left.Add(find.weight);
   }
   const double head = capped() && ranks_capped ? all.estimate() + selection_->tier_hits()
                                                : wanted() + all.estimate() - left.estimate();
@@ -133,7 +170,7 @@ bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal, bool ranks_ca
 // round is taken. The proof does allow it to know whether a query with a cap has any.
 std::optional<QuerySearch::Round> QuerySearch::PlainRound(Sample::Goal goal, uint32_t shards) {
   const Searcher& searcher = catalog_.searcher;
-  const bool crowded = caution_ == Caution::kLoose && capped() && excludes_any();
+  const bool crowded = caution_ == Caution::kLoose && capped() && exclusions_.any();
   Sample::Goal own = goal;
   if (crowded) own.items *= kRoomForExclusions;
   Round round{.cut = CutAt(own, Counted::kCapped), .caution = caution_};
@@ -149,12 +186,12 @@ std::optional<QuerySearch::Round> QuerySearch::PlainRound(Sample::Goal goal, uin
   const double crowding = !crowded ? 1 : round.ranks_capped ? std::max(1., depth) : kCrowdingOfSpares;
   const std::optional<uint8_t> extra =
       ExtraDepthFor(searcher.loss_table(), round.cut, wanted(), searcher.GroupsIn(shards), crowding);
-  if (!extra) return excludes_any() ? std::nullopt : std::optional(Round{round.cut});
+  if (!extra) return exclusions_.any() ? std::nullopt : std::optional(Round{round.cut});
   round.extra_depth = *extra;
   if (!round.ranks_capped) return round;
   // Exclusions make its tally longer than that forecast knew.
   const std::span finds = round.cut.best;
-  const auto excluded = [&](const Sample::Find& find) { return Excludes(find.id); };
+  const auto excluded = [&](const Sample::Find& find) { return exclusions_.contains(find.id); };
   if (std::ranges::count_if(finds, excluded) <= kExcludedFindsBorne) return round;
   const size_t head = FindsNeeded(finds, {{goal.items, kDeviationsOfAHead}}).value_or(finds.size());
   if (!LikelyTallies(searcher.loss_table(), {.threshold = round.cut.threshold, .best = finds.first(head)},
@@ -170,7 +207,7 @@ std::optional<QuerySearch::Round> QuerySearch::RoundOnLadder(Sample::Goal goal, 
     return FindsNeeded(finds, {{goal.items, kDeviationsAfterExclusions}});
   };
   const double likely_depth =
-      (capped() ? kUsualDepthOfACap : 1) + (static_cast<double>(excluded_ids()) / wanted());
+      (capped() ? kUsualDepthOfACap : 1) + (static_cast<double>(exclusions_.size()) / wanted());
   const std::optional<Sample::Cut> rung = FindRung({goal, search, likely_depth, finds_needed});
   if (!rung) return std::nullopt;
   if (selection_) selection_->Adopt(searcher.sample(), *rung);
@@ -183,7 +220,7 @@ std::optional<QuerySearch::Round> QuerySearch::RoundOnLadder(Sample::Goal goal, 
 QuerySearch::Round QuerySearch::NextRound(uint32_t shards) {
   const Searcher& searcher = catalog_.searcher;
   const Caution strict = caution_ == Caution::kExact ? Caution::kExact : Caution::kAnyLook;
-  if (reached_ && selection_ && excludes_any()) selection_->DropTiers();
+  if (reached_ && selection_ && exclusions_.any()) selection_->DropTiers();
   if (reached_) return {{.threshold = *std::exchange(reached_, {})}, strict};
 
   const Sample::Goal goal = searcher.GoalFor(surplus_ * wanted() * searcher.shards() / shards);
@@ -191,8 +228,8 @@ QuerySearch::Round QuerySearch::NextRound(uint32_t shards) {
   if (searcher.lossy() && !selection_ && caution_ == Caution::kFirstRound) {
     if (const std::optional<Sample::Cut> cut = FittedCut(goal)) round = {*cut, caution_};
   } else if (caution_ != strict) {
-    const bool may_climb = caution_ == Caution::kLoose && wanted() >= kLeastOnLadder && excludes_any();
-    const bool climbs_first = capped() || static_cast<double>(excluded_ids()) > kUsuallyBorne * wanted();
+    const bool may_climb = caution_ == Caution::kLoose && wanted() >= kLeastOnLadder && exclusions_.any();
+    const bool climbs_first = capped() || static_cast<double>(exclusions_.size()) > kUsuallyBorne * wanted();
     if (may_climb && climbs_first) round = RoundOnLadder(goal, shards);
     if (!round) round = PlainRound(goal, shards);
     if (!round && may_climb && !climbs_first) round = RoundOnLadder(goal, shards);
@@ -205,7 +242,7 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
   if (selection_) selection_->EndCuts();
   const Sample::Cut& cut = round_.cut;
   // A tier leaves items out uncounted, so with exclusions a strict round would not know its depth.
-  if (round_.caution == Caution::kAnyLook && excludes_any() && tiered()) round_.caution = Caution::kExact;
+  if (round_.caution == Caution::kAnyLook && exclusions_.any() && tiered()) round_.caution = Caution::kExact;
   caution_ = round_.caution == Caution::kExact ? Caution::kExact : Caution::kAnyLook;
   // Whether or not the last round was settled, it has had its share of the risk.
   most_head_ = next_most_head_;
@@ -216,34 +253,42 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
   return sent_;
 }
 
-bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
-  if (selection_) selection_->FetchSeen();
-  excluded_.Fetch();
-  KeepBest(hits, hits.size());
+// Sorting costs most, so excluded hits are left out of it wherever only their number and their chances matter.
+bool QuerySearch::Choose(std::vector<Hit>& hits, const Extent& extent, Certificate& certificate) {
+  thread_local Sorting sorting;
+  // A replica counts what it caps, if the query has exclusions.
+  const bool maybe_capped = capped() && (extent.passed_over > 0 || !exclusions_.any());
+  const bool sorts_all = maybe_capped || certificate.needs_order();
+  sorting.Split(hits, extent.threshold, exclusions_, sorts_all);
+  const std::span order = sorting.Order();
   std::optional<SelectionPlan::Capping> capping;
-  if (selection_ && selection_->capped()) capping.emplace(*selection_, hits.size());
+  if (capped()) capping.emplace(*selection_, order.size());
+  const bool any_taken_down = catalog_.takedowns() > 0;
+  const size_t wanted = this->wanted();
   size_t kept = 0;
-  for (size_t i = 0; i < hits.size() && kept < wanted(); ++i) {
-    const Hit hit = hits[i];
-    const bool in_catalog = !catalog_.TakenDown(hit.id);
-    const bool eligible = in_catalog && !Excludes(hit.id);
-    if (capping ? capping->Admits(hit, eligible) : eligible) {
+  for (size_t i = 0; i < order.size() && kept < wanted; ++i) {
+    const Hit& hit = sorting.ranked[order[i]];
+    const bool in_catalog = !any_taken_down || !catalog_.TakenDown(hit.id);
+    const bool eligible = in_catalog && !(sorts_all && sorting.excluded[order[i]] != 0);
+    if (capping ? capping->Admits(hit, eligible, maybe_capped) : eligible) {
       certificate.Take(hits[kept++] = hit);
-    } else if (in_catalog && excludes_any()) {
+    } else if (in_catalog && exclusions_.any()) {
       certificate.PassOver(hit);
     }
     if (capping && capping->unsure()) return false;
   }
   hits.resize(kept);
+  certificate.PassOverAll(sorting.unranked, hits);
   return true;
 }
 
 std::optional<Setback> QuerySearch::Settle(std::span<std::string_view> replies, uint32_t shards,
                                            std::vector<Hit>& hits) {
   hits.clear();
+  exclusions_.Fetch();
   if (min_per_vector_ == 0) return Certify(hits, directions_.Gather(replies, hits), shards, nullptr);
   const auto taken_down = [this](int64_t id) { return catalog_.TakenDown(id); };
-  const auto excluded = [this](int64_t id) { return Excludes(id); };
+  const auto excluded = [this](int64_t id) { return exclusions_.contains(id); };
   OwnBest own_best;
   const Extent extent =
       own_best.Gather(directions_.sent(), {min_per_vector_, taken_down, excluded}, replies, hits);
@@ -257,10 +302,10 @@ std::optional<Setback> QuerySearch::Settle(std::span<std::string_view> replies, 
 std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
                                             const OwnBest* own_best) {
   RoundTerms terms{.caution = sent_.caution,
-                   .exclusions = excludes_any(),
+                   .exclusions = exclusions_.any(),
                    .most_head = most_head_,
                    .passed_over = extent.passed_over,
-                   .earlier = earlier_};
+                   .earlier = exclusions_.earlier()};
   if (sent_.caution == Caution::kLoose) {
     terms.groups = catalog_.searcher.GroupsIn(shards);
     terms.worst = catalog_.searcher.loss_table().Worst(sent_.extra_depth);
@@ -268,8 +313,7 @@ std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent
     terms.ranks_capped = round_.ranks_capped;
   }
   Certificate certificate(terms, count_, selection_ ? selection_->cap() : 0);
-  std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= extent.threshold); });
-  if (!Choose(hits, certificate)) return Setback::kLimit;
+  if (!Choose(hits, extent, certificate)) return Setback::kLimit;
 
   // With no threshold, nothing was looked at or no shard answered.
   if (extent.threshold != kNoThreshold) {

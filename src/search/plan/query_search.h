@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "base/chained_ids.h"
 #include "base/id_set.h"
 #include "search/plan/certificate.h"
 #include "search/plan/directions.h"
+#include "search/plan/exclusions.h"
 #include "search/plan/forecast.h"
 #include "search/plan/searcher.h"
 #include "search/plan/selection_plan.h"
@@ -80,16 +80,9 @@ class QuerySearch {
 
  private:
   uint32_t wanted() const { return std::max<uint32_t>(count_, kLeastAnswer); }
-  bool Lists(int64_t id) const { return excluded_.contains(id) || earlier_.contains(id); }
-  size_t listed() const { return excluded_.size() + earlier_.most; }
-  bool Excludes(int64_t id) const { return Lists(id) || (selection_ && selection_->Seen(id)); }
-  bool excludes_any() const { return listed() > 0 || (selection_ && selection_->any_seen()); }
 
   bool capped() const { return selection_ && selection_->capped(); }
   bool tiered() const { return selection_ && selection_->tiered(); }
-
-  // Roughly. A Bloom filter has a little over a byte for each.
-  size_t excluded_ids() const { return listed() + (selection_ ? selection_->seen_bytes() : 0); }
 
   // What a cut's goal counts, of the items that pass the filter and are not taken down.
   enum class Counted : uint8_t {
@@ -121,7 +114,7 @@ class QuerySearch {
 
   // Leaves the answer, and gives the certificate all that ranks above its last. False if that cannot be
   // known.
-  bool Choose(std::vector<Hit>& hits, Certificate& certificate);
+  bool Choose(std::vector<Hit>& hits, const Extent& extent, Certificate& certificate);
   std::optional<Setback> Certify(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
                                  const OwnBest* own_best);
 
@@ -130,8 +123,7 @@ class QuerySearch {
   uint32_t count_;
   bool as_fitted_;
   uint32_t min_per_vector_;  // 0 with one vector
-  ChainedIds excluded_;
-  Earlier earlier_;
+  Exclusions exclusions_;
   std::optional<SelectionPlan> selection_;
   double surplus_ = 1;  // ask for this many times the wanted items
   uint32_t limit_;

@@ -218,23 +218,12 @@ SelectionPlan::Capping::Capping(SelectionPlan& plan, size_t hits) : plan_(plan),
   counts_.Reset(hits);
 }
 
-bool SelectionPlan::Capping::Admits(const Hit& hit, bool eligible) {
-  if (!hit.has_value) return eligible;
-  const uint32_t cap = plan_.selection_.cap->most;
-  const uint32_t most = cap - plan_.earlier_.WithValue(hit.value);
+// Only a replica that sent this many of a value can have left one out.
+void SelectionPlan::Capping::CheckRoom(Count count) {
   uint32_t& room = plan_.duties_.cap_room;
-  Count& count = counts_[hit.value];
-  // A branch on either of these would often be mispredicted.
-  const auto open = static_cast<uint32_t>(count.kept < most);
-  const uint32_t admitted = open & static_cast<uint32_t>(eligible);
-  count.kept += admitted;
-  count.dropped += open - admitted;
-  // Only a replica that sent this many of a value can have left one out.
-  if (uint64_t{count.kept} + count.dropped >= uint64_t{cap} + room && count.kept < most) {
-    room = Saturated((double{kGrowth} * room) + kRoomForTakedowns);
-    unsure_ = true;
-  }
-  return admitted != 0;
+  if (uint64_t{count.kept} + count.dropped < uint64_t{cap_} + room) return;
+  room = Saturated((double{kGrowth} * room) + kRoomForTakedowns);
+  unsure_ = true;
 }
 
 }  // namespace genpin

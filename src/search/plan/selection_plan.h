@@ -33,7 +33,6 @@ class SelectionPlan {
   const std::optional<Cap>& whole_cap() const { return selection_.cap; }
   bool any_seen() const { return !selection_.seen.empty(); }
   bool Seen(int64_t id) const { return selection_.seen.contains(id); }
-  size_t seen_bytes() const { return selection_.seen.bitset().size(); }
   void FetchSeen() const { selection_.seen.Fetch(); }
 
   // As Sample::CutAt, for a goal that counts only what the filter and the cap leave, and if `after_seen`, the
@@ -68,13 +67,28 @@ class SelectionPlan {
     };
 
     Capping(SelectionPlan& plan, size_t hits);
-    // Takes the hits best first, and says whether each belongs in the answer.
-    bool Admits(const Hit& hit, bool eligible);
+    // Takes the hits best first, and says whether each belongs in the answer. If replicas may have capped any,
+    // it must be given those that are not eligible too.
+    bool Admits(const Hit& hit, bool eligible, bool maybe_capped) {
+      if (!hit.has_value) return eligible;
+      const uint32_t most = cap_ - plan_.earlier_.WithValue(hit.value);
+      Count& count = counts_[hit.value];
+      // A branch on either of these would often be mispredicted.
+      const auto open = static_cast<uint32_t>(count.kept < most);
+      const uint32_t admitted = open & static_cast<uint32_t>(eligible);
+      count.kept += admitted;
+      count.dropped += open - admitted;
+      if (maybe_capped && count.kept < most) CheckRoom(count);
+      return admitted != 0;
+    }
     // Whether a replica may have capped a hit that belongs there. The next round allows for that.
     bool unsure() const { return unsure_; }
 
    private:
+    void CheckRoom(Count count);
+
     SelectionPlan& plan_;
+    const uint32_t cap_ = plan_.cap();
     ByValue<Count>& counts_;
     bool unsure_ = false;
   };
