@@ -8,6 +8,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/threads.h"
+#include "hwy/targets.h"
 #include "knob.h"
 #include "requests.h"
 #include "search/fit/fit.h"
@@ -37,7 +38,7 @@ Heads Dump(const pb::IndexDescription& index, const Path& directory, const pb::S
     Query deep = queries[i];
     deep.count *= 7;
     deep.excluded = {};
-    Selection filter{.filter = deep.selection->filter};
+    Selection filter{.filter = deep.selection == nullptr ? Filter() : deep.selection->filter};
     deep.selection = &filter;
     const std::string request = SearchBatch(searcher, {&deep, 1}, nullptr).Plan();
     std::string_view rest = request;
@@ -65,14 +66,16 @@ Heads Dump(const pb::IndexDescription& index, const Path& directory, const pb::S
         const Eigen::Map<const Eigen::Array<float, 1, kAtOnce>> own(RowOf(scores, item % kRows).data());
         if (!((own - own_least).maxCoeff() > 0)) continue;
         for (size_t k = 0, i = block * kAtOnce; k < kAtOnce; ++k, ++i) {
-          const Selection& selection = *queries[i].selection;
+          static const Selection kNone;
+          const Selection& selection = queries[i].selection == nullptr ? kNone : *queries[i].selection;
           if (own[k] <= least[i] || !Admits(selection.filter, items.attributes, item)) continue;
           if (radii[item] == 0) {
             const RowMajor<double> residual =
                 (ViewOf({&rows[item * dim], dim}, dim) - centroids.row(items.runs[item])).cast<double>();
             radii[item] = rotation.Map(residual).norm();
           }
-          const std::span values = items.attributes.columns[selection.cap->attribute][item];
+          const auto values = selection.cap ? items.attributes.columns[selection.cap->attribute][item]
+                                            : std::span<const Value>();
           heads[i].push_back({items.ids[item], static_cast<int32_t>(values.empty() ? 0 : values[0]), own[k],
                               units.row(i).dot(centroids.row(items.runs[item])),
                               static_cast<float>(radii[item] * lengths[i])});
@@ -93,6 +96,13 @@ ChanceCode ChanceOf(const Best& best, const QueryHeader& header, const LossTable
                     std::clamp<double>(has, 0, kDepths - 1));
 }
 
+// About an hour's. They are ids of no item, so they only cost their look-ups.
+std::shared_ptr<const IdSet> TakenDown() {
+  std::vector<int64_t> ids(18'000);
+  std::iota(ids.begin(), ids.end(), -1'000'000);
+  return std::make_shared<const IdSet>(ids);
+}
+
 // The first round of each query, from 16 replicas.
 void Play(const Searcher& searcher, std::span<const Query> queries, const Heads& heads) {
   constexpr size_t kReplicas = 16;
@@ -100,9 +110,10 @@ void Play(const Searcher& searcher, std::span<const Query> queries, const Heads&
   for (uint32_t shard = 0; shard < searcher.shards(); ++shard) shards[shard % kReplicas].push_back(shard);
   std::map<std::string, double> sums;
   std::mutex mutex;
+  const auto taken_down = TakenDown();
   ParallelFor(queries.size(), [&](size_t i) {
     const double began = ThreadCpuSeconds();
-    SearchBatch batch(searcher, queries.subspan(i, 1), nullptr);
+    SearchBatch batch(searcher, queries.subspan(i, 1), taken_down);
     const std::string request = batch.Plan();
     const double planned = ThreadCpuSeconds();
     std::string_view rest = request;
@@ -136,6 +147,7 @@ void Play(const Searcher& searcher, std::span<const Query> queries, const Heads&
     sums["merging_us"] += 1e6 * (merged - scanned);
     const double head = std::ranges::count_if(heads[i], [&](const Best& best) { return best.score >= last; });
     sums["hits"] += all;
+    if (loose) sums["loose_hits"] += all, sums["loose_head"] += head;
     sums["head"] += head;
     sums["strict%"] += loose ? 0 : 100;
     sums["extra"] += header.extra_depth;
@@ -153,11 +165,22 @@ void Play(const Searcher& searcher, std::span<const Query> queries, const Heads&
   std::cout << std::endl;
 }
 
+// Only plans, in frames as a gateway does.
+void PlanAll(const Searcher& searcher, std::span<const Query> queries) {
+  constexpr size_t kFrame = 8;
+  const auto taken_down = TakenDown();
+  const double began = ThreadCpuSeconds();
+  for (size_t first = 0; first + kFrame <= queries.size(); first += kFrame)
+    SearchBatch(searcher, queries.subspan(first, kFrame), taken_down).Plan();
+  absl::PrintF(" planning_us %.1f\n", 1e6 * (ThreadCpuSeconds() - began) / queries.size());
+}
+
 }  // namespace
 }  // namespace genpin
 
 int main(int /*argc*/, char** argv) {
   using namespace genpin;
+  if (KNOB(AVX2, 0) > 0) hwy::DisableTargets(HWY_AVX2 - 1);
   const Path directory = argv[2];
   const Path users = argv[3];
   const auto index = ReadIndexDescription(directory).value();
@@ -190,7 +213,7 @@ int main(int /*argc*/, char** argv) {
       setenv(names.emplace_back(word.substr(0, word.find('='))).c_str(), &word[word.find('=') + 1], 1);
     ++knob_epoch;
     std::cout << line << ':' << std::flush;
-    Play(*searcher, queries, heads);
+    KNOB(PLAN, 0) > 0 ? PlanAll(*searcher, queries) : Play(*searcher, queries, heads);
     for (const std::string& name : names) unsetenv(name.c_str());
   }
 }

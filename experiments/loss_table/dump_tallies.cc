@@ -47,7 +47,7 @@ void Run(const Path& index, const Path& users, size_t shards, size_t queries) {
       if (Normalise(unit(i), unit(i).data()) == 0)
         std::ranges::copy(searcher.sample().tie_breaker(), unit(i).begin());
     }
-    const PreparedQueries prepared = searcher.sample().Prepare(ViewOf(some, searcher.dim()));
+    const SampleQueries prepared = searcher.sample().Prepare(ViewOf(some, searcher.dim()));
     std::vector<std::string> lines;
     std::vector<float> thresholds;
     for (size_t i = 0; i < kPass; ++i) {

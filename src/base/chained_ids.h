@@ -34,8 +34,8 @@ class ChainedIds {
     while (next != 0 && links_[next - 1].id != id) next = links_[next - 1].next;
     return next != 0;
   }
-  // Sets found[i] for each of `things` whose `id` it holds. Where a good part are, `contains` would mispredict
-  // a branch or two for each. This walks all chains a link at a time, and takes none.
+  // Sets found[i] for each of `things` whose `id` it holds. Where a good part are, `contains` would
+  // mispredict a branch or two for each. This walks all chains a link at a time, and takes none.
   void FindEach(const auto& things, auto id, std::span<uint8_t> found) const {
     if (empty()) return;
     thread_local std::vector<Walk> room;

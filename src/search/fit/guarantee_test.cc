@@ -175,7 +175,7 @@ TEST(Guarantee, ShardsAreRotatedByTheirIndexsSeedAndTheSampleIsNot) {
                     .rotation()
                     .Rotate(query)
                     .coordinates.isApprox(Rotation::Make(8, seed, {}).value().Rotate(query).coordinates));
-    const PreparedQueries prepared = index.search.searcher->sample().Prepare(query);
+    const SampleQueries prepared = index.search.searcher->sample().Prepare(query);
     sample_picks.emplace_back(prepared[0].coded->picks.begin(), prepared[0].coded->picks.begin() + 12);
   }
   EXPECT_EQ(sample_picks[0], sample_picks[1]);

@@ -69,7 +69,7 @@ TEST_F(SearchTest, TheSamplePassesOverMostOfACatalogThatIsTakenDown) {
     EXPECT_FALSE(taken_down->contains(id));
     return true;
   };
-  const PreparedQueries prepared = searcher.sample().Prepare(ViewOf(query, query.size()));
+  const SampleQueries prepared = searcher.sample().Prepare(ViewOf(query, query.size()));
   EXPECT_NE(searcher.sample().CutAt({{160, 0}}, 1, query, prepared[0], eligible, mask.get()).threshold,
             kNoThreshold);
   ExpectNoMiss(index, QueriesOf(users_), *taken_down);

@@ -44,6 +44,7 @@ class BandSearch {
       find.score = BoostedScore(product, vector_.length, boost);
       find.given = BoostedScore(find.given, vector_.length, boost);
       find.reach = BoostedScore(find.reach, vector_.length, 0);
+      find.slack = BoostedScore(find.slack, vector_.length, 0);
       finds.push_back(find);
       least = std::min(least, find.score);
     }

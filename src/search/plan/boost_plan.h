@@ -15,7 +15,7 @@ class BoostPlan {
  public:
   struct Vector {
     std::span<const float> unit;
-    const PreparedQueries::Query* prepared;
+    const SampleQuery* prepared;
     double length;
   };
 

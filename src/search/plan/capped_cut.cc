@@ -136,18 +136,24 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, const
 }  // namespace
 
 std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCount::Goal goal, Cap cap,
-                                    const Attributes& attributes, Sample::IdCheck eligible) {
+                                    const Attributes& attributes, std::span<const uint8_t> excluded) {
   const Column& column = attributes.columns[cap.attribute];
-  for (const Sample::Find& find : finds) __builtin_prefetch(column.AddressOf(find.item));
-  for (const Sample::Find& find : finds) __builtin_prefetch(column[find.item].data());
-  CappedCount count(cap.most, finds.size());
+  thread_local std::vector<uint32_t> room;
+  room.resize(finds.size());
+  size_t size = 0;
+  for (uint32_t i = 0; i < finds.size(); ++i) {
+    room[size] = i;
+    size += i < excluded.size() && excluded[i] != 0 ? 0 : 1;
+  }
+  const std::span eligible = std::span(room).first(size);
+  for (const uint32_t i : eligible) __builtin_prefetch(column.AddressOf(finds[i].item));
+  for (const uint32_t i : eligible) __builtin_prefetch(column[finds[i].item].data());
+  CappedCount count(cap.most, eligible.size());
   double uncapped = 0;
-  for (size_t size = 0; const Sample::Find& find : finds) {
-    ++size;
-    if (eligible && !(*eligible)(find.id)) continue;
-    count.Add(column[find.item], find.weight);
-    uncapped += find.weight;
-    if (uncapped >= goal.items && count.AtLeast(goal.deviations) >= goal.items) return size;
+  for (const uint32_t i : eligible) {
+    count.Add(column[finds[i].item], finds[i].weight);
+    uncapped += finds[i].weight;
+    if (uncapped >= goal.items && count.AtLeast(goal.deviations) >= goal.items) return i + 1;
   }
   return std::nullopt;
 }

@@ -32,10 +32,10 @@ struct CappedCut {
 // Gives a cut for a goal without the cap. It leaves out the `full` values, then and from then on.
 using CutSearch = absl::FunctionRef<Sample::Cut(Sample::Goal goal, std::span<const Value> full)>;
 
-// How many of the finds, best first, it takes for the cap to leave the goal, of those that are not excluded.
-// Nothing if all do not.
+// How many of the finds, best first, it takes for the cap to leave the goal, without those that are
+// `excluded`, which is empty or by find. Nothing if all do not.
 std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCount::Goal goal, Cap cap,
-                                    const Attributes& attributes, Sample::IdCheck eligible);
+                                    const Attributes& attributes, std::span<const uint8_t> excluded);
 
 // The highest cut that meets the goal. `attributes` are the sample's.
 CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, CutSearch cut_at);

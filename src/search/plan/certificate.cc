@@ -31,8 +31,11 @@ void Certificate::PassOver(const Hit& hit) {
   Tally(hit);
 }
 
-void Certificate::PassOverAll(std::span<const Hit> hits, std::span<const Hit> answer) {
-  const auto at = [&](size_t rank) { return rank < answer.size() ? answer[rank] : Hit{INT64_MAX, kNoThreshold}; };
+void Certificate::PassOverAll(std::span<const Hit> hits, std::span<const uint32_t> places,
+                              std::span<const Hit> answer) {
+  const auto at = [&](size_t rank) {
+    return rank < answer.size() ? answer[rank] : Hit{INT64_MAX, kNoThreshold};
+  };
   const auto above = [](const Hit& hit, const Hit& other) {
     return static_cast<uint32_t>(hit.score > other.score) |
            (static_cast<uint32_t>(hit.score == other.score) & static_cast<uint32_t>(hit.id <= other.id));
@@ -41,7 +44,8 @@ void Certificate::PassOverAll(std::span<const Hit> hits, std::span<const Hit> an
   const Hit last = at(whole - 1);
   const Hit last_tallied = at(std::min<size_t>(tallied_, whole - 1));
   uint64_t head = 0;
-  for (const Hit& hit : hits) {
+  for (const uint32_t place : places) {
+    const Hit& hit = hits[place];
     head += above(hit, last);
     counts_[hit.chance] += above(hit, last_tallied);
   }

@@ -27,12 +27,12 @@ inline constexpr double kMostMeanLoss = 0.049;
 
 // From this count on, a query with exclusions may take one of so many loose rounds, the rungs of ladder.h.
 inline constexpr uint32_t kLeastOnLadder = 300;
-inline constexpr int kRungs = 30;
+inline constexpr int kRungs = 48;
 constexpr uint64_t MostRungHead(uint32_t count) { return std::min(128 * FatalFor(count), 13'000U); }
 static_assert(kLeastOnLadder > kLeastAnswer, "kMostMeanLoss holds for one loose round only");
 
 // What the tally may reach on a rung, and in the loose round that takes no notice of exclusions.
-inline constexpr double kRungChance = 1.6e-8;
+inline constexpr double kRungChance = 1e-8;
 constexpr double LooseChanceFor(uint32_t count) { return count < kLeastOnLadder ? 8e-7 : 2.5e-7; }
 
 // The chance of a bad answer over all rounds that a query may take, with either dealing. The count is at
@@ -88,9 +88,12 @@ class Certificate {
   // One that is excluded, or that the cap skips in a query with exclusions. A query without any gives none.
   void PassOver(const Hit& hit);
   // Whether it matters where among the others each such hit ranks.
-  bool needs_order() const { return counts_spares_ || (terms_.caution == Caution::kLoose && count_ <= kLeastAnswer); }
-  // If not, they may come all at once after the answer, in any order. Those under its last count for nothing.
-  void PassOverAll(std::span<const Hit> hits, std::span<const Hit> answer);
+  bool needs_order() const {
+    return counts_spares_ || (terms_.caution == Caution::kLoose && count_ <= kLeastAnswer);
+  }
+  // If not, they may come all at once after the answer, as `places` of `hits` in any order. Those under its
+  // last count for nothing.
+  void PassOverAll(std::span<const Hit> hits, std::span<const uint32_t> places, std::span<const Hit> answer);
   // The answer also draws on so many vectors' own rankings, none of them deeper than that.
   void Reserve(uint32_t rankings, uint64_t deepest) { own_heads_ = rankings * (deepest + fatal_); }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "search/codes/loss_table.h"
@@ -61,8 +62,10 @@ TEST(Certificate, ExcludedHitsCountAlikeInTheirPlacesAndAllAtOnce) {
       if (taken) at_once.Take(hit);
       (taken ? answer : excluded).push_back(hit);
     }
-    std::ranges::shuffle(excluded, random);
-    at_once.PassOverAll(excluded, answer);
+    std::vector<uint32_t> places(excluded.size());
+    std::iota(places.begin(), places.end(), 0);
+    std::ranges::shuffle(places, random);
+    at_once.PassOverAll(excluded, places, answer);
     EXPECT_EQ(at_once.tally(), in_order.tally());
     EXPECT_EQ(at_once.Shallow(), in_order.Shallow());
     shallow += in_order.Shallow() ? 1 : 0;

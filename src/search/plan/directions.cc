@@ -13,6 +13,7 @@ namespace {
 
 Sample::Find InCommonUnit(Sample::Find find, float scale) {
   find.score = ToCommonUnit(find.score, scale);
+  find.slack *= scale;
   find.given *= scale;
   find.reach *= scale;
   return find;

@@ -17,8 +17,8 @@ namespace genpin {
 
 struct Direction {
   std::span<const float> unit;
-  const PreparedQueries::Query* prepared = nullptr;  // for the sample
-  double length = 0;                                 // of its vector
+  const SampleQuery* prepared = nullptr;  // for the sample
+  double length = 0;                      // of its vector
   float scale = 1;
   uint8_t vector = 0;  // its number in the query
   // These are set only among several, by the last cut. Scores are in this direction's own unit.

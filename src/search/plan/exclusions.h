@@ -10,8 +10,9 @@
 
 namespace genpin {
 
-// The items that a query must not get: those of its list, of its Bloom filter, and of earlier sources. They may
-// hold earlier answers, which know something of the seed, so docs/search-proof.md limits what may depend on them.
+// The items that a query must not get: those of its list, of its Bloom filter, and of earlier sources. They
+// may hold earlier answers, which know something of the seed, so docs/search-proof.md limits what may depend
+// on them.
 class Exclusions {
  public:
   // What `seen` and `earlier` point to must outlive this.
@@ -37,7 +38,8 @@ class Exclusions {
   void FindEach(const auto& things, std::vector<uint8_t>& excluded) const {
     excluded.assign(things.size(), 0);
     listed_.FindEach(things, [](const auto& thing) { return thing.id; }, excluded);
-    for (size_t i = 0; !seen_.empty() && i < things.size(); ++i) excluded[i] |= seen_.contains(things[i].id) ? 1 : 0;
+    for (size_t i = 0; !seen_.empty() && i < things.size(); ++i)
+      excluded[i] |= seen_.contains(things[i].id) ? 1 : 0;
     for (size_t i = 0; earlier_.items != nullptr && i < things.size(); ++i)
       excluded[i] |= earlier_.contains(things[i].id) ? 1 : 0;
   }

@@ -1,8 +1,8 @@
 #include "search/plan/forecast.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
-#include <ranges>
 #include <vector>
 
 #include "search/plan/certificate.h"
@@ -29,8 +29,12 @@ constexpr double kWithoutErrors = 0.7;
 
 // A rung's forecast takes this share of its finds, each so many times. Both were fitted, in
 // journal/ladder.md.
-constexpr double kHeadOfRung = 0.8;
+constexpr double kHeadOfRung = 0.77;
 constexpr double kMarginOfRung = 1.25;
+// The search for its extra depth begins here, and takes each depth to lower the tally's logarithm by that
+// much.
+constexpr int kUsualExtraDepth = 2;
+constexpr double kFallOfADepth = 1;
 
 struct Forecast {
   int need;
@@ -38,10 +42,21 @@ struct Forecast {
   float hits;
 };
 
+// By the cosine's leading bits, which is right to an eighth of a depth.
 int DepthOf(const Sample::Find& find, float score) {
-  const float cosine = (score - find.given) / find.reach;
-  return cosine > 0 ? static_cast<int>(std::clamp(1 - (kLevelsPerE * std::log(cosine)), 0.F, kDepths - 1.F))
-                    : kDepths - 1;
+  constexpr float kLeastCosine = 0.125F;
+  constexpr uint32_t kDroppedBits = 14;
+  constexpr uint32_t kFirst = std::bit_cast<uint32_t>(kLeastCosine) >> kDroppedBits;
+  static const auto kByBits = [] {
+    std::array<uint8_t, (std::bit_cast<uint32_t>(2.F) >> kDroppedBits) - kFirst + 1> depths{};
+    for (uint32_t bits = kFirst; uint8_t& depth : depths) {
+      const auto cosine = std::bit_cast<float>(((2 * bits++) + 1) << (kDroppedBits - 1));
+      depth = static_cast<uint8_t>(std::clamp(1 - (kLevelsPerE * std::log(cosine)), 0.F, kDepths - 1.F));
+    }
+    return depths;
+  }();
+  const float cosine = std::min(2.F, std::max(kLeastCosine, (score - find.given) / find.reach));
+  return kByBits[(std::bit_cast<uint32_t>(cosine) >> kDroppedBits) - kFirst];
 }
 
 // The share of the tally that one hit takes, by its code.
@@ -90,7 +105,7 @@ class TallyForecast {
     for (const auto [need, has, own] : finds_)
       hits[table_.Code(std::min(need + extra, kDepths - 1), has)] += own;
     ChanceCounts counts;
-    std::ranges::transform(hits, counts.begin(), [](float own) { return std::lrint(own); });
+    std::ranges::transform(hits, counts.begin(), [](float own) { return static_cast<int64_t>(own + 0.5F); });
     counts[table_.Worst(extra)] += fatal_;
     return counts;
   }
@@ -148,13 +163,19 @@ std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cu
   for (double above = 0; above < all * kHeadOfRung; ++head) above += rung.best[head].weight;
   const TallyForecast tally(table, {.threshold = rung.threshold, .best = rung.best.first(head)}, scope,
                             kMarginOfRung);
-  const auto fails = [&](int extra) {
-    return RoughLossBound(tally.At(extra), FatalFor(scope.count), scope.groups) > kRungChance;
-  };
-  if (!fails(0)) return 0;
-  if (fails(kMostExtraDepth)) return std::nullopt;
-  const auto depths = std::views::iota(1, kMostExtraDepth + 1);
-  return *std::ranges::partition_point(depths, fails);
+  // The tally falls about evenly with the depth, so each try tells where to make the next.
+  int failing = -1;
+  int passing = kMostExtraDepth + 1;
+  for (int extra = kUsualExtraDepth; passing - failing > 1;) {
+    const double excess =
+        std::log(RoughLossBound(tally.At(extra), FatalFor(scope.count), scope.groups) / kRungChance);
+    (excess > 0 ? failing : passing) = extra;
+    const double steps = excess > 0 ? std::ceil(excess / kFallOfADepth) : std::floor(excess / kFallOfADepth);
+    // A long head's tally hardly falls at all.
+    const double next = extra + std::max(steps, excess > 0 ? extra / 3. : -kMostExtraDepth);
+    if (passing - failing > 1) extra = static_cast<int>(std::clamp<double>(next, failing + 1, passing - 1));
+  }
+  return passing > kMostExtraDepth ? std::nullopt : std::optional<uint8_t>(passing);
 }
 
 bool LikelyTallies(const LossTable& table, const Sample::Cut& head, const AnswerScope& scope,

@@ -10,7 +10,7 @@
 
 namespace genpin {
 
-// The best finds of a search of the sample: as few as meet a goal. They are sorted only now and then.
+// The best finds of a search of the sample: as few as meet a goal. They are sorted only at the end.
 class Leaders {
  public:
   struct Entry {
@@ -27,7 +27,8 @@ class Leaders {
   float least() const { return least_; }
   void Add(const Entry& entry) {
     entries_.push_back(entry);
-    unsorted_ += entry.weight;
+    all_ += entry.weight;
+    lately_ += entry.weight;
   }
   // Raises least(), if enough has been added for that to pay.
   void Tighten();
@@ -37,13 +38,15 @@ class Leaders {
   std::span<const Entry> entries() const { return entries_; }
 
  private:
+  void DropMost();
   void Sort();
   // The last of the fewest entries that meet `goal`, or null.
   const Entry* LastFor(HeadCount::Goal goal) const;
 
   HeadCount::Goal goal_;
   float least_ = kNoThreshold;
-  double unsorted_ = 0;  // the weight of the entries that have come since the last sort
+  double all_ = 0;     // the weight of all that have come
+  double lately_ = 0;  // the weight of the entries that have come since any were dropped
   std::vector<Entry> entries_;
   std::vector<Entry> sorted_;
   Ranking ranking_;

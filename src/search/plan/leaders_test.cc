@@ -59,6 +59,25 @@ TEST(Leaders, CopiesReachTheThresholdThoughAllTheirScoresErrAlike) {
   EXPECT_EQ(leaders.Finish(), 0.75);
 }
 
+TEST(Leaders, DroppingFindsEarlyChangesNoThresholdAndKeepsFewDespiteOutliers) {
+  std::mt19937_64 random(1);
+  std::normal_distribution<float> normal;
+  for (const float outlier : {0.F, 1e3F}) {
+    Leaders early;
+    Leaders late;
+    early.Reset({kWanted});
+    late.Reset({kWanted});
+    for (uint32_t i = 0; i < 5000; ++i) {
+      const Leaders::Entry entry{i, i == 0 ? outlier : normal(random), 0, static_cast<float>(1 + (i % 7))};
+      late.Add(entry);
+      if (entry.score > early.least()) early.Add(entry);
+      early.Tighten();
+    }
+    EXPECT_LT(early.entries().size(), 120);
+    EXPECT_EQ(early.Finish(), late.Finish());
+  }
+}
+
 TEST(Leaders, ThereIsNoThresholdWithTooFewFinds) {
   Leaders leaders;
   leaders.Reset({kWanted});

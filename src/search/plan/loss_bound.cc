@@ -129,7 +129,7 @@ double BoundOf(const ChanceCounts& counts, Count fatal, uint32_t groups) {
 }
 
 // The chances of 0 to `fatal` - 1 losses in one group, if it gets a Poisson number of each code's items.
-std::vector<double> PoissonLossesOfAGroup(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
+Eigen::VectorXd PoissonLossesOfAGroup(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
   // For each stretch in which the group's number may fall: the mean loss, and a term of the law.
   Eigen::Array<double, Eigen::Dynamic, 1, Eigen::ColMajor, 256> means(256);
   auto terms = decltype(means)(256);
@@ -145,7 +145,7 @@ std::vector<double> PoissonLossesOfAGroup(const ChanceCounts& counts, uint32_t f
   means.conservativeResize(stretches);
   terms.conservativeResize(stretches);
   terms *= means.unaryExpr([](double mean) { return std::exp(-mean); });
-  std::vector<double> law(fatal);
+  Eigen::VectorXd law(fatal);
   for (double lost = 0; double& chance : law) {
     chance = terms.sum();
     terms *= means * (1 / ++lost);
@@ -154,11 +154,11 @@ std::vector<double> PoissonLossesOfAGroup(const ChanceCounts& counts, uint32_t f
 }
 
 // Of two independent counts, as far as their own laws go.
-std::vector<double> LawOfSum(std::span<const double> one, std::span<const double> other) {
-  std::vector<double> law(one.size());
-  for (size_t first = 0; first < law.size(); ++first) {
-    for (size_t sum = first; sum < law.size(); ++sum) law[sum] += one[first] * other[sum - first];
-  }
+Eigen::VectorXd LawOfSum(const Eigen::VectorXd& one, const Eigen::VectorXd& other) {
+  const Eigen::VectorXd reversed = other.reverse();
+  Eigen::VectorXd law(one.size());
+  for (Eigen::Index sum = 0; sum < law.size(); ++sum)
+    law[sum] = one.head(sum + 1).dot(reversed.tail(sum + 1));
   return law;
 }
 
@@ -204,8 +204,8 @@ double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
 // Given the groups' numbers, the items are lost independently. A Poisson law with the same mean only raises
 // the bound, and makes the losses a sum over independent groups.
 double RoughLossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
-  const std::vector<double> one = PoissonLossesOfAGroup(counts, fatal, groups);
-  std::vector<double> law = one;
+  const Eigen::VectorXd one = PoissonLossesOfAGroup(counts, fatal, groups);
+  Eigen::VectorXd law = one;
   for (int bit = std::bit_width(groups) - 2; bit >= 0; --bit) {
     law = LawOfSum(law, law);
     if (((groups >> bit) & 1U) != 0) law = LawOfSum(law, one);

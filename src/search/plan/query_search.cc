@@ -15,6 +15,8 @@ namespace {
 constexpr uint32_t kGrowth = 4;
 // If exclusions leave a threshold this margin, a second round is still rare.
 constexpr double kDeviationsAfterExclusions = 2;
+// Likewise for a rung, whose threshold makes less allowance for rounding.
+constexpr double kDeviationsOfARung = 2.2;
 // The margin of a plain round's extra depth covers so many.
 constexpr int kExcludedFindsBorne = 2;
 // The margin in a forecast of where an answer ends.
@@ -22,7 +24,12 @@ constexpr double kDeviationsOfAHead = 1;
 // The margin of a threshold usually bears exclusions of this share of the count, which then need no ladder.
 constexpr double kUsuallyBorne = 0.05;
 // A guess, as a multiple of the count. A wrong one costs another search of the sample.
-constexpr double kUsualDepthOfACap = 1.5;
+constexpr double kUsualDepthOfACap = 1.8;
+
+// If over one find in so many is excluded, what is too deep for the ladder is so for the plain round too.
+constexpr ptrdiff_t kFindsForAnExclusion = 4;
+// A flight bears one find in so many that is taken down.
+constexpr size_t kFindsForATakedown = 50;
 
 // Without this share of its best items, a query still has the recall that --mean-recall was fitted to.
 constexpr double kMostIneligibleOfFitted = 0.1;
@@ -38,40 +45,40 @@ constexpr double kCrowdingOfSpares = 1.25;
 // pages took a second round. See journal/sources.md.
 constexpr double kSurplusUnderAUsedCap = 1.3;
 
-// One round's hits that reach its threshold. It keeps its memory for the next.
+// Puts the places of one round's hits that reach its threshold in order. It keeps its memory for the next.
 class Sorting {
  public:
   // Those that are excluded stay unranked, unless it `sorts_all`.
-  void Split(std::span<const Hit> hits, float threshold, const Exclusions& exclusions, bool sorts_all) {
+  void Sort(std::span<const Hit> hits, float threshold, const Exclusions& exclusions, bool sorts_all) {
     exclusions.FindEach(hits, excluded);
     room_.resize(std::max(room_.size(), 2 * hits.size()));
-    Hit* const first = room_.data();
-    Hit* const second = first + hits.size();
-    uint8_t* const flags = excluded.data();
+    uint32_t* const first = room_.data();
+    uint32_t* const second = first + hits.size();
+    const uint8_t* const flags = excluded.data();
     size_t firsts = 0;
     size_t seconds = 0;
-    for (size_t i = 0; i < hits.size(); ++i) {
-      const Hit hit = hits[i];
-      const auto reaches = static_cast<size_t>(hit.score >= threshold);
+    for (uint32_t i = 0; i < hits.size(); ++i) {
+      const auto reaches = static_cast<size_t>(hits[i].score >= threshold);
       const size_t aside = flags[i] & static_cast<size_t>(!sorts_all);
-      flags[firsts] = flags[i];
-      first[firsts] = second[seconds] = hit;
+      first[firsts] = second[seconds] = i;
       firsts += reaches & ~aside;
       seconds += reaches & aside;
     }
-    ranked = {first, firsts};
     unranked = {second, seconds};
+    // Ties go by id, so that an answer does not depend on which replicas gave it.
+    const std::span order = ranking_.Of(
+        std::span(first, firsts), [&](uint32_t i) { return hits[i].score; },
+        [&](uint32_t i) { return hits[i].id; });
+    ranked.resize(firsts);
+    std::ranges::transform(order, ranked.begin(), [&](uint32_t i) { return first[i]; });
   }
-  // The places of `ranked`, best first. Ties go by id, so that an answer does not depend on which replicas gave
-  // it.
-  std::span<const uint32_t> Order() { return ranking_.Of(ranked, &Hit::score, &Hit::id); }
 
-  std::span<const Hit> ranked;
-  std::vector<uint8_t> excluded;  // by place in those
-  std::span<const Hit> unranked;
+  std::vector<uint8_t> excluded;  // by hit
+  std::vector<uint32_t> ranked;   // best first
+  std::span<const uint32_t> unranked;
 
  private:
-  std::vector<Hit> room_;
+  std::vector<uint32_t> room_;
   Ranking ranking_;
 };
 
@@ -84,7 +91,8 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
       count_(query.count),
       as_fitted_(query.from_tower && query.count <= kLeastAnswer),
       min_per_vector_(directions_.all().size() > 1 ? query.min_per_vector : 0),
-      exclusions_(query.excluded, query.selection == nullptr ? BloomFilter() : query.selection->seen, query.earlier),
+      exclusions_(query.excluded, query.selection == nullptr ? BloomFilter() : query.selection->seen,
+                  query.earlier),
       // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
       limit_(wanted() + exclusions_.listed() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
@@ -98,7 +106,19 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, Dir
   if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
 }
 
+// Takedowns are seldom among the best, and it is cheaper to look up a cut's finds than all that a search
+// meets.
 Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
+  if (catalog_.takedowns() == 0 || counted != Counted::kAll) return Search(goal, counted, true);
+  const Sample::Cut cut = Search(goal, counted, false);
+  for (const Sample::Find& find : cut.best) catalog_.taken_down->Prefetch(find.id);
+  const auto down = static_cast<size_t>(
+      std::ranges::count_if(cut.best, [&](const Sample::Find& find) { return catalog_.TakenDown(find.id); }));
+  if (down > 0) catalog_.searcher.NoteTakedownsMet(down);
+  return down * kFindsForATakedown > cut.best.size() ? Search(goal, counted, true) : cut;
+}
+
+Sample::Cut QuerySearch::Search(Sample::Goal goal, Counted counted, bool checks_takedowns) {
   const bool after_exclusions = counted == Counted::kEligible;
   const bool by_list = after_exclusions && exclusions_.listed() > 0;
   size_t met = 0;
@@ -111,7 +131,7 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
     return !down && !(by_list && exclusions_.Lists(id));
   };
   const Sample::IdCheck check =
-      by_list || catalog_.takedowns() > 0 ? Sample::IdCheck(eligible) : std::nullopt;
+      by_list || (checks_takedowns && catalog_.takedowns() > 0) ? Sample::IdCheck(eligible) : std::nullopt;
   const Sample& sample = catalog_.searcher.sample();
   if (selection_ && counted == Counted::kAll)
     return selection_->UncappedCutAt(sample, goal, directions_, check, catalog_.in_sample.get());
@@ -121,10 +141,11 @@ Sample::Cut QuerySearch::CutAt(Sample::Goal goal, Counted counted) {
 }
 
 std::optional<size_t> QuerySearch::FindsNeeded(std::span<const Sample::Find> finds, Sample::Goal goal) const {
-  const auto eligible = [&](int64_t id) { return !exclusions_.contains(id); };
+  thread_local std::vector<uint8_t> excluded;
+  exclusions_.FindEach(finds, excluded);
   const std::optional<Cap> cap = selection_ ? selection_->whole_cap() : std::nullopt;
-  if (!cap) return FindsFor(goal, finds, eligible);
-  return FindsUnderCap(finds, goal, *cap, catalog_.searcher.sample().attributes().attributes(), eligible);
+  if (!cap) return FindsFor(goal, finds, excluded);
+  return FindsUnderCap(finds, goal, *cap, catalog_.searcher.sample().attributes().attributes(), excluded);
 }
 
 AnswerScope QuerySearch::ScopeOf(uint32_t shards) const {
@@ -204,7 +225,12 @@ std::optional<QuerySearch::Round> QuerySearch::RoundOnLadder(Sample::Goal goal, 
   const Searcher& searcher = catalog_.searcher;
   const auto search = [&](Sample::Goal deeper) { return CutAt(deeper, Counted::kAll); };
   const auto finds_needed = [&](std::span<const Sample::Find> finds) {
-    return FindsNeeded(finds, {{goal.items, kDeviationsAfterExclusions}});
+    const std::optional<size_t> needed = FindsNeeded(finds, {{goal.items, kDeviationsOfARung}});
+    much_excluded_ =
+        !needed && kFindsForAnExclusion * std::ranges::count_if(finds, [&](const Sample::Find& find) {
+                     return exclusions_.contains(find.id);
+                   }) > std::ssize(finds);
+    return needed;
   };
   const double likely_depth =
       (capped() ? kUsualDepthOfACap : 1) + (static_cast<double>(exclusions_.size()) / wanted());
@@ -231,7 +257,7 @@ QuerySearch::Round QuerySearch::NextRound(uint32_t shards) {
     const bool may_climb = caution_ == Caution::kLoose && wanted() >= kLeastOnLadder && exclusions_.any();
     const bool climbs_first = capped() || static_cast<double>(exclusions_.size()) > kUsuallyBorne * wanted();
     if (may_climb && climbs_first) round = RoundOnLadder(goal, shards);
-    if (!round) round = PlainRound(goal, shards);
+    if (!round && !much_excluded_) round = PlainRound(goal, shards);
     if (!round && may_climb && !climbs_first) round = RoundOnLadder(goal, shards);
   }
   return round ? *round : Round{CutAt(goal, Counted::kEligible), strict};
@@ -253,32 +279,37 @@ QueryHeader QuerySearch::Plan(uint32_t shards) {
   return sent_;
 }
 
-// Sorting costs most, so excluded hits are left out of it wherever only their number and their chances matter.
+// Sorting costs most, so excluded hits are left out of it wherever only their number and their chances
+// matter.
 bool QuerySearch::Choose(std::vector<Hit>& hits, const Extent& extent, Certificate& certificate) {
   thread_local Sorting sorting;
   // A replica counts what it caps, if the query has exclusions.
   const bool maybe_capped = capped() && (extent.passed_over > 0 || !exclusions_.any());
   const bool sorts_all = maybe_capped || certificate.needs_order();
-  sorting.Split(hits, extent.threshold, exclusions_, sorts_all);
-  const std::span order = sorting.Order();
+  sorting.Sort(hits, extent.threshold, exclusions_, sorts_all);
   std::optional<SelectionPlan::Capping> capping;
-  if (capped()) capping.emplace(*selection_, order.size());
-  const bool any_taken_down = catalog_.takedowns() > 0;
-  const size_t wanted = this->wanted();
+  if (capped()) capping.emplace(*selection_, sorting.ranked.size());
+  const IdSet* const taken_down = catalog_.takedowns() > 0 ? catalog_.taken_down.get() : nullptr;
+  const bool passes_over = exclusions_.any();
+  const uint8_t* const excluded = sorting.excluded.data();
+  thread_local std::vector<Hit> room;
+  room.resize(std::max<size_t>(room.size(), wanted()));
+  const std::span answer = std::span(room).first(wanted());
   size_t kept = 0;
-  for (size_t i = 0; i < order.size() && kept < wanted; ++i) {
-    const Hit& hit = sorting.ranked[order[i]];
-    const bool in_catalog = !any_taken_down || !catalog_.TakenDown(hit.id);
-    const bool eligible = in_catalog && !(sorts_all && sorting.excluded[order[i]] != 0);
+  for (const uint32_t place : sorting.ranked) {
+    const Hit& hit = hits[place];
+    const bool in_catalog = taken_down == nullptr || !taken_down->contains(hit.id);
+    const bool eligible = in_catalog && excluded[place] == 0;
     if (capping ? capping->Admits(hit, eligible, maybe_capped) : eligible) {
-      certificate.Take(hits[kept++] = hit);
-    } else if (in_catalog && exclusions_.any()) {
+      certificate.Take(answer[kept++] = hit);
+    } else if (in_catalog && passes_over) {
       certificate.PassOver(hit);
     }
     if (capping && capping->unsure()) return false;
+    if (kept == answer.size()) break;
   }
-  hits.resize(kept);
-  certificate.PassOverAll(sorting.unranked, hits);
+  certificate.PassOverAll(hits, sorting.unranked, answer.first(kept));
+  hits.assign(answer.data(), answer.data() + kept);
   return true;
 }
 

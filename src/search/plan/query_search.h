@@ -91,6 +91,7 @@ class QuerySearch {
     kEligible,  // likewise, of those that are not excluded
   };
   Sample::Cut CutAt(Sample::Goal goal, Counted counted);
+  Sample::Cut Search(Sample::Goal goal, Counted counted, bool checks_takedowns);
   // How many of the finds, best first, leave the goal after the exclusions and the cap.
   std::optional<size_t> FindsNeeded(std::span<const Sample::Find> finds, Sample::Goal goal) const;
   AnswerScope ScopeOf(uint32_t shards) const;
@@ -125,7 +126,8 @@ class QuerySearch {
   uint32_t min_per_vector_;  // 0 with one vector
   Exclusions exclusions_;
   std::optional<SelectionPlan> selection_;
-  double surplus_ = 1;  // ask for this many times the wanted items
+  bool much_excluded_ = false;  // of the finds of a flight that was too short
+  double surplus_ = 1;          // ask for this many times the wanted items
   uint32_t limit_;
   Caution caution_;               // of the next round
   std::optional<float> reached_;  // by a whole answer of the last round, which could not be certified

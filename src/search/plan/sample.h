@@ -16,8 +16,27 @@
 #include "search/codes/tiles.h"
 #include "search/filter/tiled/attribute_index.h"
 #include "search/plan/head_count.h"
+#include "search/plan/lazy_mask.h"
+#include "search/plan/tile_order.h"
 
 namespace genpin {
+
+struct SampleQuery : PreparedQueries::Query {
+  std::span<const float> run_scores;  // of the sample's centroids
+};
+
+// What searches of the sample need of some queries of length 1.
+class SampleQueries {
+ public:
+  const SampleQuery& operator[](size_t i) const { return all_[i]; }
+
+ private:
+  friend class Sample;
+
+  PreparedQueries coded_;
+  std::vector<float> run_scores_;
+  std::vector<SampleQuery> all_;
+};
 
 // Immutable and thread-safe.
 class Sample {
@@ -32,9 +51,7 @@ class Sample {
   std::span<const float> tie_breaker() const { return tie_breaker_; }
 
   // For the sample's own rotation, since a threshold must know nothing of the replicas'.
-  PreparedQueries Prepare(MatrixView units) const {
-    return {units, rotation_, plan_, [](size_t) { return 1; }};
-  }
+  SampleQueries Prepare(MatrixView units) const;
 
   // How many items of the catalog one of the sample's stands for.
   float weight(uint32_t item) const { return weights_[item]; }
@@ -51,11 +68,13 @@ class Sample {
     bool thinned = false;
     // What to take off the score of an item that has been found. It is not negative, and may be infinite.
     std::optional<absl::FunctionRef<float(uint32_t item)>> handicap;
+    const LazyMask* mask = nullptr;  // hides more items
   };
   struct Find {
     int64_t id;
     uint32_t item;  // its number in the sample
     float score;    // a little under the true one
+    float slack;    // by about this much
     float given;    // the part of that which its list in the shards gives
     float reach;    // the most that its residual could add: its cosine is (score - given) / reach
     float weight;
@@ -73,7 +92,7 @@ class Sample {
   using IdCheck = std::optional<absl::FunctionRef<bool(int64_t)>>;
   // It passes over what `eligible` hides at no cost. That may be out of date, since what the search misses
   // only lowers the threshold.
-  Cut CutAt(Goal goal, float share, std::span<const float> unit, const PreparedQueries::Query& prepared,
+  Cut CutAt(Goal goal, float share, std::span<const float> unit, const SampleQuery& prepared,
             IdCheck check = {}, const Eligibility* eligible = nullptr) const;
   // All items but those for which `hide` holds. Walks all items.
   Eligibility Hide(absl::FunctionRef<bool(int64_t id)> hide) const;
@@ -100,16 +119,17 @@ class Sample {
   Matrix lists_;                // the shards' centroids
   Pages memory_;
   std::span<Place> places_;
-  std::vector<const float*> centroids_;  // in tiles_, by run
+  PackedMatrix<float> centroids_;  // of the runs
+  std::vector<TileOrder::Tile> order_tiles_;
   std::vector<float> tie_breaker_;
   float cosine_spread_;
   size_t patience_;
   LookPlan plan_;
 };
 
-// How many of the finds, best first, it takes for those that are eligible to meet the goal. Nothing if all do
-// not.
+// How many of the finds, best first, it takes to meet the goal without those that are `excluded`, which is
+// empty or by find. Nothing if all do not.
 std::optional<size_t> FindsFor(HeadCount::Goal goal, std::span<const Sample::Find> finds,
-                               Sample::IdCheck eligible = {});
+                               std::span<const uint8_t> excluded = {});
 
 }  // namespace genpin

@@ -71,6 +71,35 @@ TEST(SampleFiltering, ShowsOnlyWhatPassesAndNearlyAllOfThat) {
   }
 }
 
+TEST(LazyMask, HidesTheSameInScatteredTiles) {
+  const Sample sample = SampleByTime();
+  const Eligibility eligible = sample.Hide([](int64_t id) { return id % 5 == 0; });
+  std::mt19937_64 random(1);
+  for (Value trial = 0; trial < 60; ++trial) {
+    const Condition either{
+        .either = {{{.attribute = 1, .any_of = {trial % 3}}}, {{.attribute = 2, .max = 1}}}};
+    const Filter filter{
+        {.attribute = 1, .none_of = {trial % 4}},
+        {.min = 100 * trial, .max = kItems - (trial % 2 * 50 * trial)},
+        trial % 5 < 2 ? either : Condition{.attribute = 2, .none_of = {10, 20, 1000 * trial}}};
+    SampleFiltering filtering(sample, eligible);
+    LazyMask lazy(sample.attributes(), eligible);
+    for (const Condition& condition : filter) {
+      filtering.Add(condition);
+      lazy.Add(condition);
+      EXPECT_NEAR(lazy.Run(), filtering.Run(), 0.1 * kItems);
+    }
+    const Eligibility whole = std::move(filtering).Result();
+    std::vector<uint32_t> tiles(trial % (LazyMask::kAtOnce + 1));
+    std::vector<Bits> hidden;
+    for (uint32_t& tile : tiles)
+      hidden.push_back(eligible.HiddenIn(tile = random() % sample.attributes().tiles()));
+    lazy.Hide(tiles, hidden);
+    for (size_t i = 0; i < tiles.size(); ++i)
+      ASSERT_EQ(hidden[i].words, whole.HiddenIn(tiles[i]).words) << trial;
+  }
+}
+
 TEST(SampleFiltering, KeepsAValueAtARangesEndThatMostItemsHave) {
   const Sample sample = SampleByTime();
   SampleFiltering filtering(sample, sample.tiles().every_item());

@@ -97,7 +97,7 @@ class SearchBatch {
 
   const SearchedCatalog catalog_;
   Matrix units_;
-  PreparedQueries prepared_;  // for the sample
+  SampleQueries prepared_;  // for the sample
   std::vector<Direction> directions_;
   std::vector<std::variant<QuerySearch, std::unique_ptr<Page>>> searches_;
   std::vector<double> planning_seconds_;

@@ -21,8 +21,13 @@ constexpr size_t kMostMaskedValues = 8;
 constexpr size_t kMostHitsForEachKept = 4;
 // A filter that leaves less than this makes the search of the sample a more careful one.
 constexpr double kThinShare = 0.5;
-// The Bloom filter travels to the replicas if it is smaller than so many bytes for each hit that it drops.
-constexpr double kBytesForAHit = 8;
+// Only the visited tiles get masks, unless the sample has fewer than this, or under one in so many items
+// passes. A search may then visit most tiles, and masks are cheaper in their order.
+constexpr size_t kLeastLazyTiles = 32;
+constexpr size_t kMostItemsForEachShown = 20;
+// The Bloom filter travels to the replicas if it is smaller than so many bytes for each hit that it drops. A
+// hit travels once, and the filter to each of about 16 replicas.
+constexpr double kBytesForAHit = 2;
 // Seconds, for each dimension of an item that a plain query scans and of one that is scored, and to look a
 // value up for the items of one slice. See journal/filters.md.
 constexpr double kScanTime = 1.2e-12;
@@ -33,8 +38,10 @@ constexpr double kSliceItems = 32'768;
 constexpr double kTierShare = 0.5;
 constexpr double kLeastTierItems = 500;
 
-bool IsLongBlockList(const Condition& condition) {
-  return condition.none_of.size() > kMostMaskedValues && condition.only_blocks();
+// Replicas fetch each hit's value of the capped attribute anyway, so that any list of those is cheap to test.
+bool MayBeLate(const Condition& condition, const std::optional<Cap>& cap) {
+  const bool on_cap = cap && cap->attribute == condition.attribute;
+  return condition.none_of.size() > (on_cap ? 0 : kMostMaskedValues) && condition.only_blocks();
 }
 
 ByValue<SelectionPlan::Capping::Count>& CountsByValue() {
@@ -59,39 +66,54 @@ SelectionPlan::SelectionPlan(const Selection& selection, const UploadStandIns& s
 
 const Eligibility& SelectionPlan::Filtered(const Sample& sample, const Eligibility* eligible) {
   if (eligible == nullptr) eligible = &sample.tiles().every_item();
-  if (!selection_.filter.empty() && !filtered_) filtered_ = ApplyFilter(sample, *eligible);
+  if (!selection_.filter.empty() && !filtered_ && !lazy_) ApplyFilter(sample, *eligible);
   unmasked_share_ = filtered_share_;
   return filtered_ ? *filtered_ : *eligible;
 }
 
-Eligibility SelectionPlan::ApplyFilter(const Sample& sample, const Eligibility& eligible) {
-  const std::optional<Filter> wider =
-      filterings_++ < kRoundsWithStandIns ? stand_ins_.For(selection_.filter) : std::nullopt;
-  const Filter& filter = wider ? *wider : selection_.filter;
-  SampleFiltering filtering(sample, eligible, filter);
+bool SelectionPlan::AddConditions(auto& mask, const Filter& filter, const Sample& sample, size_t least) {
   size_t masked = 0;
   // A range reads a mask for each of its digits.
   for (const bool ranges : {false, true}) {
     for (const Condition& condition : filter) {
-      if (!IsLongBlockList(condition) && condition.has_range() == ranges) filtering.Add(condition);
+      if (!MayBeLate(condition, selection_.cap) && condition.has_range() == ranges) mask.Add(condition);
     }
-    masked = filtering.Run();
+    masked = mask.Run();
+    if (masked < least) return false;
   }
   size_t left = masked;
   duties_.late = 0;
   for (size_t i = 0; i < selection_.filter.size(); ++i) {
-    if (!IsLongBlockList(selection_.filter[i])) continue;
-    filtering.Add(selection_.filter[i]);
-    left = filtering.Run();
+    if (!MayBeLate(selection_.filter[i], selection_.cap)) continue;
+    mask.Add(selection_.filter[i]);
+    left = mask.Run();
     if (left * kMostHitsForEachKept >= masked && i < kMostLate) {
       duties_.late |= uint64_t{1} << i;
     } else {
       masked = left;
     }
   }
-  filtered_share_ = static_cast<double>(masked) / static_cast<double>(std::max<size_t>(1, sample.size()));
+  filtered_share_ =
+      std::min(1., static_cast<double>(masked) / static_cast<double>(std::max<size_t>(1, sample.size())));
   late_factor_ = static_cast<double>(1 + masked) / static_cast<double>(1 + left);
-  return std::move(filtering).Result();
+  return left >= least;
+}
+
+void SelectionPlan::ApplyFilter(const Sample& sample, const Eligibility& eligible) {
+  const std::optional<Filter> wider =
+      filterings_++ < kRoundsWithStandIns ? stand_ins_.For(selection_.filter) : std::nullopt;
+  const Filter& filter = wider ? *wider : selection_.filter;
+  const size_t tiles = sample.attributes().tiles();
+  // Boosts need whole masks. And a filter for the newest items rules most tiles out at no cost.
+  if (selection_.boosts.empty() && tiles >= kLeastLazyTiles &&
+      sample.attributes().NextPossible(filter, 0, tiles) < tiles / 2) {
+    lazy_ = std::make_unique<LazyMask>(sample.attributes(), eligible);
+    if (AddConditions(*lazy_, filter, sample, sample.size() / kMostItemsForEachShown)) return;
+    lazy_.reset();
+  }
+  SampleFiltering filtering(sample, eligible, filter);
+  AddConditions(filtering, filter, sample, 0);
+  filtered_ = std::move(filtering).Result();
 }
 
 Eligibility SelectionPlan::Without(std::span<const Value> full, const Sample& sample,
@@ -100,7 +122,8 @@ Eligibility SelectionPlan::Without(std::span<const Value> full, const Sample& sa
   filtering.Add({.attribute = selection_.cap.value_or(Cap()).attribute,
                  .allow_missing = true,
                  .none_of = {full.begin(), full.end()}});
-  unmasked_share_ = late_factor_ * static_cast<double>(filtering.Run()) / static_cast<double>(sample.size());
+  unmasked_share_ = (lazy_ ? filtered_share_ : late_factor_) * static_cast<double>(filtering.Run()) /
+                    static_cast<double>(sample.size());
   return std::move(filtering).Result();
 }
 
@@ -121,6 +144,7 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
   const auto cut_at = [&](Sample::Goal own, std::span<const Value> full) {
     if (!full.empty()) eligible = &(without_tiers = Without(full, sample, *eligible));
     own.thinned = thinned |= !full.empty();
+    own.mask = lazy_.get();
     return directions.CutAt(sample, own, 1, after_seen && any_seen() ? unseen : check, eligible);
   };
   // Tiers that know of exclusions need an exact round. A strict one is cheaper, as deep as it may reach.
@@ -147,6 +171,7 @@ Sample::Cut SelectionPlan::UncappedCutAt(const Sample& sample, Sample::Goal goal
   FetchSeen();
   eligible = &Filtered(sample, eligible);
   goal.thinned = IsThin();
+  goal.mask = lazy_.get();
   return directions.CutAt(sample, goal, 1, check, eligible);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -45,7 +46,10 @@ class SelectionPlan {
   // The next round goes down to this beginning of the last such cut. Replicas return its seen hits too.
   void Adopt(const Sample& sample, const Sample::Cut& cut);
   // The cuts of one round share the filter's mask of the sample, which this frees.
-  void EndCuts() { filtered_.reset(); }
+  void EndCuts() {
+    filtered_.reset();
+    lazy_.reset();
+  }
   // For the round of the last cut. `plain` would do without a Selection.
   uint32_t Limit(uint32_t plain) const;
   bool tiered() const { return !duties_.tiers.empty(); }
@@ -67,8 +71,8 @@ class SelectionPlan {
     };
 
     Capping(SelectionPlan& plan, size_t hits);
-    // Takes the hits best first, and says whether each belongs in the answer. If replicas may have capped any,
-    // it must be given those that are not eligible too.
+    // Takes the hits best first, and says whether each belongs in the answer. If replicas may have capped
+    // any, it must be given those that are not eligible too.
     bool Admits(const Hit& hit, bool eligible, bool maybe_capped) {
       if (!hit.has_value) return eligible;
       const uint32_t most = cap_ - plan_.earlier_.WithValue(hit.value);
@@ -94,9 +98,12 @@ class SelectionPlan {
   };
 
  private:
+  // Of the result, `lazy_` may hide more.
   const Eligibility& Filtered(const Sample& sample, const Eligibility* eligible);
-  // It also decides which conditions replicas test late.
-  Eligibility ApplyFilter(const Sample& sample, const Eligibility& eligible);
+  void ApplyFilter(const Sample& sample, const Eligibility& eligible);
+  // Gives a SampleFiltering or a LazyMask all conditions, and decides which ones replicas test late. It gives
+  // up, and returns false, once fewer than `least` items are left.
+  bool AddConditions(auto& mask, const Filter& filter, const Sample& sample, size_t least);
   bool IsThin() const;
   // `seen_passed` finds were seen, and are not among the cut's.
   void NoteCut(const Sample& sample, const Sample::Cut& cut, bool after_seen, size_t seen_passed);
@@ -108,7 +115,9 @@ class SelectionPlan {
   size_t wanted_;
   Earlier earlier_;
   ScanDuties duties_;
+  // A round with a filter has one of these two.
   std::optional<Eligibility> filtered_;
+  std::unique_ptr<LazyMask> lazy_;
   double filtered_share_ = 1;  // as unmasked_share_, without any tiers
   double head_ = 0;            // about so many items reach the last cut, and are scored
   double tier_hits_ = 0;       // and besides, so many reach their tier's floor
