@@ -68,7 +68,7 @@ void Directions::AddBoosts(std::span<const Boost> boosts, const Searcher& search
 
 void Directions::SurveyBoosts(const Sample& sample) {
   const Direction& longest = *std::ranges::max_element(all_, {}, &Direction::length);
-  const PreparedQueries prepared = sample.Prepare(ViewOf(longest.unit, sample.dim()));
+  const SampleQueries prepared = sample.Prepare(ViewOf(longest.unit, sample.dim()));
   boosts_->Survey({longest.unit, &prepared[0], longest.length}, nullptr);
 }
 
