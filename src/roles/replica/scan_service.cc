@@ -163,6 +163,8 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     if (from > 0) reply.sections = WithChangedIds(reply.sections, done, from);
     Answer(*channel, std::move(reply), done, form);
   };
+  // A gateway of 0.7.0 sends look-ups in one frame with searches.
+  if (request.sections.Entries(SectionId::kLookUp).size() == scan.job->size()) return scan.done(scan);
   queue_.Add(std::move(scan));
 }
 

@@ -72,6 +72,12 @@ Duration Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
   return lives / requests.size();
 }
 
+void Intake::Rejoin(Tickets tickets) {
+  Update([&](Instant, Tickets&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    for (Ticket& ticket : tickets) batcher_.Add(std::move(ticket), false);
+  });
+}
+
 bool Intake::Refuses(const net::Peer& sender, Duration age) {
   if (!overloaded()) return false;
   const absl::MutexLock lock(mutex_);

@@ -41,6 +41,8 @@ class Intake {
 
   // The call's requests live no longer than `life`. Returns how long they do, on average.
   Duration Add(const std::shared_ptr<Call>& call, Duration life);
+  // Puts requests that have started into the next batch.
+  void Rejoin(Tickets tickets);
   // Whether one typical request would be refused. If so, it counts as one that was.
   bool Refuses(const net::Peer& sender, Duration age);
   // Gives back the room that requests of one class took.

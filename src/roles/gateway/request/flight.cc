@@ -45,6 +45,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
   }
 
  private:
+  // The requests whose search a round has ended.
+  struct Answered {
+    size_t at_once = 0;
+    std::vector<Duration> looked_up;  // how long each of the others took to get its items and a batch
+  };
+
   // Takes the calls of the tickets that the canary could not embed, for the floor. If that can, it is proof
   // against the canary, even if the caller takes no answer of so old a generation.
   void SettleWithCanary(std::span<const absl::StatusOr<Query>> queries, std::span<absl::Status> embedded) {
@@ -165,11 +171,15 @@ class Flight : public std::enable_shared_from_this<Flight> {
     position_ = std::min(position_, PositionOf(result));
     if (rounds_ == 1 && !result.answers.empty()) path_.seen->Note(position_, now);
     SearchBatch::Setbacks setbacks;
-    size_t answered = 0;
+    Answered answered;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
       setbacks = search_->Merge(result.Replies(), [&](size_t query, const Answer& answer) {
-        ++answered;
+        if (tickets_[query].found == nullptr) {
+          ++answered.at_once;
+        } else {
+          answered.looked_up.push_back(take_off_.began - tickets_[query].call->arrived);
+        }
         Verify(query, answer, now, outcomes);
       });
     }
@@ -185,20 +195,25 @@ class Flight : public std::enable_shared_from_this<Flight> {
     });
   }
 
-  void NoteJourney(const RoundResult& result, Instant replied, Instant merged, size_t answered) {
+  void NoteJourney(const RoundResult& result, Instant replied, Instant merged, const Answered& answered) {
     if (result.answers.empty()) return;
     if (rounds_ == 1) {
       first_merged_ = merged;
-      journey_ = {.plan = planned_ - take_off_.began,
+      journey_ = {.gather = take_off_.gathering,
+.plan = planned_ - take_off_.began,
                   .join = result.departed - planned_,
                   .hedge = result.last_sent - result.departed,
                   .network = replied - result.last_sent - result.last_in_replica,
                   .replica = result.last_in_replica,
                   .merge = merged - replied};
-      (looked_up_ ? journey_.look_up : journey_.gather) = take_off_.gathering;
     }
     journey_.later_rounds = merged - first_merged_;
-    if (answered > 0) path_.metrics.tail.Note(journey_, answered);
+    if (answered.at_once > 0) path_.metrics.tail.Note(journey_, answered.at_once);
+    for (Journey own = journey_; const Duration before : answered.looked_up) {
+      own.gather = {};
+      own.look_up = before;
+      path_.metrics.tail.Note(own, 1);
+    }
   }
 
   std::vector<Ticket> TakeOpenTickets() {
@@ -283,7 +298,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       Outcomes outcomes(self->path_.intake, self->path_.metrics);
       self->Respond(ticket, self->queries_[request], whole, position, outcomes);
     };
-    LookUpItems(path_, pin_, asking, nullptr, respond);
+    LookUpItems(path_, pin_, asking, respond);
   }
 
   // Only a selection goes by attributes, so the requests that have shared its frame start again.
@@ -318,7 +333,6 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::vector<AwaitingValues> awaiting_values_;  // of the round that is being merged
   int rounds_ = 0;
   Instant planned_;  // the latest round
-  const bool looked_up_ = tickets_.front().found != nullptr;
   Journey journey_;
   Instant first_merged_ = take_off_.began;
 };

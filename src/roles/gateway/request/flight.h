@@ -10,7 +10,7 @@ namespace genpin {
 struct TakeOff {
   Instant began;
   Duration queueing;   // for a worker
-  Duration gathering;  // since the first request arrived
+  Duration gathering;  // since the first request arrived that needed no look-up
 };
 
 // The tower, the sample, every frame and the responses all take the generation from `pin`. A ticket that

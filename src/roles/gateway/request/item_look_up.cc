@@ -48,8 +48,8 @@ bool NeedsLookUp(const Ticket& ticket, const Pin& pin) {
          ticket.found->position < request.min_position();
 }
 
-// It has one query that no item reaches. So it is routed, hedged and checked as any scan is, and shares a
-// frame with the rest of its batch.
+// It has one query that no item reaches. So it is routed, hedged and checked as any scan is, though only a
+// replica of 0.7.0 scans for it.
 Round RoundFor(const Pin& pin, const Tickets& tickets) {
   absl::flat_hash_set<int64_t> ids;
   bool needs_attributes = false;
@@ -140,8 +140,7 @@ std::optional<std::vector<float>> FoundItems::VectorsOf(std::span<const int64_t>
   return vectors;
 }
 
-void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
-                 std::shared_ptr<const BatchToken> batch, Resume resume) {
+void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets, Resume resume) {
   Tickets asking;
   for (Ticket& ticket : tickets) {
     if (NeedsLookUp(ticket, pin)) asking.push_back(std::move(ticket));
@@ -151,7 +150,6 @@ void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
 
   Round round = RoundFor(pin, asking);
   round.priority = path.priority;
-  round.batch = std::move(batch);
   round.done = [&path, pin, asking = std::move(asking), skipped = round.skipped,
                 resume = std::move(resume)](RoundResult result) mutable {
     // They hold none of the items.

@@ -35,7 +35,6 @@ using Resume = std::function<void(Tickets tickets, uint64_t floor)>;
 
 // Takes the tickets that name items of which this generation has not yet told them. They are shed, or come
 // back through `resume`, usually with their `found`.
-void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets,
-                 std::shared_ptr<const BatchToken> batch, Resume resume);
+void LookUpItems(const RequestPath& path, const Pin& pin, Tickets& tickets, Resume resume);
 
 }  // namespace genpin

@@ -71,7 +71,8 @@ class Pinning {
     AwaitNamedItems(*pin);
     if (tickets_.empty()) return;
     KeepOneRound(*GatewayGeneration::Of(*pin).tower);
-    const TakeOff take_off{now_, waited_, now_ - tickets_.front().call->arrived};
+    const auto fresh = std::ranges::find(tickets_, nullptr, &Ticket::found);
+    const TakeOff take_off{now_, waited_, fresh == tickets_.end() ? Duration() : now_ - fresh->call->arrived};
     Fly(path_, *std::move(pin), std::move(tickets_), take_off, std::move(batch_));
   }
 
@@ -145,9 +146,11 @@ class Pinning {
     }
   }
 
+  // They go on with the next batch, which saves them frames of their own.
   void AwaitNamedItems(const Pin& pin) {
-    LookUpItems(path_, pin, tickets_, batch_,
-                [&path = path_](Tickets told, uint64_t from) { StartRequests(path, std::move(told), from); });
+    LookUpItems(path_, pin, tickets_, [&path = path_](Tickets told, uint64_t floor) {
+      floor == 0 ? path.intake.Rejoin(std::move(told)) : StartRequests(path, std::move(told), floor);
+    });
   }
 
   // Groups are cut by their requests, whose number of vectors only the pin tells.

@@ -67,7 +67,7 @@ class Lane {
   Duration patience() const { return *context_.patience; }
   // That of the set whose frames begin with this shard. By the patience for all, the set with the most work
   // would get the most hedges too. But shards that are divided have one reader, which must not set its own
-  // bar.
+  // bar. Look-ups count as a set of their own.
   Patience& PatienceOfSet(const Round& round, uint32_t shard) {
     return set_patience_.try_emplace(SetOf(round, shard), context_.patience).first->second;
   }
@@ -79,6 +79,7 @@ class Lane {
  private:
   void Upkeep();
   uint32_t SetOf(const Round& round, uint32_t shard) {
+    if (IsLookUp(round.sections)) return kMaxFrameShards + 1;
     return RoutesFor(round).IsDivided(shard) ? kMaxFrameShards : shard;
   }
 

@@ -7,6 +7,7 @@
 
 #include "absl/log/log.h"
 #include "io/sections/position.h"
+#include "roles/gateway/scatter/round.h"
 #include "rollout/record/fleet/reach.h"
 #include "rollout/record/keys.h"
 #include "search/codes/messages.h"
@@ -24,10 +25,6 @@ constexpr int kUpkeepsBetweenPings = 150;  // on a link that carries nothing els
 constexpr int kUpkeepsInUse = 3;           // after a scan
 constexpr int kMostFailures = 77;          // after which an address is dialled once a minute
 constexpr int kHaste = 32;                 // how much more often while a shard is short of copies
-
-bool IsOrdinaryScan(const FrameHeader& header) {
-  return header.kind == FrameKind::kScan && header.priority == Priority::kOrdinary;
-}
 
 }  // namespace
 
@@ -250,8 +247,9 @@ void ReplicaLink::Send(Frame frame, OnReply on_reply) {
   frame.header.id = ++last_id_;
   // Within one machine, packing costs more than its bytes save.
   frame.takes_packed_hits = frame.header.kind == FrameKind::kScan && !channel_->local();
-  if (IsOrdinaryScan(frame.header)) account_.Owe(now);
-  sent_.emplace_hint(sent_.end(), last_id_, Sent{now, frame.header, frame.shards, std::move(on_reply)});
+  const bool needs_pass = frame.header.kind == FrameKind::kScan && !IsLookUp(frame.sections);
+  if (needs_pass && frame.header.priority == Priority::kOrdinary) account_.Owe(now);
+  sent_.emplace_hint(sent_.end(), last_id_, Sent{now, frame.header, frame.shards, std::move(on_reply), needs_pass});
   channel_->Send(std::move(frame));
 }
 
@@ -280,12 +278,12 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   if (sent.header.kind == FrameKind::kScan) upkeeps_in_use_ = kUpkeepsInUse;
   draining_ = reply.report.draining != 0;
   has_no_shards_ = !answered && reply.sections.Find(SectionId::kNoShards).has_value();
-  if (answered)
+  if (answered && sent.needs_pass)
     queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.report.queued_us);
   const bool dropped = reply.header.kind == FrameKind::kDropped;
   const bool full = dropped && !DroppedAsBehind(reply.sections);
   if (full) account_.NoteDrop(BootClock::now());
-  if (IsOrdinaryScan(sent.header)) {
+  if (sent.needs_pass && sent.header.priority == Priority::kOrdinary) {
     const Instant now = BootClock::now();
     if (answered) {
       context_.patience.Observe(now - sent.at, std::chrono::microseconds(reply.report.queued_us));

@@ -110,6 +110,7 @@ class ReplicaLink {
     FrameHeader header;
     std::vector<uint32_t> shards;
     OnReply on_reply;
+    bool needs_pass;
   };
   struct Holdings {
     DataName name;

@@ -60,6 +60,9 @@ struct BatchToken {
   size_t lane = 0;
 };
 
+// Such a frame travels alone and needs no pass. Its reply overtakes the scans, and says nothing of their time.
+inline bool IsLookUp(const Sections& request) { return request.Find(SectionId::kLookUp).has_value(); }
+
 // One SearchBatch's request to all shards of one generation.
 struct Round {
   GenerationKey key;
