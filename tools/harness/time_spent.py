@@ -22,11 +22,11 @@ BUDGET_MS = 40
 _LOG_LINE = re.compile(r"[IWE](\d{4} \S+) .*?\] (.*)")
 _ROUTINE = re.compile(r"takedown list|^waiting for")
 _CORES = ("scan", "queued", "replica", "gateway", "etcd", "others", "idle", "stolen")
-_LEGEND = """Latency is in ms, and `late` in percent. From `scan` to `stolen`, the figures are cores.
+_LEGEND = """Answers' latency is in ms, and `missed` in percent. From `scan` to `stolen`, the figures are cores.
 `queued` counts the scanning threads that wait for one, and `replica` is the replicas' other work.
 `others` are the load, the writers, `publish` and the controllers.
 `pass` is the queries in a slice. `hedge` and `again` are percentages of frames and of requests."""
-_HEAD = "     s   p50   p99   max  late " + " ".join(f"{name:>7}" for name in _CORES) + "  pass hedge again"
+_HEAD = "     s   p50   p99   max missed " + " ".join(f"{name:>7}" for name in _CORES) + "  pass hedge again"
 
 
 def _threads_seconds(node: Node, name: str) -> tuple[float, float]:
@@ -140,11 +140,11 @@ class TimeSpent:
         busy = sum(cores[state] for state in ("user", "nice", "system", "irq", "softirq"))
         cores["others"] = busy - cores["replica"] - cores["gateway"] - cores["etcd"]
         cores["replica"] -= cores["scan"]
-        hedges = span.grown['genpin_frames_total{reason="hedge"}']
+        answered, hedges = complete(sent), span.grown['genpin_frames_total{reason="hedge"}']
         return (
             f"{(span.start_ns - self._readings[0][0]) / 1e9:6.0f} "
-            + " ".join(f"{value:5.1f}" for value in np.percentile(ms, (50, 99, 100)))
-            + f" {100 * np.mean(~complete(sent) | (ms > BUDGET_MS)):5.1f} "
+            + " ".join(f"{value:5.1f}" for value in np.percentile(ms[answered] if answered.any() else 0, (50, 99, 100)))
+            + f" {100 * np.mean(~answered | (ms > BUDGET_MS)):6.1f} "
             + " ".join(f"{cores[name] / seconds:7.1f}" for name in _CORES)
             + f" {span.sum_of('genpin_scanned_queries') / max(1, span.sum_of('genpin_scans_total')):5.0f}"
             + f" {100 * hedges / max(1, span.sum_of('genpin_frames_total')):5.1f}"
