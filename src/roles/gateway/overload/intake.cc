@@ -126,9 +126,10 @@ void Intake::NotePlanning(size_t work, Duration took) {
       std::max(std::clamp(seconds, planning_seconds_ / kStep, planning_seconds_ * kStep), kLeastSeconds);
 }
 
-void Intake::Observe(Duration queueing, bool costly, Duration took) {
+void Intake::Observe(Duration queueing, bool costly, Duration took, Duration waited) {
+  const Instant now = BootClock::now();
   const absl::MutexLock lock(mutex_);
-  admission_.Observe(queueing, costly, took);
+  admission_.Observe(queueing + standing_[costly ? 1 : 0].Observe(waited, now), costly, took);
 }
 
 void Intake::Settle(const Ticket& ticket, double beyond) {

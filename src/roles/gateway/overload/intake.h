@@ -16,6 +16,7 @@
 #include "roles/gateway/overload/admission.h"
 #include "roles/gateway/overload/batcher.h"
 #include "roles/gateway/overload/cpu_ledger.h"
+#include "roles/gateway/overload/standing_delay.h"
 #include "roles/gateway/overload/usual_work.h"
 
 namespace genpin {
@@ -49,8 +50,8 @@ class Intake {
   void Finish(size_t work, bool costly);
   // Notes how long a worker took to embed and plan so much ordinary work.
   void NotePlanning(size_t work, Duration took);
-  // Notes how long a round spent in queues, and how long it `took` since its requests started.
-  void Observe(Duration queueing, bool costly, Duration took = {});
+  // Notes how long a round spent in the replicas' queues, how long it `took` since its requests started, and how long it `waited` for this gateway's threads.
+  void Observe(Duration queueing, bool costly, Duration took = {}, Duration waited = {});
 
   // A step has taken `seconds` of CPU for a request that has started, where a plain one takes
   // `usual_seconds`.
@@ -93,6 +94,7 @@ class Intake {
   absl::Mutex mutex_;
   Admission admission_ ABSL_GUARDED_BY(mutex_);
   CpuLedger ledger_ ABSL_GUARDED_BY(mutex_);
+  std::array<StandingDelay, 2> standing_ ABSL_GUARDED_BY(mutex_);  // ordinary, and costly
   UsualWork usual_ ABSL_GUARDED_BY(mutex_);
   double planning_seconds_ ABSL_GUARDED_BY(mutex_) = 0;  // for a unit of work: the median of recent groups
   std::array<std::deque<Ticket>, 2> waiting_ ABSL_GUARDED_BY(mutex_);  // ordinary, and costly

@@ -162,8 +162,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
     const Instant now = BootClock::now();
     if (result.end == RoundResult::End::kRetired) return Restart(result.floor);
     if (rounds_ == 1)
-      path_.intake.Observe(take_off_.queueing + result.queueing + (now - replied), tickets_.front().costly,
-                           take_off_.queueing + (now - take_off_.began));
+      path_.intake.Observe(result.queueing, tickets_.front().costly,
+                           take_off_.queueing + (now - take_off_.began), take_off_.queueing + result.waited + (now - replied));
     if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
     if (result.end == RoundResult::End::kBehind) return GoOnWithoutSelections();

@@ -273,7 +273,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Fill(std::span<Ask* const> answered, RoundResult& result) {
     if (answered.empty()) return;
-    const Duration in_replicas = std::max(lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now()),
+    result.queueing = std::max(lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now()),
                                           ReadersQueueing(answered));
     Duration nearest = Duration::max();
     result.answers.reserve(answered.size());
@@ -286,7 +286,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     result.last_sent = last_->sent;
     result.last_in_replica = microseconds(last_->answer->report.held_us);
     // What delays the way to every replica is a queue at this end.
-    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) + in_replicas;
+    result.waited = (began_ - round_.planned) + lane_.Congestion(nearest);
   }
 
   // A round waits for every reader of a divided set, so the best copy's queue says too little. The longest

@@ -41,7 +41,8 @@ struct RoundResult {
   std::vector<Answered> answers;  // hold each covered shard once, and nothing else
   std::vector<uint32_t> missing;  // ascending
   bool behind = false;            // some of those have live replicas, which are all behind the least position
-  Duration queueing{};            // in the lane, the network and the replicas
+  Duration queueing{};            // in the replicas
+  Duration waited{};              // for the lane and the network
   uint64_t cpu_us = 0;
   bool lane_has_time = false;  // for merging it, which saves waking a worker
   Instant departed;
