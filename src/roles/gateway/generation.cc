@@ -45,6 +45,7 @@ Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vec
   round.skipped = std::move(skipped);
   if (round.sections.Find(SectionId::kSelection) || round.sections.Find(SectionId::kBoosts))
     round.sections = WithPosition(std::move(round.sections), SectionId::kLeastPosition, pin.item_position);
+  round.planned = BootClock::now();
   return round;
 }
 

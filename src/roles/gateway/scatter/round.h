@@ -81,7 +81,7 @@ struct Round {
   Instant deadline;
   // Runs once, on a network thread, by the deadline.
   std::function<void(RoundResult)> done;
-  Instant planned = BootClock::now();
+  Instant planned = BootClock::now();  // All time from then on counts as waiting.
   std::shared_ptr<const BatchToken> batch;  // null if it travels alone
 };
 
