@@ -143,7 +143,10 @@ class TimeSpent:
         answered, hedges = complete(sent), span.grown['genpin_frames_total{reason="hedge"}']
         return (
             f"{(span.start_ns - self._readings[0][0]) / 1e9:6.0f} "
-            + " ".join(f"{value:5.1f}" for value in np.percentile(ms[answered] if answered.any() else 0, (50, 99, 100)))
+            + " ".join(
+                f"{value:5.1f}"
+                for value in np.percentile(ms[answered] if answered.any() else 0, (50, 99, 100))
+            )
             + f" {100 * np.mean(~answered | (ms > BUDGET_MS)):6.1f} "
             + " ".join(f"{cores[name] / seconds:7.1f}" for name in _CORES)
             + f" {span.sum_of('genpin_scanned_queries') / max(1, span.sum_of('genpin_scans_total')):5.0f}"

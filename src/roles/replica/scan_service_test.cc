@@ -166,6 +166,19 @@ TEST_F(ScanServiceTest, FramesThatShareScansEachGetTheHitsOfTheirOwnShards) {
   }
 }
 
+TEST_F(ScanServiceTest, ALookUpNeedsNoScanUnlessItSharesItsFrame) {
+  const int64_t id = 17;
+  SectionsBuilder sections;
+  sections.AddEntry(SectionId::kLookUp, {0, {reinterpret_cast<const char*>(&id), sizeof id}});
+  const Frame frame{.sections = std::move(sections).Build()};
+  for (const bool shared : {false, true}) {
+    const Frame& reply = Await(Scan(RequestFor(0) + (shared ? RequestFor(1) : ""), frame));
+    EXPECT_EQ(reply.header.kind, FrameKind::kAnswer);
+    EXPECT_EQ(reply.sections.Entries(SectionId::kFoundItems).size(), 1);
+    EXPECT_EQ(IdsIn(reply.payload).empty(), !shared);
+  }
+}
+
 TEST_F(ScanServiceTest, AnswersOnlyAnExactMatchAndSaysWhatItHolds) {
   EXPECT_EQ(Ask(), FrameKind::kAnswer);
   for (const DataName& other : {DataName("ours", {6, "digest"}), DataName("ours", {8, "digest"}),

@@ -50,7 +50,8 @@ class Intake {
   void Finish(size_t work, bool costly);
   // Notes how long a worker took to embed and plan so much ordinary work.
   void NotePlanning(size_t work, Duration took);
-  // Notes how long a round spent in the replicas' queues, how long it `took` since its requests started, and how long it `waited` for this gateway's threads.
+  // Notes how long a round spent in the replicas' queues, how long it `took` since its requests started, and
+  // how long it `waited` for this gateway's threads.
   void Observe(Duration queueing, bool costly, Duration took = {}, Duration waited = {});
 
   // A step has taken `seconds` of CPU for a request that has started, where a plain one takes

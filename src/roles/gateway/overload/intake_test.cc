@@ -155,6 +155,28 @@ TEST_F(Intakes, AWaitingRequestIsRefusedOnceItCannotBeAnsweredInTime) {
   EXPECT_EQ(started[kGreedy.connection] + shed[kGreedy.connection], 8 * 256);
 }
 
+TEST_F(Intakes, OnlyAWaitThatEveryRoundHasShrinksTheWindow) {
+  for (const bool every : {false, true}) {
+    for (int step = 0; step < 40; ++step) {
+      for (int round = 0; round < 8; ++round)
+        intake.Observe({}, false, {}, /*waited=*/std::chrono::milliseconds(every || round % 4 > 0 ? 60 : 0));
+      clock.run_one();
+    }
+    started = {};
+    for (int call = 0; call < 2; ++call) Send(kGreedy, 256);
+    EXPECT_EQ(started[kGreedy.connection] < 512, every);
+    intake.Finish(started[kGreedy.connection], false);
+  }
+}
+
+TEST_F(Intakes, ARequestThatRejoinsNeedsNoRoomAgain) {
+  Send(kModest, 1);
+  Tickets looked_up = latest;
+  for (int call = 0; call < 16; ++call) Send(kGreedy, 256);
+  intake.Rejoin(std::move(looked_up));
+  EXPECT_EQ(started[kModest.connection], 2);
+}
+
 // As from a client that sends more only when it has answers. It begins with 10,000 in so many calls.
 class Backlogs : public Intakes, public testing::WithParamInterface<int> {
  protected:

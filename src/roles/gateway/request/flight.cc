@@ -163,7 +163,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (result.end == RoundResult::End::kRetired) return Restart(result.floor);
     if (rounds_ == 1)
       path_.intake.Observe(result.queueing, tickets_.front().costly,
-                           take_off_.queueing + (now - take_off_.began), take_off_.queueing + result.waited + (now - replied));
+                           take_off_.queueing + (now - take_off_.began),
+                           take_off_.queueing + result.waited + (now - replied));
     if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
     if (result.end == RoundResult::End::kBehind) return GoOnWithoutSelections();
@@ -200,7 +201,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (rounds_ == 1) {
       first_merged_ = merged;
       journey_ = {.gather = take_off_.gathering,
-.plan = planned_ - take_off_.began,
+                  .plan = planned_ - take_off_.began,
                   .join = result.departed - planned_,
                   .hedge = result.last_sent - result.departed,
                   .network = replied - result.last_sent - result.last_in_replica,

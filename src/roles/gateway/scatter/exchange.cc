@@ -274,7 +274,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void Fill(std::span<Ask* const> answered, RoundResult& result) {
     if (answered.empty()) return;
     result.queueing = std::max(lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now()),
-                                          ReadersQueueing(answered));
+                               ReadersQueueing(answered));
     Duration nearest = Duration::max();
     result.answers.reserve(answered.size());
     for (Ask* ask : answered) {

@@ -249,7 +249,8 @@ void ReplicaLink::Send(Frame frame, OnReply on_reply) {
   frame.takes_packed_hits = frame.header.kind == FrameKind::kScan && !channel_->local();
   const bool needs_pass = frame.header.kind == FrameKind::kScan && !IsLookUp(frame.sections);
   if (needs_pass && frame.header.priority == Priority::kOrdinary) account_.Owe(now);
-  sent_.emplace_hint(sent_.end(), last_id_, Sent{now, frame.header, frame.shards, std::move(on_reply), needs_pass});
+  sent_.emplace_hint(sent_.end(), last_id_,
+                     Sent{now, frame.header, frame.shards, std::move(on_reply), needs_pass});
   channel_->Send(std::move(frame));
 }
 

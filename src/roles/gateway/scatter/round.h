@@ -61,7 +61,8 @@ struct BatchToken {
   size_t lane = 0;
 };
 
-// Such a frame travels alone and needs no pass. Its reply overtakes the scans, and says nothing of their time.
+// Such a frame travels alone and needs no pass. Its reply overtakes the scans, and says nothing of their
+// time.
 inline bool IsLookUp(const Sections& request) { return request.Find(SectionId::kLookUp).has_value(); }
 
 // One SearchBatch's request to all shards of one generation.
@@ -81,7 +82,7 @@ struct Round {
   Instant deadline;
   // Runs once, on a network thread, by the deadline.
   std::function<void(RoundResult)> done;
-  Instant planned = BootClock::now();  // All time from then on counts as waiting.
+  Instant planned = BootClock::now();       // All time from then on counts as waiting.
   std::shared_ptr<const BatchToken> batch;  // null if it travels alone
 };
 

@@ -614,6 +614,20 @@ TEST_F(ScatterTest, ACopyIsFoundThoughTheOthersHadToldOfEveryShard) {
   for (int i = 0; i < 20; ++i) EXPECT_TRUE(Complete());
 }
 
+TEST_F(ScatterTest, ALookUpSaysNothingOfTheQueueForPasses) {
+  constexpr Duration kQueue = seconds(1000);
+  const FakeReplica replica([kQueue](Frame& reply, Channel&) {
+    if (!IsLookUp(reply.sections)) reply.report.queued_us = kQueue / 1us;
+    return true;
+  });
+  Start({&replica});
+  EXPECT_GE(Ask().queueing, kQueue);
+  SectionsBuilder look_up;
+  look_up.AddEntry(SectionId::kLookUp, {0, "an id..."});
+  sections_ = std::move(look_up).Build();
+  EXPECT_GE(Ask().queueing, kQueue);
+}
+
 TEST_F(ScatterTest, OneSetsQueueIsLoadAndOneCopysIsNot) {
   constexpr Duration kQueue = seconds(1000);
   const auto queueing = [&](std::vector<uint32_t> shards, const std::atomic<bool>& queues) {
