@@ -22,7 +22,7 @@ BUDGET_MS = 40
 _LOG_LINE = re.compile(r"[IWE](\d{4} \S+) .*?\] (.*)")
 _ROUTINE = re.compile(r"takedown list|^waiting for")
 _CORES = ("scan", "queued", "replica", "gateway", "etcd", "others", "idle", "stolen")
-_LEGEND = """Answers' latency is in ms, and `missed` in percent. From `scan` to `stolen`, the figures are cores.
+_LEGEND = """Latency is of answers, in ms. `missed` is in percent, and `scan` to `stolen` are cores.
 `queued` counts the scanning threads that wait for one, and `replica` is the replicas' other work.
 `others` are the load, the writers, `publish` and the controllers.
 `pass` is the queries in a slice. `hedge` and `again` are percentages of frames and of requests."""
