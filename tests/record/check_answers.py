@@ -157,10 +157,29 @@ def check_answer(
         yield from Listing(history, row, request, response, queries, exact).findings(numbers, tally)
 
 
+def check_restored(history: History, row: Row, tally: Counter[str]) -> Findings:
+    """An answer of a restored backup is as good as one that was asked for as it began, and came as it ended."""
+    request, response = parse(history, row)
+    if not (searched := queries_of(history, row, request, response)):
+        yield "names", f"generation {response.generation} is unknown, or should have refused it"
+        return
+    tally["from a restored backup"] += 1
+    generation, (queries, numbers) = history.generation(response.generation), searched
+    if response.generation < history.floor(request.model, row.sent) or response.generation in history.dead:
+        yield "cutover", f"generation {response.generation} did not serve then"
+    if (response.model, response.training_run) != (request.model, generation.run.name):
+        yield "names", f"generation {response.generation} is of another model or run"
+    if response.position < history.position_by(row.sent):
+        yield "positions", f"{response.position} is under {history.position_by(row.sent)}"
+    listing = Listing(history, row, request, response, queries, queries @ generation.vectors.T)
+    yield from listing.findings(numbers, Counter())
+
+
 def parse(history: History, row: Row) -> tuple[Message, Message]:
     request = wire.Request.FromString(row.request)
     if row.seen is not None:
         request.exclude_bloom = history.world.seen[row.seen]
+    request.routing_key = request.routing_key or request.routing_id.encode()
     if request.cluster_id == wire.OTHER_CLUSTER:
         request.min_generation = 0
     return request, wire.Response.FromString(row.response)

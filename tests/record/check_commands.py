@@ -48,7 +48,7 @@ def _check_canary(history: History, roll: Event) -> Timed:
             s["began"]
             for s in history.events["status"]
             if s["canary"] and (s["canary"]["generation"], s["canary"]["state"]) == (number, "opening")
-            if not s["canary"]["open_percent"]
+            if not s["canary"].get("open_percent", True)
         ]
         opening = max([at, *closed])
         if promoted[0] - opening < float(flag(roll, "--bake") or math.inf):
@@ -85,7 +85,7 @@ def due_rows(history: History, roll: Event) -> Array:
         added_at[add["rows"]] = np.minimum(added_at[add["rows"]], add.get("position", np.inf))
     added_at[: history.world.catalog] = np.inf  # These were only ever repeated.
     since = np.where(old.added, old.owed_from, added_at[old.rows])
-    due = (since > new.export["position"]) & (since <= position)
+    due = (since > new.export["snapshot"]) & (since <= position)
     return np.asarray(old.rows[due & (history.takedown_group[old.rows] == len(history.takedowns))])
 
 

@@ -15,7 +15,7 @@ import numpy as np
 import plant_answers
 import plant_records
 import wire
-from check_answers import check_answer, parse, queries_of
+from check_answers import check_answer, check_restored, parse, queries_of
 from check_arms import Draw, check_arms
 from check_commands import check_commands
 from check_items import DELAY, LEAD, check_means
@@ -40,6 +40,7 @@ _FIELDS = {
     "min_per_vector",
     "min_position",
     "sources",
+    "routing_id",
 }
 _record: tuple[History, Trouble]  # which the workers inherit
 
@@ -66,6 +67,10 @@ def _without_numbers(text: str) -> str:
 def _traits(history: History, row: Row, request: Message, response: Message) -> list[str]:
     number, export = response.generation, history.export_of.get(response.generation, {})
     traits = ["all", row.via, f"dealt {export.get('dealing')}", *export.get("flags", [])]
+    traits += export.get("traits", []) + ["1,000 under a cap"] * (
+        request.count == 1000 and request.cap.most > 0
+    )
+    traits += ["either"] * any(condition.either for condition in request.filter)
     traits += [one.name for one, _ in request.ListFields() if one.name in _FIELDS]
     traits += ["partial"] * response.partial + ["several vectors"] * bool(response.vector_index)
     canary = number in history.canaries and row.received < history.canary_seen(number, "open")[1]
@@ -127,7 +132,8 @@ def _count_events(history: History, tables: dict[str, Counter[str]]) -> None:
     of, roles = history.events, {"g": "gateway", "r": "replica", "c": "controller", "e": "etcd", "s": "store"}
     for roll in of["roll"]:
         verb = "bake" if flag(roll, "--bake") else "canary" if flag(roll, "--canary") else roll["verb"]
-        tables["Commands"][f"{'flawed ' * roll['run'].startswith('flawed')}{verb}: {roll['outcome']}"] += 1
+        kind = re.sub(r"-.*", " ", roll["run"]).removeprefix("run ")
+        tables["Commands"][f"{kind}{verb}: {roll['outcome']}"] += 1
     for kind in (
         "promote",
         "unattended",
@@ -141,6 +147,8 @@ def _count_events(history: History, tables: dict[str, Counter[str]]) -> None:
         "lease",
         "tidy",
         "repair",
+        "lost-writes",
+        "backup",
     ):
         tables["Commands"][kind] += len(of[kind])
     tables["Commands"]["added items"] += sum(len(e["rows"]) for e in of["add"] if "position" in e)
@@ -172,6 +180,11 @@ def judge(folder: Path) -> Verdict:
             verdict.draws += part.draws
             verdict.add_tables(part)
     verdict.draws.sort()
+    for backup in of["restored"]:
+        rows = list(wire.read(folder / backup["file"]))
+        wrong = [one for row in rows for one in check_restored(history, row, verdict.tables["Answers"])]
+        verdict.found += [("backups", backup["began"], f"{promise}: {text}") for promise, text in wrong]
+        verdict.add_plants(plant_answers.plant_in_restored(history, rows))
     answers = verdict.tables["Answers"]
     verdict.found += [(promise, begin["began"], text) for promise, text in check_means(answers)]
     verdict.add_plants(plant_records.plant_in_means(answers))
@@ -200,6 +213,7 @@ def main() -> int:
         counts = tables[title].most_common(24 if title == "Refusals" else None)
         print(f"{title}: " + "; ".join(f"{count:,} {what}" for what, count in counts))
     plants = [f"{promise}: {name}" for promise, name, _ in plant_answers.PLANTS] + plant_records.NAMES
+    plants += [plant_answers.OLDER_BACKUP]
     unplanted = [name for name in plants if name not in tables["Caught"] + tables["MISSED"]]
     print(f"Planted errors: {tables['Caught'].total():,} of {len(tables['Caught'])} kinds caught")
     print(

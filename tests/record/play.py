@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import faults
+from backups import Backups
 from events import Journal, now
 from experiments import Experiments
 from lab import GATEWAYS, Lab
@@ -22,7 +23,10 @@ from tasks import spawn, until
 from world import World
 from writers import Writers
 
+from upgrade import upgrade
+
 _RATE_OF_A_RECORDER = 500
+_NOT_IN_AN_UPGRADE = "etcd_is_lost", "needless_recover", "needless_repair", "drain"
 
 
 def is_whole(lab: Lab) -> bool:
@@ -88,13 +92,16 @@ def play_faults(lab: Lab, rng: random.Random, names: list[str], seconds: float) 
 
 def main(folder: Path, options: argparse.Namespace) -> None:
     seed, journal = options.seed, Journal(folder / "record")
-    journal.note("begin", seed=seed, catalog=options.catalog, wall=time.time())
+    journal.note("begin", seed=seed, catalog=options.catalog, feed=options.feed, wall=time.time())
     lab = Lab(
         folder, Path(options.genpin), journal, copies=[2, 3, 2, 3, 1][seed % 5], cores=[2, 2, 9][seed % 3]
     )
     lab.row_width = [16, 16, 2, 16][seed % 4]
     lab.hosts = ["one", "zone", "one", "own"][seed // 2 % 4]
     lab.memory = dict(zip("rg", options.memory or []))
+    if options.upgrade_from:
+        lab.earlier = Path(options.upgrade_from)
+        lab.disk("earlier").touch()  # Clients keep to what that release has, for as long as this is there.
     lab.bring_up()
     spawn(watch_machine, journal)
     world = World(seed, options.catalog)
@@ -119,9 +126,13 @@ def main(folder: Path, options: argparse.Namespace) -> None:
     jobs += [spawn(takedowns.churn, group) for group in range(len(world.takedown_groups))]
     jobs += [spawn(experiments.work), *(spawn(operator.work) for operator in operators)]
     jobs += [spawn(takedowns.leases), spawn(takedowns.replacements), *(spawn(one.tidy) for one in operators)]
+    backups = Backups(lab, world)
+    jobs += [spawn(backups.work)]
+    jobs += [spawn(upgrade, lab, options.seconds / 5)] if lab.earlier else []
     time.sleep(4)
     save_disks(lab)
-    play_faults(lab, random.Random(seed), options.faults or faults.NAMES, options.seconds)
+    names = [name for name in faults.NAMES if not (options.upgrade_from and name in _NOT_IN_AN_UPGRADE)]
+    play_faults(lab, random.Random(seed), options.faults or names, options.seconds)
 
     lab.ending.set()
     if not until(lambda: not any(job.is_alive() for job in jobs), PATIENCE):
@@ -132,6 +143,9 @@ def main(folder: Path, options: argparse.Namespace) -> None:
         recorder.terminate()
     assert not any(recorder.wait(30) for recorder in recorders), "a recorder failed"
     await_healing(lab)
+    for operator in operators:
+        operator.retired.set()
+    backups.restore()
 
 
 if __name__ == "__main__":

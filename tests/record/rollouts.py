@@ -15,11 +15,14 @@ import numpy as np
 from events import Event
 from exports import Snapshot
 from lab import Lab
+from network import OPERATOR
 from tasks import spawn, until
-from world import TOWER_ROWS, World
+from world import TOWER_ROWS, World, droppable
 from writers import Writers
 
 PATIENCE = 110  # seconds for a rollout, through whatever faults it meets
+_AS_OF = 400  # seconds into a record; `publish` goes back ten minutes from an --as-of
+_PARTS = {"--partition-by": ["category", "regions", "age"], "--recent-by": ["uploaded", "quality", ""]}
 _NUMBERS = itertools.count()
 
 
@@ -31,6 +34,7 @@ class Operator:
         self._served: dict[int, str] = {}  # each generation's run
         self._log_name = ""  # Kept for when the cluster does not answer.
         self._snapshots = [Snapshot(0, (0,) * len(world.change_groups), world.catalog)]
+        self._lagging: dict[str, str] = {}  # for each run, the export whose position is too late
         self.retired = threading.Event()
 
     @property
@@ -42,10 +46,14 @@ class Operator:
             self._lab.status(self.model)
 
     def end_holds(self) -> None:
-        """Fills every gap in, and accepts all else."""
+        """Fills every gap in, and accepts all else but what a lagging export would lose."""
         while not self.retired.wait(1):
             status = self._status
             reasons = set(status["held_for"]) if status.get("held") else set()
+            staged = [e["training_run"] for e in status.get("history", []) if e["id"] == status["staged"]]
+            if "lost-writes" in reasons and set(staged) & self._lagging.keys():
+                self._lab.journal.note("lost-writes", generation=status["staged"])
+                reasons.remove("lost-writes")
             if others := ",".join(reasons - {"fresh-gap"}):
                 self._lab.admin(
                     "accept", status["staged"], "--for", others, "--no-wait", "--model", self.model, limit=10
@@ -59,10 +67,14 @@ class Operator:
     def _export(self, name: str, run_name: str) -> list[object]:
         """Builds an index as of a recent position of the item log, or of none. Returns `publish`'s flags."""
         lab, rng, run, folder = self._lab, self._rng, self._writers.run(run_name), self._lab.disk(name)
+        program = lab.program_of(OPERATOR)
         self._snapshots.append(self._writers.snapshot())
         snapshot = rng.choice([self._snapshots[0], *self._snapshots[-3:], self._snapshots[-1]])
+        position, traits = snapshot.position, ["float16"] * (run.shape == "half")
+        if self._lagging.get(run_name) == name:
+            snapshot, position = self._snapshots[-2], self._snapshots[-1].position
         uploads = np.arange(self._world.catalog, snapshot.uploaded)
-        rows = np.concatenate([exports.core_rows(run), uploads[~exports.droppable(uploads)]])
+        rows = np.concatenate([exports.core_rows(run), uploads[~droppable(uploads)]])
         rows = np.random.default_rng(run.number).permutation(rows)
         shards, dealing = rng.choice([1, 2, 3, 8, 8, 8, 8, 13, 32, 64]), rng.choice(["random", "runs"])
         build = exports.write_items(folder, run, rows, self._world.values_after(snapshot.versions))
@@ -70,9 +82,20 @@ class Operator:
         self._log_name = (
             lab.admin("items", "position", limit=5).stdout.strip().partition("@")[2] or self._log_name
         )
-        if snapshot.position:
-            build += ["--position", f"{snapshot.position}@{self._log_name}".removesuffix("@")]
-        subprocess.run([lab.program, "index", "build", *map(str, build)], check=True, capture_output=True)
+        # Early in a record, a time stands for position 0. Later, the record could not tell for which.
+        early = position == snapshot.position and 0 < snapshot.wall < lab.began + _AS_OF
+        if early and program == lab.program and rng.random() < 0.3:
+            build += [f"--as-of={int(snapshot.wall)}"]
+            position, traits = 0, [*traits, "--as-of"]
+        elif position:
+            build += ["--position", f"{position}@{self._log_name}".removesuffix("@")]
+        for flag, names in _PARTS.items():
+            if program == lab.program and rng.random() < 0.35:
+                build += [flag, rng.choice(names)]
+                traits += [flag]
+        traits += ["built by the earlier release"] * (program != lab.program)
+        traits += ["large enough for a newest part"] * (len(rows) >= 260_000)
+        subprocess.run([program, "index", "build", *map(str, build)], check=True, capture_output=True)
         np.savez(
             lab.folder / f"record/{name}.npz", rows=rows, shards=np.load(folder / "index/item_shards.npy")
         )
@@ -83,7 +106,9 @@ class Operator:
         flags = rng.choice([[]] * 7 + [["--exact"], ["--batch-users"], cheap])
         facts = {
             "run": run_name,
-            "position": snapshot.position,
+            "position": position,
+            "snapshot": min(position, snapshot.position),
+            "traits": traits,
             "shards": shards,
             "dealing": dealing,
             "flags": flags,
@@ -120,6 +145,8 @@ class Operator:
     def publish(self, *flags: object, run: str = "run-{}", **mishap: Any) -> Event:
         number = next(_NUMBERS)
         name, run = f"export-{number}", run.format(number)
+        if run.startswith("lagging"):
+            self._lagging[run] = name
         event = self._roll(
             "publish", [*self._export(name, run), *flags], {"export": name, "run": run}, **mishap
         )
@@ -152,6 +179,11 @@ class Operator:
     def refreshed_canary(self) -> None:
         if self._canary(run=self._served[max(self._served)])["outcome"] == "canary":
             time.sleep(self._rng.uniform(5, 15))
+
+    def lagging(self) -> None:
+        """The export is as of the last one, and claims to be as of now. It may serve only if it loses nothing."""
+        if not self._lab.earlier:
+            self.publish("--timeout=20", run="lagging-{}")
 
     def above(self) -> None:
         self._either(f"--above={max(self._served) + self._rng.randint(1, 40)}")
@@ -245,6 +277,7 @@ class Operator:
             self.adopt,
             self.adopt,
             self.above,
+            self.lagging,
             self.refreshed_canary,
             self.rollback,
             self.rollback,

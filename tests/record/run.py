@@ -65,12 +65,18 @@ def main() -> int:
     parser.add_argument(
         "--catalog", type=int, default=60_000, help="items that exports draw on, up to 450,000"
     )
+    parser.add_argument("--feed", type=float, default=0.15, help="the share of a feed's requests, up to 0.9")
     parser.add_argument(
         "--memory", nargs=2, metavar=("REPLICA", "GATEWAY"), help="limits, such as 200MiB 400MiB"
     )
     parser.add_argument("--faults", nargs="+", choices=faults.NAMES, metavar="FAULT", help="draw only these")
     parser.add_argument(
         "--genpin", type=os.path.abspath, default=wire.ROOT / "build/bin/genpin", help="the program"
+    )
+    parser.add_argument(
+        "--upgrade-from",
+        type=os.path.abspath,
+        help="the last release's program, which the cluster starts with",
     )
     parser.add_argument(
         "--keep", type=Path, help="a new directory for logs and records, which else stay only on failure"
