@@ -213,7 +213,10 @@ class Listing:
         # Reserved items may score lower than one that has no place.
         yield Explanation.OUTSCORED, lead <= slack or request.min_per_vector, False
         yield Explanation.CAPPED, request.HasField("cap") and lead >= -slack, False
-        yield Explanation.MISSED, place in self._exact_list() or not self._owed(np.array([place]))[0], True
+        # If the search has missed others too, one that beats the answer's last may be beyond the exact list.
+        beats = lead > slack and not (request.HasField("cap") or request.min_per_vector)
+        owed = self._owed(np.array([place]))[0]
+        yield Explanation.MISSED, beats or place in self._exact_list() or not owed, True
 
     def _check_rank(self, place: int) -> Findings:
         """It ignores caps and reserved places, and counts the items that the search missed."""
