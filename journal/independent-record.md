@@ -43,6 +43,34 @@ The last was `tests/record/run.py 2110 2111 --seconds 390 --rate 950`, and took 
 No answer had a wrong item, score or generation. The [bugs](bugs/README.md) are wrong refusals, stalls, a false alarm, and keys on the wrong side for some seconds.
 B1624 and B1627 were not fixed then, and the manual and the checker excepted them. They also excepted a gateway that is loading a canary's killed tower again, which moved keys for a second in seed 75.
 
+## The record of 0.8.0
+
+Another model that had written none of the server added what 0.8.0 promises: a feed's requests, `routing_id`, `min_int`, a time attribute, `--partition-by`, `--recent-by`, `--as-of`,
+finer uploads to a float16 index, exports that claim too late a position, restored backups, and a live upgrade. All ran on four full cores, often two at once.
+
+| Commit | Seed | What | Answers | The judge reported |
+|---|---|---|---|---|
+| 3aa189cd | 8801 | The recorder as it was | 187,723 | One explanation, 181 needless gaps, and a command that did not end |
+| 3aa189cd | 8802 | The new requests | 26,306 | A wrong flag in the recorder's restore |
+| 3aa189cd | 8811 | An upgrade from 0.7.0 under faults and writes | 63,556 | Nothing |
+| 3aa189cd | 8947 | 60% feed, on indexes of about 320,000 items. The seed was chosen for their size. | 75,092 | One restored backup |
+| da44a007 | 8832 | 25% feed | 124,755 | One restored backup, and a command that did not end |
+| da44a007 | 8840 | Four kinds of fault | 22,278 | One restored backup |
+
+No answer had a wrong item, score or generation, and no planted error was missed. Each report was traced:
+
+- **The explanation** was `MISSED` for an item of rank 242 that beat the last of an answer under `--mean-recall`. The checker allowed no reason at all for that, and now allows this one. The message "It belongs in the answer" overstates it.
+- **The gaps** came just after every replica had returned with an old disk. They took up to 17 s to load, and the checker allows 15 s. **The command of 8801** was a `publish` that took 107 s to stage. The cores were full both times, and the checker is unchanged.
+- **The backup of 8947** had an open canary. The restored cluster retreated under id 13, which the lost one had given to another model. The recorder had left out the manual's `rollback --above`. Judged by the files that served, all 573 answers were right.
+- **The other two backups** seemed to lack an addition at their very position. Both additions were made after the backup had begun, and the recovery's own entry had taken that position, as the manual warns.
+  The checker now asks for what was confirmed when the backup began, and finds nothing in those answers.
+- In 8832 the recorder repeated a `route set` for ever that 0.8.0 refuses by design. It now adds the `--change` that the error gives, which no record has needed since.
+
+Full cores let few rollouts end, so these records have few canaries. About 20,000 answers each came from float16 indexes and with `--as-of`. No lagging export got as far as its hold, so that promise is played but still unchecked. No record is long enough for the clean-up, or for an `--as-of` that stands for a position above 0.
+
+B3140 to B3147 were tried again by commands alone, and all held. For B3142, each of the 14 objects of a store's item log, schema and takedown list was deleted or cut in turn. Each backup that then succeeded and was restored had everything.
+Eleven of 0.7.0's own tests ran its Python package against this release. Nine passed, and the others expected an earlier message and a clean-up without the six hours.
+
 ## Wrong guesses, and what is left
 
 - B1625 and B1626 broke no check. They were leads, refusals with no cause, and showed only once a failed replica no longer excused every refusal.

@@ -97,7 +97,9 @@ def test_rolled_back_vectors_stay_out_though_their_checkpoint_serves(start_clust
     for finish in np.asarray, drifted:
         mended = sealed(tmp_path / finish.__name__, "mended", FIRST, FIRST, ALL, finish)
         # It renames the run "good", which is marked if the faulty export was of that run.
-        assert publish(cluster, mended, "--dry-run").get("holds", []) == ["rolled-back"] * (name == "good")
+        report = publish(cluster, mended, "--dry-run")
+        due = ("held", ["rolled-back"]) if name == "good" else ("checked", [])
+        assert (report["outcome"], report.get("holds", [])) == due
 
 
 def ending_in(rows):

@@ -5,6 +5,7 @@ import itertools
 import json
 import pickle
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -17,12 +18,14 @@ import wire
 from events import Event, now
 from lab import Lab
 from network import OPERATOR
+from rollouts import PATIENCE
 from tasks import until
 from traffic import Traffic
 from world import World
 
 _FIRST = 120  # seconds; a shorter record has no backup
 _RESTORED, _QUESTIONS = 2, 600
+_MODELS, _ABOVE = ["default", "wide"], 1000
 _UNASKED = "routing_key", "routing_id", "min_generation", "min_position", "cluster_id", "return_currency"
 
 
@@ -50,18 +53,22 @@ class Backups:
                     done = lab.admin(*command, limit=100)
                 lab.journal.say("  backup", number, done.returncode, done.stderr.strip()[-200:])
                 if not done.returncode:
-                    self._whole.append((folder, event | {"ended": now()}))
+                    serves = dict(re.findall(r"The model (\S+) serves generation (\d+)", done.stdout))
+                    self._whole.append((folder, event | {"ended": now(), "serves": serves}))
                     break
             if len(self._whole) > _RESTORED:
                 shutil.rmtree(self._whole.pop(rng.randrange(len(self._whole)))[0])
 
     def restore(self) -> None:
-        """Ends the cluster first. Each row bears the times of its backup."""
+        """Ends the cluster first. Each row bears the times and the generation of its backup."""
         lab = self._lab
         lab.stop(*lab.running("grc"))
         for folder, backup in self._whole:
             if self._local("cluster", "up", "--dir", folder, "--hosts=3"):
                 self._local("takedown", "lease", "--off", "--cluster", folder)
+                for model in _MODELS:  # The copy would else use ids again that the cluster has used since.
+                    to = f"--to={backup['serves'][model]}", f"--above={_ABOVE}", f"--timeout={PATIENCE}"
+                    self._local("rollback", *to, "--accept-cost", "--model", model, "--cluster", folder)
                 nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
                 rows = self._ask(next(node["grpc"] for node in nodes if node["role"] == "gateway"), backup)
                 file = lab.folder / "record" / folder.name
@@ -86,7 +93,7 @@ class Backups:
             except grpc.RpcError:
                 return b""
 
-        for model in "default", "wide":
+        for model in _MODELS:
             features = training.features(np.random.default_rng(0), 0)
             probe = wire.Request(model=model, features=features, require_complete=True)
             probe.cap.attribute, probe.cap.most = "creator", 1  # So it waits for the item log too.
@@ -98,9 +105,13 @@ class Backups:
                 continue
             for field in _UNASKED:
                 request.ClearField(field)
-            request.model = self._rng.choice(["default", "wide"])
-            if response := answer(request):
+            request.model = self._rng.choice(_MODELS)
+            if (response := wire.Response.FromString(answer(request))).generation:
+                if response.generation > _ABOVE:
+                    response.generation = int(backup["serves"][request.model])
                 span = backup["began"], max(backup["ended"], backup["began"] + 1.01)  # See `fenced`.
-                sent = request.SerializeToString()
-                rows.append(wire.Row(*span, "", "unary", question.kind, question.seen, sent, response))
+                both = request.SerializeToString(), response.SerializeToString()
+                rows.append(wire.Row(*span, "", "unary", question.kind, question.seen, *both))
+        if len(rows) < _QUESTIONS / 2:
+            self._lab.journal.broken("backups", f"a restored cluster answered only {len(rows)} requests")
         return rows

@@ -158,7 +158,7 @@ def check_answer(
 
 
 def check_restored(history: History, row: Row, tally: Counter[str]) -> Findings:
-    """An answer of a restored backup is as good as one that was asked for as it began, and came as it ended."""
+    """A restored backup answers as if it had been asked when it began, and had answered when it ended."""
     request, response = parse(history, row)
     if not (searched := queries_of(history, row, request, response)):
         yield "names", f"generation {response.generation} is unknown, or should have refused it"
@@ -171,6 +171,8 @@ def check_restored(history: History, row: Row, tally: Counter[str]) -> Findings:
         yield "names", f"generation {response.generation} is of another model or run"
     if response.position < history.position_by(row.sent):
         yield "positions", f"{response.position} is under {history.position_by(row.sent)}"
+    # The copy uses later positions again, the first of them for its recovery.
+    response.position = min(response.position, int(history.position_by(row.sent)))
     listing = Listing(history, row, request, response, queries, queries @ generation.vectors.T)
     yield from listing.findings(numbers, Counter())
 

@@ -181,7 +181,7 @@ class Operator:
             time.sleep(self._rng.uniform(5, 15))
 
     def lagging(self) -> None:
-        """The export is as of the last one, and claims to be as of now. It may serve only if it loses nothing."""
+        """As old as the last export, it claims to be new. It may serve only if it loses nothing."""
         if not self._lab.earlier:
             self.publish("--timeout=20", run="lagging-{}")
 
