@@ -4,6 +4,8 @@
 // Its rounding then adds next to nothing to the row's, where at 7 or 8 bits it would double the doubt.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -17,28 +19,74 @@ struct Candidate {
   uint32_t query;
 };
 
-// Writes ByteWidth numbers for a query of length 1, and returns its `start`.
-int32_t RoundToShorts(std::span<const float> query, int16_t* shorts);
-
 struct FineQuery {
-  const int16_t* shorts;  // aligned to a line
-  const float* scores;    // by list: at least the centroid's
-  int32_t start;
-  float least;  // the product that an item must have
+  // Of the shorts. Their product with a row of kMaxStoredDim bytes fits 32 bits.
+  static constexpr float kLength = 32'000;
+
+  const int16_t* shorts;
+  const float* scores;  // by list: at least the centroid's
+  float bias;           // at most what kRowBias adds to its product with a row
+  float least;          // the product that an item must have
 };
 
-// The rows of a shard, as LaneTiles has them.
-struct ShardRows {
-  const uint8_t* rows;  // by place
-  const TileRows* tiles;
-  size_t dim;
+// For a query of length 1. Writes ByteWidth `shorts`, which are aligned to a line. It needs nothing yet.
+FineQuery RoundFinely(std::span<const float> query, const float* scores, int16_t* shorts);
+
+// One thread's pairs, which wait until there are so many that their trips to memory can overlap.
+class Candidates {
+ public:
+  static constexpr size_t kMost = 512;
+  // Rows on their way from memory.
+  static constexpr size_t kAhead = 48;
+
+  // `rows` are by place, as LaneTiles has them. All three must last until the next call.
+  void Start(size_t dim, const uint8_t* rows, const TileRows* tiles, const FineQuery* queries);
+
+  bool full() const { return waiting_.size == kMost; }
+
+  // Adds the Pair that `pair_at` gives for each number from `first`, up to `end` or until it is full. Returns
+  // where it has stopped.
+  template <class PairAt>
+  size_t Add(size_t tile, size_t first, size_t end, const PairAt& pair_at) {
+    // By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's length.
+    const auto [list, rounding] = tiles_[tile];
+    const float slack = rounding.error + (query_error_ * rounding.longest);
+    const float inverse_scale = 1 / rounding.scale;
+    const FineQuery* const queries = waiting_.all_queries;
+    size_t size = waiting_.size;
+    for (end = std::min(end, first + kMost - size); first < end; ++first, ++size) {
+      const Pair pair = pair_at(first);
+      const FineQuery& query = queries[pair.query];
+      waiting_.places[size] = (tile * kTileItems) + pair.item;
+      waiting_.queries[size] = pair.query;
+      waiting_.needs[size] = ((query.least - query.scores[list] - slack) * inverse_scale) + query.bias;
+    }
+    waiting_.size = size;
+    return end;
+  }
+
+  // Takes them all out, and returns those that may still reach their `least`, until the next call.
+  std::span<const Candidate> Test();
+
+  // For the kernel.
+  struct Waiting {
+    template <class T>
+    struct alignas(64) Each : std::array<T, kMost + kAhead + kPadding> {};
+
+    const uint8_t* rows = nullptr;
+    size_t width = 0;
+    const FineQuery* all_queries = nullptr;
+    size_t size = 0;
+    Each<uint32_t> places;
+    Each<uint32_t> queries;
+    Each<float> needs;  // of the product of the query and the row's bytes
+  };
+
+ private:
+  const TileRows* tiles_ = nullptr;
+  float query_error_ = 0;
+  Waiting waiting_{};
+  std::array<Candidate, kMost + kPadding> passed_;
 };
-
-// KeepContenders may overwrite so many candidates past the last.
-inline constexpr size_t kCandidatePadding = 64;
-
-// Moves to the front the candidates that may still reach their `least`, and returns how many. It fetches the
-// rows as it goes, so give it hundreds.
-size_t KeepContenders(const ShardRows& shard, const FineQuery* queries, std::span<Candidate> candidates);
 
 }  // namespace genpin

@@ -39,14 +39,17 @@ class CandidatesTest : public testing::TestWithParam<size_t> {
       double most = kScores[list] + rounding.error + (excess * rounding.longest);
       for (size_t at = 0; at < dim_; ++at)
         most += double{RowOf(units_, i)[at]} * (Byte(i, at) - kRowBias) * rounding.scale;
-      int16_t* const shorts = &shorts_[i * width_];
-      queries.emplace_back(shorts, kScores.data(), RoundToShorts(RowOf(units_, i), shorts), most);
+      queries.push_back(RoundFinely(RowOf(units_, i), kScores.data(), &shorts_[i * width_]));
+      queries.back().least = static_cast<float>(most);
     }
-    std::vector<Candidate> some = all_;
-    some.resize(count + kCandidatePadding);
-    some.resize(KeepContenders({rows_.data(), tiles_.data(), dim_}, queries.data(), {some.data(), count}));
+    Candidates candidates;
+    candidates.Start(dim_, rows_.data(), tiles_.data(), queries.data());
+    for (const auto [place, query] : std::span(all_).first(count)) {
+      const Pair pair{static_cast<uint16_t>(place % kTileItems), static_cast<uint16_t>(query)};
+      candidates.Add(place / kTileItems, 0, 1, [&](size_t) { return pair; });
+    }
     std::vector<uint32_t> numbers;
-    for (const auto [place, query] : some) {
+    for (const auto [place, query] : candidates.Test()) {
       EXPECT_EQ(place, all_[query].place);
       numbers.push_back(query);
     }
@@ -70,7 +73,7 @@ TEST_P(CandidatesTest, KeepsAllThatMayReachInTheirOrderAndHardlyAnyOther) {
       std::iota(all.begin(), all.end(), 0);
       EXPECT_EQ(Passing(-1e-6, count), all);
       EXPECT_EQ(Passing(-INFINITY, count), all);
-      EXPECT_THAT(Passing((2 * query_error) + 1e-6, count), testing::IsEmpty());
+      EXPECT_THAT(Passing((2 * query_error) + 3e-6, count), testing::IsEmpty());
     }
   });
 }

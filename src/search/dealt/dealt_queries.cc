@@ -79,8 +79,7 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
                    1 / std::max(lengths[static_cast<Eigen::Index>(i)], 1e-30),
                    static_cast<float>(Normalise(RowOf(units, i), direction.data())),
                    static_cast<uint8_t>(std::clamp(least_depth, 0, UINT8_MAX))};
-    int16_t* const shorts = &shorts_[i * ByteWidth(dim)];
-    queries_[i].fine = {shorts, queries_[i].scores, RoundToShorts(RowOf(units, i), shorts)};
+    queries_[i].fine = RoundFinely(RowOf(units, i), queries_[i].scores, &shorts_[i * ByteWidth(dim)]);
     if (!probes) continue;
     queries_[i].probe = PrepareProbes(RowOf(coordinates, i), RotatedDim(dim), rules.ProbeMarginOf(header),
                                       &probe_tables_[i * ByteWidth(rotation.axes() * kTableBytesForAnAxis)]);

@@ -190,8 +190,10 @@ class DealtScanner::Pass {
         return singles_.Add(number, crowd, plan, std::span(room_->pairs).first(pairs));
       pairs = kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching);
     }
-    for (const uint32_t pair : std::span(room_->pairs).first(pairs))
-      AddPair(pair % kTileItems, crowd.first + plan.order[pair / kTileItems]);
+    sure_.Test(number, pairs, [&, all = room_->pairs.data(), first = crowd.first](size_t i) {
+      return Pair{static_cast<uint16_t>(all[i] % kTileItems),
+                  static_cast<uint16_t>(first + plan.order[all[i] / kTileItems])};
+    });
   }
 
   void LookStrictly(size_t number, const Crowds::Placed& crowd, const TilePlan& plan, Fetching& fetching) {

@@ -135,7 +135,11 @@ struct VisitRoom {
   // For the kernels' own use.
   std::array<uint16_t, (kCrowd * kTileItems / 32) + 64> parts;
   std::array<int16_t, kMostPairs> sums;
-  std::array<int16_t, kMostPairs> depths;
+  // Of 32 pairs: offsets into turned codes, their bytes and the weights, and the two parts of a depth.
+  struct alignas(64) Located {
+    std::array<uint16_t, 32> codes, fields, weights, lists, classes;
+  };
+  std::array<Located, kMostPairs / 32> located;
   std::array<uint32_t, kMostPairs> bits;
   std::array<uint32_t, kMostPairs> firsts;
 };

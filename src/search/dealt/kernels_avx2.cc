@@ -538,30 +538,83 @@ HWY_INLINE __m128i SumEach(auto parts) {
   return _mm_add_epi16(_mm256_castsi256_si128(all), _mm256_extracti128_si256(all, 1));
 }
 
+// Notes where each pair's codes and weights lie, and starts its sum and depth. It takes 32 pairs at a time,
+// since one at a time this would take as long as their products.
+void Locate(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t count, VisitRoom& room) {
+  const Table<kCrowd> order(plan.order.data());
+  const Table<kTileLanes> slots(tile.slots.data());
+  const Table<kTileLanes> classes(tile.classes.data());
+  const Table<kCrowd> low_starts(crowd.sieve_starts[0].data());
+  const Table<kCrowd> high_starts(crowd.sieve_starts[1].data());
+  const auto shorts = [](size_t value) GENPIN_INLINED { return _mm256_set1_epi16(static_cast<int16_t>(value)); };
+  for (size_t first = 0; first < count; first += kHalf) {
+    const auto pairs_at = [&](size_t at) GENPIN_INLINED {
+      return _mm256_permute4x64_epi64(_mm256_packus_epi32(Load(&room.pairs[at]), Load(&room.pairs[at + 8])), 0xd8);
+    };
+    const Half pairs[2]{pairs_at(first), pairs_at(first + 16)};
+    // Unpacking undoes the order that packing gives.
+    const auto field = [&](int shift, int values) GENPIN_INLINED {
+      return _mm256_packus_epi16(_mm256_srli_epi16(pairs[0], shift) & shorts(values - 1),
+                                 _mm256_srli_epi16(pairs[1], shift) & shorts(values - 1));
+    };
+    const Half lanes = field(3, kTileLanes);
+    const Half queries = order[field(9, kCrowd)];
+    const Half own_slots = slots[lanes];
+    const Half own_classes = classes[lanes];
+    const Half lows = low_starts[queries];
+    const Half highs = high_starts[queries];
+    VisitRoom::Located& located = room.located[first / kHalf];
+    alignas(kHalf) std::array<uint16_t, kHalf> in_windows;
+#pragma GCC unroll 2
+    for (size_t half = 0; half < 2; ++half) {
+      const auto widen = [&](Half low, Half high) GENPIN_INLINED {
+        return half == 0 ? _mm256_unpacklo_epi8(low, high) : _mm256_unpackhi_epi8(low, high);
+      };
+      const size_t at = 16 * half;
+      static_assert(kSievePiece == 128 && kWindow == 32);
+      Store(&located.codes[at], _mm256_slli_epi16(pairs[half] & shorts(kTileItems - kLaneItems), 5) |
+                                    _mm256_slli_epi16(pairs[half] & shorts(1), 7));
+      Store(&located.fields[at], pairs[half] & shorts(6));
+      Store(&located.weights[at], _mm256_mullo_epi16(widen(queries, Half{}), shorts(crowd.axes / 8)));
+      Store(&in_windows[at], _mm256_slli_epi16(widen(queries, Half{}), 5) | widen(own_slots, Half{}));
+      Store(&room.sums[first + at], widen(lows, highs));
+      Store(&located.classes[at], widen(own_classes, Half{}));
+    }
+    asm volatile("" : "+m"(in_windows));  // Or GCC takes the vectors apart.
+    const auto* const windows = reinterpret_cast<const uint8_t*>(&crowd.windows);
+#pragma GCC unroll 32
+    for (size_t i = 0; i < kHalf; ++i) {
+      located.lists[i] = windows[in_windows[i]];
+      asm volatile("");  // Or it puts them together lane by lane.
+    }
+  }
+}
+
 // Adds weight times code, over so many vectors of axes, to each pair's sum.
 template <int kVectors>
-void AddPiece(const TurnedCodes& turned, const int8_t* weights, size_t stride, const TilePlan& plan,
-              std::span<const uint32_t> pairs, int16_t* sums) {
-  struct alignas(32) Field {
-    uint64_t shift[2];
+void AddPiece(const TurnedCodes& turned, const int8_t* weights, size_t count, VisitRoom& room) {
+  struct alignas(16) Field {
+    uint64_t shift;
     uint32_t mask;
   };
-  static constexpr std::array<Field, 4> kFields{
-      {{{0}, 0x03030303}, {{2}, 0x0c0c0c0c}, {{4}, 0x30303030}, {{6}, 0xc0c0c0c0}}};
-  for (size_t first = 0; first < pairs.size(); first += 8) {
+  static constexpr std::array<Field, 4> kFields{{{0, 0x03030303}, {2, 0x0c0c0c0c}, {4, 0x30303030}, {6, 0xc0c0c0c0}}};
+  for (size_t first = 0; first < count; first += 8) {
+    const VisitRoom::Located& located = room.located[first / kHalf];
+    const uint16_t* const places = &located.codes[first % kHalf];
+    const uint16_t* const fields = &located.fields[first % kHalf];
+    const uint16_t* const rows = &located.weights[first % kHalf];
     const __m128i more = SumEach([&](int i) GENPIN_INLINED {
-      const uint32_t pair = pairs.data()[first + i];
-      const uint8_t* const codes = turned[((pair % kTileItems / kLaneItems) * 2) + (pair % 2)].data();
-      const int8_t* const own = weights + (plan.order[pair / kTileItems] * stride);
-      const Field& field = kFields[pair / 2 % 4];
+      const uint8_t* const codes = reinterpret_cast<const uint8_t*>(&turned) + places[i];
+      const int8_t* const own = weights + (size_t{8} * rows[i]);
+      const auto& field = *reinterpret_cast<const Field*>(&kFields[0].shift + fields[i]);
       const Half mask = _mm256_set1_epi32(static_cast<int>(field.mask));
       Half sum{};
 #pragma GCC unroll 4
       for (size_t at = 0; at < kVectors * kHalf; at += kHalf)
         sum = _mm256_add_epi16(sum, _mm256_maddubs_epi16(Load(codes + at) & mask, Load(own + at)));
-      return _mm256_sra_epi16(sum, Load16(field.shift));
+      return _mm256_sra_epi16(sum, Load16(&field));
     });
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(sums + first), _mm_add_epi16(Load16(sums + first), more));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(&room.sums[first]), _mm_add_epi16(Load16(&room.sums[first]), more));
   }
 }
 
@@ -572,8 +625,11 @@ size_t KeepPassing(const Crowd& crowd, size_t count, VisitRoom& room) {
   size_t kept = 0;
   for (size_t first = 0; first < count; first += kHalf) {
     // Unpacking undoes the order that packing gives.
-    const Half cuts =
-        table[Capped(_mm256_packus_epi16(Load(&room.depths[first]), Load(&room.depths[first + 16])))];
+    const VisitRoom::Located& located = room.located[first / kHalf];
+    const auto depths = [&](size_t at) GENPIN_INLINED {
+      return _mm256_sub_epi16(Load(&located.lists[at]), Load(&located.classes[at]));
+    };
+    const Half cuts = table[Capped(_mm256_packus_epi16(depths(0), depths(16)))];
     const auto margins = [&](size_t at, Half own) GENPIN_INLINED {
       return _mm256_adds_epi16(Load(&room.sums[at]), _mm256_maddubs_epi16(own, unit));
     };
@@ -598,22 +654,15 @@ size_t KeepPassing(const Crowd& crowd, size_t count, VisitRoom& room) {
 
 size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t count, VisitRoom& room,
                 Fetching& fetching) {
-  uint32_t* const pairs = room.pairs.data();
-  std::fill_n(pairs + count, 8, pairs[0]);
-  for (size_t i = 0; i < count; ++i) {
-    const size_t query = plan.order[pairs[i] / kTileItems];
-    const size_t lane = pairs[i] % kTileItems / kLaneItems;
-    room.depths[i] = static_cast<int16_t>(crowd.windows[query][tile.slots[lane]] - tile.classes[lane]);
-    room.sums[i] = crowd.picks[query].sieve_start;
-  }
+  std::fill_n(&room.pairs[count], kHalf, room.pairs[0]);
+  Locate(tile, crowd, plan, count, room);
   Ahead::Stream stream = fetching.stream;
   TurnedCodes turned;
   for (size_t axis = 0; axis < crowd.axes; axis += kSievePiece) {
     constexpr std::array kAdders{AddPiece<1>, AddPiece<2>, AddPiece<3>, AddPiece<4>};
     const size_t axes = std::min(kSievePiece, crowd.axes - axis);
     TurnCodes(tile.codes() + axis, axes, turned, stream);
-    kAdders[(axes / kHalf) - 1](turned, crowd.weight_rows + axis, crowd.axes, plan, {pairs, count},
-                                room.sums.data());
+    kAdders[(axes / kHalf) - 1](turned, crowd.weight_rows + axis, count, room);
   }
   fetching.stream = stream;
   return KeepPassing(crowd, count, room);

@@ -13,7 +13,6 @@
 // After foreach_target.h:
 #include "hwy/contrib/math/math-inl.h"
 #include "hwy/highway.h"
-#include "search/dealt/own_codes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace genpin::HWY_NAMESPACE {
@@ -203,10 +202,6 @@ int Weigh(const int16_t* steps, size_t axes, int8_t* weights) {
   return (-3 * hn::ReduceSum(kShorts, total)) >> 1;
 }
 
-int WeighCodes(const uint8_t* codes, const int8_t* weights, size_t axes) {
-  return WeighOwnCodes(codes, weights, axes);
-}
-
 void PickAxes(const int16_t* steps, size_t axes, Picks& picks, int8_t* weights) {
   if (axes == 128) {
     SortAndPick<int16_t>(steps, 128, picks);
@@ -230,7 +225,6 @@ HWY_EXPORT(FillWindows);
 HWY_EXPORT(FloorSums);
 HWY_EXPORT(MixedDot);
 HWY_EXPORT(PickAxes);
-HWY_EXPORT(WeighCodes);
 
 const DealtKernels& DealtKernelsHere() { return *HWY_DYNAMIC_DISPATCH(DealtKernelsHere)(); }
 
@@ -258,10 +252,6 @@ double MixedDot(const float* a, std::span<const double> b) {
 
 void PickAxes(std::span<const int16_t> steps, Picks& picks, int8_t* weights) {
   HWY_DYNAMIC_DISPATCH(PickAxes)(steps.data(), steps.size(), picks, weights);
-}
-
-int WeighCodes(const uint8_t* codes, std::span<const int8_t> weights) {
-  return HWY_DYNAMIC_DISPATCH(WeighCodes)(codes, weights.data(), weights.size());
 }
 
 }  // namespace genpin

@@ -51,7 +51,4 @@ double MixedDot(const float* a, std::span<const double> b);
 // From the steps of a query's rotated coordinates, whose number is a multiple of 32. `weights` gets as many.
 void PickAxes(std::span<const int16_t> steps, Picks& picks, int8_t* weights);
 
-// The sum of weight times code, for the codes of one item (lanes.h).
-int WeighCodes(const uint8_t* codes, std::span<const int8_t> weights);
-
 }  // namespace genpin

@@ -1,32 +1,70 @@
 #include "search/dealt/single_sieve.h"
 
-#include "search/dealt/query_kernels.h"
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/dealt/single_sieve.cc"
+#include "hwy/foreach_target.h"
+// After foreach_target.h:
+#include "hwy/highway.h"
+#include "search/dealt/own_codes-inl.h"
 
+HWY_BEFORE_NAMESPACE();
+namespace genpin::HWY_NAMESPACE {
+namespace {
+
+template <class Axes>
+HWY_INLINE size_t KeepOfAxes(const uint8_t* codes, Axes axes, std::span<SingleSieve::Waiting> pairs) {
+  constexpr size_t kAtOnce = 32;
+  const size_t bytes = CodeBytes(axes);
+  size_t kept = 0;
+  for (size_t first = 0, fetched = 0; first < pairs.size(); first += kAtOnce) {
+    for (; fetched < std::min(pairs.size(), first + (2 * kAtOnce)); ++fetched)
+      FetchSoon(codes + (pairs[fetched].place * bytes), static_cast<ptrdiff_t>(bytes));
+    for (const SingleSieve::Waiting pair : pairs.subspan(first, std::min(kAtOnce, pairs.size() - first))) {
+      pairs[kept] = pair;
+      kept += WeighOwnCodes(codes + (pair.place * bytes), pair.weights, axes) >= pair.bar ? 1 : 0;
+    }
+  }
+  return kept;
+}
+
+// Moves to the front the pairs that pass, and returns how many.
+size_t KeepSingles(const uint8_t* codes, size_t axes, std::span<SingleSieve::Waiting> pairs) {
+  if (axes == 128) return KeepOfAxes(codes, std::integral_constant<size_t, 128>(), pairs);
+  return KeepOfAxes(codes, axes, pairs);
+}
+
+}  // namespace
+}  // namespace genpin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace genpin {
+
+HWY_EXPORT(KeepSingles);
 
 void SingleSieve::Add(size_t tile, const Crowds::Placed& crowd, const TilePlan& plan,
                       std::span<const uint32_t> pairs) {
-  constexpr size_t kBurst = 64;
+  const LaneTile& lanes = tiles_->At(tile);
+  const size_t axes = axes_ = crowd.axes;
+  const int half_unit = CutUnit(axes) / 2;
   for (const uint32_t pair : pairs) {
     const size_t item = pair % kTileItems;
     const uint8_t query = plan.order[pair / kTileItems];
-    waiting_.emplace_back(
-        &crowd, (tile * kTileItems) + item, query,
-        crowd.rules->table.cuts[DepthOf(tiles_->At(tile), item / kLaneItems, crowd, query)]);
+    const int cut = crowd.rules->table.cuts[DepthOf(lanes, item / kLaneItems, crowd, query)];
+    const int bar = cut == 0 ? INT16_MIN : (cut * half_unit) - crowd.picks[query].sieve_start;
+    waiting_[size_] = {&crowd.weight_rows[query * axes], static_cast<uint32_t>((tile * kTileItems) + item),
+                       static_cast<uint16_t>(crowd.first + query),
+                       static_cast<int16_t>(std::clamp<int>(bar, INT16_MIN, INT16_MAX))};
+    if (++size_ == kMost) Finish();
   }
-  if (waiting_.size() >= kBurst) Finish();
 }
 
 void SingleSieve::Finish() {
-  for (const Waiting& pair : waiting_)
-    FetchSoon(tiles_->OwnCodes(pair.place), static_cast<ptrdiff_t>(CodeBytes(pair.crowd->axes)));
-  for (const auto [crowd, place, query, cut] : waiting_) {
-    const int sum =
-        crowd->picks[query].sieve_start +
-        WeighCodes(tiles_->OwnCodes(place), {&crowd->weight_rows[query * crowd->axes], crowd->axes});
-    if (cut == 0 || 2 * sum >= cut * CutUnit(crowd->axes)) next_.Test(place, crowd->first + query);
-  }
-  waiting_.clear();
+  if (size_ == 0) return;
+  const std::span all = std::span(waiting_).first(std::exchange(size_, 0));
+  for (const Waiting& pair : all.first(HWY_DYNAMIC_DISPATCH(KeepSingles)(tiles_->OwnCodes(0), axes_, all)))
+    next_.Test(pair.place, pair.query);
 }
 
 }  // namespace genpin
+#endif

@@ -2,9 +2,9 @@
 // codes.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "search/dealt/sure_tests.h"
 
@@ -22,17 +22,21 @@ class SingleSieve {
   // Call before the crowds are rotated again.
   void Finish();
 
- private:
   struct Waiting {
-    const Crowds::Placed* crowd;
+    const int8_t* weights;
     uint32_t place;
-    uint8_t query;
-    uint8_t cut;
+    uint16_t query;
+    int16_t bar;  // which the sum of weight times code must reach
   };
+
+ private:
+  static constexpr size_t kMost = 256;
 
   SureTests& next_;
   const LaneTiles* tiles_ = nullptr;
-  std::vector<Waiting> waiting_;
+  size_t axes_ = 0;
+  size_t size_ = 0;
+  std::array<Waiting, kMost> waiting_;
 };
 
 }  // namespace genpin

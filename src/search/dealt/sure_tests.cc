@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "search/scan/scoring_burst.h"
-
 namespace genpin {
 namespace {
 
@@ -22,10 +20,14 @@ void SureTests::Start(const DealtShard& shard, std::span<const ScanReader> reade
   width_ = ByteWidth(shard.dim());
   for (size_t i = 0; i < crowds_.size; ++i) fine_[i] = crowds_.members[i].derived->fine;
   ReadThresholds();
+  candidates_.Start(shard.dim(), tiles_->Rows(0), tiles_->tile_rows().data(), fine_.data());
   found_.resize(std::max(found_.size(), readers.size()));
   sweeper_.Forget();
   for (size_t i = 0; i < crowds_.size; ++i) {
-    const BloomFilter own = readers[crowds_.members[i].reader].job->seen(crowds_.members[i].query);
+    const Crowds::Member& member = crowds_.members[i];
+    const ScanJob& job = *readers[member.reader].job;
+    states_chances_[i] = job.header(member.query).caution == Caution::kLoose;
+    const BloomFilter own = job.seen(member.query);
     if (own.empty()) continue;
     seen_.resize(crowds_.size);
     seen_[i].filter = own;
@@ -49,32 +51,20 @@ RowTest SureTests::RowTestOf(size_t number) {
   return {tiles_->Rows(number * kTileItems), width_, crowds_.bytes.data(), starts_.data()};
 }
 
-void SureTests::Test(size_t tile, std::span<const Pair> pairs) {
-  stats_.rows += pairs.size();
-  for (const Pair pair : pairs) Add((tile * kTileItems) + pair.item, pair.query);
-}
-
-void SureTests::Test(size_t place, size_t query) {
-  ++stats_.rows;
-  Add(place, query);
-}
-
 // A sweep's queries have only 7 or 8 bits, so what it passes is worth testing again.
 void SureTests::Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries) {
   stats_.sweeps += queries.size();
   const RowTest test = RowTestOf(tile);
   for (size_t first = 0; first < queries.size(); first += Sweeper::kMostAtOnce) {
-    for (const Pair pair :
-         std::span(swept_.get(), sweeper_.Sweep(test, hidden, queries, first, swept_.get()))) {
-      if (masks_.Admits(pair.query, tile, pair.item)) Add((tile * kTileItems) + pair.item, pair.query);
-    }
+    Pair* const pairs = swept_.get();
+    const Pair* const end = std::remove_if(pairs, pairs + sweeper_.Sweep(test, hidden, queries, first, pairs),
+                                           [&](Pair pair) { return !masks_.Admits(pair.query, tile, pair.item); });
+    Add(tile, end - pairs, [pairs](size_t i) { return pairs[i]; });
   }
 }
 
 void SureTests::TestRows() {
-  const std::span all = std::span(candidates_).first(std::exchange(candidate_count_, 0));
-  const ShardRows rows{tiles_->Rows(0), tiles_->tile_rows().data(), shard_->dim()};
-  const std::span passed = all.first(KeepContenders(rows, fine_.data(), all));
+  const std::span passed = candidates_.Test();
   for (const Candidate& one : passed) __builtin_prefetch(&tiles_->ResidualAt(one.place));
   if (seen_.empty()) {
     contenders_.insert(contenders_.end(), passed.begin(), passed.end());
@@ -121,29 +111,31 @@ void SureTests::ScoreSome(std::span<const Candidate> some) {
   ScoringBurst burst;
   for (const auto [place, query] : some)
     burst.Add(crowds_.vectors[query], crowds_.thresholds[query], tiles_->ResidualAt(place).item);
-  burst.Run(shard_->items(),
-            [&](uint32_t number, uint32_t item, float score) { AddHit(some[number], item, score); });
+  AddHits(some, burst.Run(shard_->items()));
   stats_.exact += some.size();
   if (found_count_ < kMostFoundEach * crowds_.size) return;
   Deliver();
   ReadThresholds();
 }
 
-// Its chance follows from its own length and cosine, and not from those that it was dealt with.
-void SureTests::AddHit(Candidate candidate, uint32_t item, float score) {
-  const Crowds::Member& member = crowds_.members[candidate.query];
-  // It is filled in where it lies, since a copy would have to wait for the chance.
-  ScanJob::Found& found = found_[member.reader].emplace_back();
-  found.query = member.query;
-  found.hit.id = shard_->items().ids[item];
-  found.hit.score = score;
-  found.item = item;
-  if (readers_[member.reader].job->header(member.query).caution == Caution::kLoose) {
-    const Residual& residual = tiles_->ResidualAt(candidate.place);
-    found.hit.chance = shard_->rules().loose().table.Code(member.derived->Need(residual),
-                                                          member.derived->Has(residual, score));
+// A hit's chance follows from its own length and cosine, and not from those that it was dealt with.
+void SureTests::AddHits(std::span<const Candidate> scored, std::span<const ScoringBurst::Reached> hits) {
+  const Residual* const residuals = &tiles_->ResidualAt(0);
+  const int64_t* const ids = shard_->items().ids.data();
+  const LossTable& table = shard_->rules().loose().table;
+  for (const auto [number, item, score] : hits) {
+    const auto [place, query] = scored[number];
+    const Crowds::Member& member = crowds_.members[query];
+    // It is filled in where it lies, since a copy would have to wait for the chance.
+    ScanJob::Found& found = found_[member.reader].emplace_back();
+    found.query = member.query;
+    found.hit.id = ids[item];
+    found.hit.score = score;
+    found.item = item;
+    if (states_chances_[query])
+      found.hit.chance = table.Code(member.derived->Need(residuals[place]), member.derived->Has(residuals[place], score));
   }
-  ++found_count_;
+  found_count_ += hits.size();
 }
 
 void SureTests::Deliver() {

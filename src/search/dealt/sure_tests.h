@@ -7,6 +7,7 @@
 
 #include "search/dealt/crowds.h"
 #include "search/filter/tiled/pass_masks.h"
+#include "search/scan/scoring_burst.h"
 
 namespace genpin {
 
@@ -20,29 +21,40 @@ class SureTests {
 
   // Once the crowds are gathered.
   void Start(const DealtShard& shard, std::span<const ScanReader> readers, const Attributes& attributes);
-  void Test(size_t tile, std::span<const Pair> pairs);
-  void Test(size_t place, size_t query);
+  // So many pairs of one tile, which `pair_at` gives by their numbers.
+  template <class PairAt>
+  void Test(size_t tile, size_t count, const PairAt& pair_at) {
+    stats_.rows += count;
+    Add(tile, count, pair_at);
+  }
+  void Test(size_t tile, std::span<const Pair> pairs) {
+    Test(tile, pairs.size(), [pairs](size_t i) { return pairs[i]; });
+  }
+  void Test(size_t place, size_t query) {
+    const Pair pair{static_cast<uint16_t>(place % kTileItems), static_cast<uint16_t>(query)};
+    Test(place / kTileItems, {&pair, 1});
+  }
   // Tests all of a tile's items that are not `hidden`.
   void Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries);
   // Gives the jobs their hits.
   void Finish();
 
  private:
-  // Candidates wait until there are so many.
-  static constexpr size_t kBurst = 512;
-
   void ReadThresholds();
   RowTest RowTestOf(size_t tile);
-  void Add(size_t place, size_t query) {
-    candidates_[candidate_count_++] = {static_cast<uint32_t>(place), static_cast<uint32_t>(query)};
-    if (candidate_count_ == kBurst) TestRows();
+  template <class PairAt>
+  void Add(size_t tile, size_t count, const PairAt& pair_at) {
+    for (size_t done = 0; done < count;) {
+      done = candidates_.Add(tile, done, count, pair_at);
+      if (candidates_.full()) TestRows();
+    }
   }
   void TestRows();
   void DropSeen();
   // Leaves fewer than `least` waiting.
   void ScoreContenders(size_t least);
   void ScoreSome(std::span<const Candidate> some);
-  void AddHit(Candidate candidate, uint32_t item, float score);
+  void AddHits(std::span<const Candidate> scored, std::span<const ScoringBurst::Reached> hits);
   void Deliver();
 
   Crowds& crowds_;
@@ -55,6 +67,7 @@ class SureTests {
   size_t width_ = 0;
 
   ByQuery<FineQuery> fine_;
+  ByQuery<bool> states_chances_;
   size_t needs_list_ = 0;  // whose centroid the needs allow for
   ByQuery<float> needs_;
   ByQuery<int32_t> starts_;
@@ -62,8 +75,7 @@ class SureTests {
   // Only what is used of it is ever touched.
   std::unique_ptr<Pair[]> swept_ =
       std::make_unique_for_overwrite<Pair[]>((Sweeper::kMostAtOnce * kTileItems) + kPadding);
-  std::array<Candidate, kBurst + kCandidatePadding> candidates_;
-  size_t candidate_count_ = 0;
+  Candidates candidates_;
   std::vector<Candidate> contenders_;  // have passed their rows, and wait for their vectors
   std::vector<Candidate> maybe_seen_;  // and these first for their Bloom filters
   std::vector<uint64_t> hashes_;

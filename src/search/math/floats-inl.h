@@ -35,6 +35,30 @@ HWY_INLINE hn::Vec<Tag> LoadFloats(Tag tag, const hwy::float16_t* values, size_t
   return hn::PromoteTo(tag, hn::BitCast(hn::Rebind<hwy::float16_t, Tag>(), bits));
 }
 
+// Score, for a row of either precision.
+template <class T>
+HWY_INLINE float ScoreOf(const float* query, const T* row, size_t size) {
+  constexpr hn::ScalableTag<double> kDoubles;
+  constexpr hn::Rebind<float, decltype(kDoubles)> kSome;
+  constexpr size_t kStep = hn::MaxLanes(kDoubles);
+  hn::Vec<decltype(kDoubles)> sums[4]{hn::Zero(kDoubles), hn::Zero(kDoubles), hn::Zero(kDoubles),
+                                      hn::Zero(kDoubles)};
+  const auto add = [&](auto& sum, auto x, auto y) HWY_ATTR {
+    sum = hn::MulAdd(hn::PromoteTo(kDoubles, x), hn::PromoteTo(kDoubles, y), sum);
+  };
+  size_t i = 0;
+#pragma GCC unroll 8
+  for (size_t turns = size / (4 * kStep); turns > 0; --turns) {
+#pragma GCC unroll 4
+    for (size_t k = 0; k < 4; ++k, i += kStep)
+      add(sums[k], hn::LoadU(kSome, query + i), LoadFloats(kSome, row + i));
+  }
+  for (; i < size; i += kStep)
+    add(sums[0], hn::LoadN(kSome, query + i, size - i), LoadFloats(kSome, row + i, size - i));
+  return static_cast<float>(
+      hn::ReduceSum(kDoubles, hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3]))));
+}
+
 // Calls `body` with a pointer to the values, of their own type.
 template <class Body>
 HWY_INLINE auto WithValues(Floats values, const Body& body) {

@@ -57,26 +57,7 @@ void StoreHalves(const float* values, size_t size, uint16_t* out) {
 }
 
 float Score(const float* query, const Floats& floats) {
-  return WithValues(floats, [query, size = floats.size()](const auto* row) HWY_ATTR {
-    constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
-    constexpr hn::Half<decltype(kFloats)> kSome;
-    constexpr size_t kStep = kLanes / 2;
-    hn::Vec<decltype(kDoubles)> sums[4]{hn::Zero(kDoubles), hn::Zero(kDoubles), hn::Zero(kDoubles),
-                                        hn::Zero(kDoubles)};
-    const auto add = [&](auto& sum, auto x, auto y) HWY_ATTR {
-      sum = hn::MulAdd(hn::PromoteTo(kDoubles, x), hn::PromoteTo(kDoubles, y), sum);
-    };
-    size_t i = 0;
-    while (i + (4 * kStep) <= size) {
-#pragma GCC unroll 4
-      for (size_t k = 0; k < 4; ++k, i += kStep)
-        add(sums[k], hn::LoadU(kSome, query + i), LoadFloats(kSome, row + i));
-    }
-    for (; i < size; i += kStep)
-      add(sums[0], hn::LoadN(kSome, query + i, size - i), LoadFloats(kSome, row + i, size - i));
-    return static_cast<float>(
-        hn::ReduceSum(kDoubles, hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3]))));
-  });
+  return WithValues(floats, [query, size = floats.size()](const auto* row) HWY_ATTR { return ScoreOf(query, row, size); });
 }
 
 }  // namespace
