@@ -28,6 +28,7 @@ HWY_INLINE Half Join(const void* low, const void* high) {
 }
 HWY_INLINE void Store(void* at, Half value) { _mm256_storeu_si256(static_cast<Half*>(at), value); }
 HWY_INLINE Half Bytes(int value) { return _mm256_set1_epi8(static_cast<char>(value)); }
+HWY_INLINE Half Shorts(size_t value) { return _mm256_set1_epi16(static_cast<int16_t>(value)); }
 HWY_INLINE Half AndNot(Half no, Half yes) { return _mm256_andnot_si256(no, yes); }
 HWY_INLINE Half IsZero(Half bytes) { return _mm256_cmpeq_epi8(bytes, Half{}); }
 HWY_INLINE uint32_t MaskOf(Half bytes) { return _mm256_movemask_epi8(bytes); }
@@ -546,7 +547,6 @@ void Locate(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size
   const Table<kTileLanes> classes(tile.classes.data());
   const Table<kCrowd> low_starts(crowd.sieve_starts[0].data());
   const Table<kCrowd> high_starts(crowd.sieve_starts[1].data());
-  const auto shorts = [](size_t value) GENPIN_INLINED { return _mm256_set1_epi16(static_cast<int16_t>(value)); };
   for (size_t first = 0; first < count; first += kHalf) {
     const auto pairs_at = [&](size_t at) GENPIN_INLINED {
       return _mm256_permute4x64_epi64(_mm256_packus_epi32(Load(&room.pairs[at]), Load(&room.pairs[at + 8])), 0xd8);
@@ -554,8 +554,8 @@ void Locate(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size
     const Half pairs[2]{pairs_at(first), pairs_at(first + 16)};
     // Unpacking undoes the order that packing gives.
     const auto field = [&](int shift, int values) GENPIN_INLINED {
-      return _mm256_packus_epi16(_mm256_srli_epi16(pairs[0], shift) & shorts(values - 1),
-                                 _mm256_srli_epi16(pairs[1], shift) & shorts(values - 1));
+      return _mm256_packus_epi16(_mm256_srli_epi16(pairs[0], shift) & Shorts(values - 1),
+                                 _mm256_srli_epi16(pairs[1], shift) & Shorts(values - 1));
     };
     const Half lanes = field(3, kTileLanes);
     const Half queries = order[field(9, kCrowd)];
@@ -572,10 +572,10 @@ void Locate(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size
       };
       const size_t at = 16 * half;
       static_assert(kSievePiece == 128 && kWindow == 32);
-      Store(&located.codes[at], _mm256_slli_epi16(pairs[half] & shorts(kTileItems - kLaneItems), 5) |
-                                    _mm256_slli_epi16(pairs[half] & shorts(1), 7));
-      Store(&located.fields[at], pairs[half] & shorts(6));
-      Store(&located.weights[at], _mm256_mullo_epi16(widen(queries, Half{}), shorts(crowd.axes / 8)));
+      Store(&located.codes[at], _mm256_slli_epi16(pairs[half] & Shorts(kTileItems - kLaneItems), 5) |
+                                    _mm256_slli_epi16(pairs[half] & Shorts(1), 7));
+      Store(&located.fields[at], pairs[half] & Shorts(6));
+      Store(&located.weights[at], _mm256_mullo_epi16(widen(queries, Half{}), Shorts(crowd.axes / 8)));
       Store(&in_windows[at], _mm256_slli_epi16(widen(queries, Half{}), 5) | widen(own_slots, Half{}));
       Store(&room.sums[first + at], widen(lows, highs));
       Store(&located.classes[at], widen(own_classes, Half{}));
