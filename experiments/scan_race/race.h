@@ -3,17 +3,18 @@
 // DealtScanner::Scan, and let the code under test read K.
 #pragma once
 
-#include <x86intrin.h>
-
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <cstdio>
+#include <map>
 #include <mutex>
 #include <random>
 #include <string>
 #include <vector>
 
 #include "absl/strings/str_split.h"
+#include "base/threads.h"
 
 using Knobs = std::array<int, 16>;
 inline thread_local Knobs K;
@@ -22,8 +23,6 @@ struct Variants {
   struct One {
     std::string name;
     Knobs knobs{};
-    double logs = 0;
-    double slices = 0;
   };
   Variants() {
     for (const std::string_view name : absl::StrSplit(getenv("V") ? getenv("V") : "", ';')) {
@@ -32,12 +31,28 @@ struct Variants {
         all.back().knobs[atoi(knob.data())] = atoi(knob.data() + knob.find('=') + 1);
     }
   }
+  // Fits the logarithm of a time as the sum of its variant's, its slice's and its pass's effects.
   ~Variants() {
-    for (const One& one : all)
-      fprintf(stderr, "[%s] %.3f  ", one.name.c_str(),
-              std::exp((all[0].logs / all[0].slices) - (one.logs / one.slices)));
-    fprintf(stderr, "(%.0f slices each)\n", all[0].slices);
+    std::array<std::map<size_t, double>, 3> effects;
+    for (size_t turn = 0; turn < 30; ++turn) {
+      std::map<size_t, std::pair<double, double>> sums;
+      for (const Time& time : times) {
+        double rest = time.log;
+        for (size_t i = 0; i < 3; ++i) rest -= effects[i][time.keys[i]];
+        sums[time.keys[turn % 3]].first += turn < 6 ? rest : std::clamp(rest, -0.3, 0.3);
+        ++sums[time.keys[turn % 3]].second;
+      }
+      for (const auto& [key, sum] : sums) effects[turn % 3][key] += sum.first / sum.second;
+    }
+    for (size_t i = 0; i < all.size(); ++i)
+      fprintf(stderr, "[%s] %.3f  ", all[i].name.c_str(), std::exp(effects[2][0] - effects[2][i]));
+    fprintf(stderr, "(%zu)\n", times.size() / all.size());
   }
+  struct Time {
+    std::array<size_t, 3> keys;
+    double log;
+  };
+  std::vector<Time> times;
   std::mutex mutex;
   std::vector<One> all;
 };
@@ -45,13 +60,15 @@ inline Variants variants;
 
 class Race {
  public:
-  Race() { K = one_.knobs; }
+  // Any numbers that tell slices apart, and passes.
+  Race(size_t slice, size_t pass) : keys_{slice, pass, random_() % variants.all.size()} {
+    K = variants.all[keys_[2]].knobs;
+  }
   ~Race() {
-    const double ticks = __rdtsc() - began_;
+    const double seconds = genpin::ThreadCpuSeconds() - began_;
     if (!timed_) return;
     const std::lock_guard lock(variants.mutex);
-    one_.logs += std::log(ticks);
-    ++one_.slices;
+    variants.times.push_back({keys_, std::log(seconds)});
   }
 
  private:
@@ -62,6 +79,6 @@ class Race {
     return std::string_view(name) == "scan";
   }();
   static inline thread_local std::mt19937 random_{std::random_device()()};
-  Variants::One& one_ = variants.all[random_() % variants.all.size()];
-  uint64_t began_ = __rdtsc();
+  const std::array<size_t, 3> keys_;
+  const double began_ = genpin::ThreadCpuSeconds();
 };

@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <array>
 #include <barrier>
-#include <ctime>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <ctime>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -59,7 +59,8 @@ void Scan(const char* tile, size_t stride, const Plan& plan, const std::vector<u
   __m256i out{};
   const size_t turns = std::max<size_t>(1, plan.even ? 2 * looks : looks);
   for (size_t i = 0; i < kSlice; ++i, tile += stride) {
-    for (size_t at = 0; i % 8 == 0 && at < 8 * kTile; at += 4096) __builtin_prefetch(tile + (3 * stride) + at);
+    for (size_t at = 0; i % 8 == 0 && at < 8 * kTile; at += 4096)
+      __builtin_prefetch(tile + (3 * stride) + at);
     const char* const next = tile + (plan.ahead * stride);
     for (size_t turn = 0, done = 0; turn < std::max<size_t>(1, 2 * looks); ++turn) {
       for (const size_t end = std::min(turns, turn + 1) * order.size() / turns; done < end; ++done) {
@@ -86,14 +87,16 @@ int main(int, char** argv) {
   auto* const memory = static_cast<char*>(std::aligned_alloc(2 << 20, kBytes));
   madvise(memory, kBytes, MADV_HUGEPAGE);
   std::memset(memory, 1, kBytes);
-  const std::vector<Plan> plans{
-      {"cached", 3, 1, 999, 0, false}, {"unfetched", 3, 1, 999, 1, false}, {"plain", 3, 1, 1, 1, false},
-      {"even", 3, 1, 1, 1, true},      {"L2", 2, 1, 1, 1, false},          {"L2 even", 2, 1, 1, 1, true},
-      {"NTA", 0, 1, 1, 1, false},      {"2 ahead", 3, 1, 1, 2, false},     {"4 streams", 3, 4, 1, 1, false},
-      {"4 even", 3, 4, 1, 1, true},    {"8 streams", 3, 8, 1, 1, false},   {"half", 3, 1, 2, 1, false},
-      {"half 2", 3, 1, 2, 2, false},   {"half 4", 3, 4, 2, 1, false},      {"quarter", 3, 1, 4, 1, false},
-      {"loads", kLoad, 1, 1, 1, false}, {"loads 4", kLoad, 4, 1, 1, false}, {"loads half", kLoad, 1, 2, 1, false},
-      {"loads 1/4", kLoad, 1, 4, 1, false}};
+  const std::vector<Plan> plans{{"cached", 3, 1, 999, 0, false},     {"unfetched", 3, 1, 999, 1, false},
+                                {"plain", 3, 1, 1, 1, false},        {"even", 3, 1, 1, 1, true},
+                                {"L2", 2, 1, 1, 1, false},           {"L2 even", 2, 1, 1, 1, true},
+                                {"NTA", 0, 1, 1, 1, false},          {"2 ahead", 3, 1, 1, 2, false},
+                                {"4 streams", 3, 4, 1, 1, false},    {"4 even", 3, 4, 1, 1, true},
+                                {"8 streams", 3, 8, 1, 1, false},    {"half", 3, 1, 2, 1, false},
+                                {"half 2", 3, 1, 2, 2, false},       {"half 4", 3, 4, 2, 1, false},
+                                {"quarter", 3, 1, 4, 1, false},      {"loads", kLoad, 1, 1, 1, false},
+                                {"loads 4", kLoad, 4, 1, 1, false},  {"loads half", kLoad, 1, 2, 1, false},
+                                {"loads 1/4", kLoad, 1, 4, 1, false}};
   constexpr std::array<size_t, 5> kLooks{0, 4, 10, 20, 40};
   constexpr size_t kRounds = 12;
   std::vector<std::array<double, kLooks.size()>> times(threads * plans.size());
@@ -116,8 +119,8 @@ int main(int, char** argv) {
             meet.arrive_and_wait();
             const double began = ThreadNs();
             for (size_t round = 0; round < kRounds; ++round) {
-              kScans[plan.hint](memory + (random() % kSlices * kSlice * kTile), plan.ahead == 0 ? 0 : kTile, plan,
-                                order, picks, kLooks[column]);
+              kScans[plan.hint](memory + (random() % kSlices * kSlice * kTile), plan.ahead == 0 ? 0 : kTile,
+                                plan, order, picks, kLooks[column]);
             }
             times[(number * threads) + thread][column] = (ThreadNs() - began) / kRounds / kSlice;
           }
@@ -130,7 +133,8 @@ int main(int, char** argv) {
     std::printf("%-11s", plans[number].name);
     for (size_t column = 0; column < kLooks.size(); ++column) {
       std::vector<double> all;
-      for (int thread = 0; thread < threads; ++thread) all.push_back(times[(number * threads) + thread][column]);
+      for (int thread = 0; thread < threads; ++thread)
+        all.push_back(times[(number * threads) + thread][column]);
       std::ranges::sort(all);
       std::printf(" %5.0f", all[all.size() / 2]);
     }

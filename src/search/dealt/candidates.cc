@@ -22,8 +22,9 @@ int32_t RoundToShorts(std::span<const float> query, int16_t* shorts) {
   Ints sum = hn::Zero(kInts);
   for (size_t at = 0; at < ByteWidth(query.size()); at += kLanes) {
     const size_t first = std::min(at, query.size());
-    const Ints rounded = hn::NearestInt(hn::Mul(
-        hn::LoadN(kFloats, query.data() + first, query.size() - first), hn::Set(kFloats, FineQuery::kLength)));
+    const Ints rounded =
+        hn::NearestInt(hn::Mul(hn::LoadN(kFloats, query.data() + first, query.size() - first),
+                               hn::Set(kFloats, FineQuery::kLength)));
     hn::StoreU(hn::DemoteTo(half, rounded), half, shorts + at);
     sum = hn::Add(sum, rounded);
   }
@@ -63,12 +64,14 @@ HWY_INLINE size_t KeepOfWidth(Candidates::Waiting& waiting, Width width, Candida
 #pragma GCC unroll 16
     for (size_t i = 0; i < kLanes; ++i) fetch(first + i + Candidates::kAhead);
     const auto parts = [&](size_t i) HWY_ATTR __attribute__((always_inline)) {
-      return Products(rows + (waiting.places[first + i] * width), queries[waiting.queries[first + i]].shorts, width);
+      return Products(rows + (waiting.places[first + i] * width), queries[waiting.queries[first + i]].shorts,
+                      width);
     };
     const Ints products = SumEach(parts, [](Ints sums) HWY_ATTR { return sums; });
-    const auto needs = hn::Mul(hn::Load(kFloats, &waiting.needs[first]), hn::Set(kFloats, FineQuery::kLength));
-    const auto reach = hn::RebindMask(
-        kNumbers, hn::AndNot(hn::Lt(hn::ConvertTo(kFloats, products), needs), hn::FirstN(kFloats, count - first)));
+    const auto needs =
+        hn::Mul(hn::Load(kFloats, &waiting.needs[first]), hn::Set(kFloats, FineQuery::kLength));
+    const auto reach = hn::RebindMask(kNumbers, hn::AndNot(hn::Lt(hn::ConvertTo(kFloats, products), needs),
+                                                           hn::FirstN(kFloats, count - first)));
     hn::StoreInterleaved2(hn::Compress(hn::Load(kNumbers, &waiting.places[first]), reach),
                           hn::Compress(hn::Load(kNumbers, &waiting.queries[first]), reach), kNumbers,
                           &passed[kept].place);
@@ -96,7 +99,8 @@ HWY_EXPORT(KeepContenders);
 // The bias is at most kRowBias times the root of the dimension, so 2^-20 of that covers its roundings.
 FineQuery RoundFinely(std::span<const float> query, const float* scores, int16_t* shorts) {
   const double sum = HWY_DYNAMIC_DISPATCH(RoundToShorts)(query, shorts) / double{FineQuery::kLength};
-  return {shorts, scores, static_cast<float>(kRowBias * (sum - (0x1p-20 * std::sqrt(query.size())))), -INFINITY};
+  return {shorts, scores, static_cast<float>(kRowBias * (sum - (0x1p-20 * std::sqrt(query.size())))),
+          -INFINITY};
 }
 
 void Candidates::Start(size_t dim, const uint8_t* rows, const TileRows* tiles, const FineQuery* queries) {

@@ -48,7 +48,8 @@ class Candidates {
   // where it has stopped.
   template <class PairAt>
   size_t Add(size_t tile, size_t first, size_t end, const PairAt& pair_at) {
-    // By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's length.
+    // By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's
+    // length.
     const auto [list, rounding] = tiles_[tile];
     const float slack = rounding.error + (query_error_ * rounding.longest);
     const float inverse_scale = 1 / rounding.scale;

@@ -549,7 +549,8 @@ void Locate(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size
   const Table<kCrowd> high_starts(crowd.sieve_starts[1].data());
   for (size_t first = 0; first < count; first += kHalf) {
     const auto pairs_at = [&](size_t at) GENPIN_INLINED {
-      return _mm256_permute4x64_epi64(_mm256_packus_epi32(Load(&room.pairs[at]), Load(&room.pairs[at + 8])), 0xd8);
+      return _mm256_permute4x64_epi64(_mm256_packus_epi32(Load(&room.pairs[at]), Load(&room.pairs[at + 8])),
+                                      0xd8);
     };
     const Half pairs[2]{pairs_at(first), pairs_at(first + 16)};
     // Unpacking undoes the order that packing gives.
@@ -597,7 +598,8 @@ void AddPiece(const TurnedCodes& turned, const int8_t* weights, size_t count, Vi
     uint64_t shift;
     uint32_t mask;
   };
-  static constexpr std::array<Field, 4> kFields{{{0, 0x03030303}, {2, 0x0c0c0c0c}, {4, 0x30303030}, {6, 0xc0c0c0c0}}};
+  static constexpr std::array<Field, 4> kFields{
+      {{0, 0x03030303}, {2, 0x0c0c0c0c}, {4, 0x30303030}, {6, 0xc0c0c0c0}}};
   for (size_t first = 0; first < count; first += 8) {
     const VisitRoom::Located& located = room.located[first / kHalf];
     const uint16_t* const places = &located.codes[first % kHalf];
@@ -614,7 +616,8 @@ void AddPiece(const TurnedCodes& turned, const int8_t* weights, size_t count, Vi
         sum = _mm256_add_epi16(sum, _mm256_maddubs_epi16(Load(codes + at) & mask, Load(own + at)));
       return _mm256_sra_epi16(sum, Load16(&field));
     });
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(&room.sums[first]), _mm_add_epi16(Load16(&room.sums[first]), more));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(&room.sums[first]),
+                     _mm_add_epi16(Load16(&room.sums[first]), more));
   }
 }
 

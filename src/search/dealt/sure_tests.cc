@@ -57,8 +57,9 @@ void SureTests::Sweep(size_t tile, const Bits& hidden, std::span<const Key> quer
   const RowTest test = RowTestOf(tile);
   for (size_t first = 0; first < queries.size(); first += Sweeper::kMostAtOnce) {
     Pair* const pairs = swept_.get();
-    const Pair* const end = std::remove_if(pairs, pairs + sweeper_.Sweep(test, hidden, queries, first, pairs),
-                                           [&](Pair pair) { return !masks_.Admits(pair.query, tile, pair.item); });
+    const Pair* const end =
+        std::remove_if(pairs, pairs + sweeper_.Sweep(test, hidden, queries, first, pairs),
+                       [&](Pair pair) { return !masks_.Admits(pair.query, tile, pair.item); });
     Add(tile, end - pairs, [pairs](size_t i) { return pairs[i]; });
   }
 }
@@ -133,7 +134,8 @@ void SureTests::AddHits(std::span<const Candidate> scored, std::span<const Scori
     found.hit.score = score;
     found.item = item;
     if (states_chances_[query])
-      found.hit.chance = table.Code(member.derived->Need(residuals[place]), member.derived->Has(residuals[place], score));
+      found.hit.chance =
+          table.Code(member.derived->Need(residuals[place]), member.derived->Has(residuals[place], score));
   }
   found_count_ += hits.size();
 }

@@ -57,7 +57,8 @@ void StoreHalves(const float* values, size_t size, uint16_t* out) {
 }
 
 float Score(const float* query, const Floats& floats) {
-  return WithValues(floats, [query, size = floats.size()](const auto* row) HWY_ATTR { return ScoreOf(query, row, size); });
+  return WithValues(
+      floats, [query, size = floats.size()](const auto* row) HWY_ATTR { return ScoreOf(query, row, size); });
 }
 
 }  // namespace
