@@ -112,14 +112,13 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
   absl::InlinedVector<size_t, kRotatedAtOnce> unkept;  // readers whose queries are all done, or waiting
   const auto flush = [&] {
     RotateWaiting(group);
-    for (const size_t reader : unkept) derived_[reader]->Keep(number, rotated_[reader]);
+    for (const size_t reader : unkept) derived_[reader]->Keep(number);
     unkept.clear();
   };
   size_t count = 0;
-  const auto rotate = [&](size_t reader) {
+  const auto rotate = [&](size_t reader, RotatedQueries* claimed) {
     const ScanJob& job = *readers_[reader].job;
-    std::shared_ptr<RotatedQueries>& rotated = own_[reader];
-    if (kept || rotated == nullptr) rotated = std::make_shared<RotatedQueries>();
+    RotatedQueries* const rotated = claimed != nullptr ? claimed : &own_[reader];
     const auto count_of = [&](const LookRules& rules) {
       return std::ranges::count_if(std::views::iota(size_t{0}, job.size()),
                                    [&](size_t query) { return RulesOf(reader, query) == &rules; });
@@ -130,7 +129,7 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
       const bool loose = RulesOf(reader, query) == &shard_->rules().loose();
       if (!loose && RulesOf(reader, query) != &shard_->rules().strict()) continue;
       const size_t alike = loose ? loose_ones++ : strict_ones++;
-      if (!kept && !choice_.Has(reader, query)) continue;
+      if (claimed == nullptr && !choice_.Has(reader, query)) continue;
       if (waiting() == kRotatedAtOnce) flush();
       ++count;
       const DealtQueries::Query& own = (*derived_[reader])[query];
@@ -143,19 +142,20 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
                      [scale = own.inverse_length](float value) { return value * scale; });
       strict_places_.emplace_back(&rotated->strict.terms(alike), rotated->strict.weights(alike));
     }
-    rotated_[reader] = kept ? std::move(rotated) : rotated;
-    if (kept) unkept.push_back(reader);
-    if (kept && waiting() >= kRotatedAtOnce / 2) flush();
+    rotated_[reader] = rotated;
+    if (claimed == nullptr) return;
+    unkept.push_back(reader);
+    if (waiting() >= kRotatedAtOnce / 2) flush();
   };
   Grow(own_, readers_.size());
   rotated_.assign(readers_.size(), nullptr);
-  for (size_t reader = 0; reader < readers_.size(); ++reader) {
-    if (!kept || derived_[reader]->Claim(number)) rotate(reader);
+  for (size_t reader = 0; kept && reader < readers_.size(); ++reader) {
+    if (RotatedQueries* const claimed = derived_[reader]->Claim(number)) rotate(reader, claimed);
   }
   flush();
   for (size_t reader = 0; reader < readers_.size(); ++reader) {
-    if (rotated_[reader] == nullptr) rotated_[reader] = derived_[reader]->Kept(number);
-    if (rotated_[reader] == nullptr) rotate(reader);
+    if (kept && rotated_[reader] == nullptr) rotated_[reader] = derived_[reader]->Kept(number);
+    if (rotated_[reader] == nullptr) rotate(reader, nullptr);
   }
   flush();
   return count;
@@ -163,6 +163,7 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
 
 size_t Crowds::Rotate(uint32_t group, bool kept) {
   const size_t count = RotateJobs(group, kept);
+  scored_.assign(readers_.size(), 0);
   const size_t axes = CodeAxes(shard_->dim());
   Grow(weights_, crowd_count_ * axes);
   Grow(weight_rows_, (size + kCrowd) * axes);
@@ -199,9 +200,26 @@ void Crowds::FillLoose(Placed& crowd, CrowdBytes* weights) {
   crowd.weight_rows = reinterpret_cast<const int8_t*>(rows);
 }
 
-void Crowds::MoveWindows(size_t first_list) {
+void Crowds::ScoreForAll(size_t list) const {
+  for (const DealtQueries* const job : derived_) job->ScoreLists(shard_->lists(), list, list + 1);
+}
+
+// Within a group, windows only move up.
+void Crowds::MoveWindows(size_t first_list, const PassMasks& masks, Blocks blocks) {
   for (Placed& crowd : all()) {
-    FillWindows(std::span(reaches).subspan(crowd.first, crowd.size), shard_->tiles().list_sizes().data(),
+    std::array<uint8_t, kCrowd> visitors;
+    size_t count = 0;
+    for (size_t i = 0; i < crowd.size; ++i) {
+      visitors[count] = i;
+      count += (masks.PossibleFor(crowd.first + i) & blocks) != 0 ? 1 : 0;
+    }
+    if (count == 0) continue;
+    for (const uint8_t i : std::span(visitors).first(count)) {
+      const uint32_t reader = members[crowd.first + i].reader;
+      if (scored_[reader] < first_list + kWindow)
+        scored_[reader] = derived_[reader]->ScoreLists(shard_->lists(), first_list, first_list + kWindow);
+    }
+    FillWindows(&reaches[crowd.first], std::span(visitors).first(count), shard_->tiles().list_sizes().data(),
                 first_list, crowd);
     kernels_->turn(crowd.windows[0].data(), kWindow, crowd.size, crowd.depths.data());
   }

@@ -8,6 +8,7 @@
 
 #include "search/dealt/dealt_shard.h"
 #include "search/dealt/narrow_queries.h"
+#include "search/filter/tiled/pass_masks.h"
 #include "search/scan/itinerary.h"
 
 namespace genpin {
@@ -37,15 +38,15 @@ struct Crowds {
   // Gets the crowds ready for the tiles of a group. If others will scan more of it, the work is `kept`.
   // Returns how many queries it had to rotate.
   size_t Rotate(uint32_t group, bool kept);
-  // And for those of a window.
-  void MoveWindows(size_t first_list);
+  // And those that may find an item in these `blocks`, for the tiles of a window. Others keep any depths.
+  void MoveWindows(size_t first_list, const PassMasks& masks, Blocks blocks);
+  // So that NeedOf holds for all members there.
+  void ScoreForAll(size_t list) const;
   // The jobs' thresholds rise with their hits.
   void ReadThresholds();
 
   // What a member's product with a residual from that list's centroid must reach.
   float NeedOf(size_t i, size_t list) const { return ProductUnder(thresholds[i]) - scores[i][list]; }
-  // Lets go of all that belongs to the jobs.
-  void Release() { rotated_.clear(); }
 
   std::span<Placed> all() { return std::span(crowds_).first(crowd_count_); }
   // The members after so many probe strips.
@@ -90,8 +91,9 @@ struct Crowds {
   const DealtKernels* kernels_ = nullptr;
   // By reader.
   std::vector<const DealtQueries*> derived_;
-  std::vector<std::shared_ptr<const RotatedQueries>> rotated_;
-  std::vector<std::shared_ptr<RotatedQueries>> own_;  // which no job has kept, to be used again
+  std::vector<const RotatedQueries*> rotated_;
+  std::vector<RotatedQueries> own_;  // for those that no job keeps
+  std::vector<size_t> scored_;       // from the last window of its up to this list
 
   std::vector<Placed> crowds_;
   size_t crowd_count_ = 0;

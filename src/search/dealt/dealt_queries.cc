@@ -47,16 +47,17 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
     : queries_(job.size()),
       scores_(std::make_unique_for_overwrite<float[]>(job.size() * lists.stride())),
       // The last window may reach past the lists.
-      reaches_(std::make_unique_for_overwrite<int16_t[]>((job.size() * lists.stride()) + kWindow)),
+      reaches_(std::make_unique_for_overwrite<int16_t[]>(job.size() * (lists.stride() + kWindow))),
       bytes_(job.size() * ByteWidth(rotation.dim())),
       shorts_(bytes_.size()),
-      probe_tables_(rules.lossy() ? job.size() * ByteWidth(rotation.axes() * kTableBytesForAnAxis) : 0) {
+      probe_tables_(rules.lossy() ? job.size() * ByteWidth(rotation.axes() * kTableBytesForAnAxis) : 0),
+      reach_terms_(job.size()),
+      scored_(lists.stride() / ListPanel::kLists) {
   const size_t dim = rotation.dim();
   const size_t stride = lists.stride();
   const MatrixView units = ViewOf({job.vector(0), job.size() * dim}, dim);
   const auto [coordinates, lengths] = rotation.Rotate(units);
-  lists.Score(units, scores_.get());
-  std::fill_n(&reaches_[job.size() * stride], kWindow, 0);
+  rounded_ = lists.Round(units);
   std::vector<float> direction(dim);
   const int range = RowKernelsHere().query_range;
   for (size_t i = 0; i < job.size(); ++i) {
@@ -66,13 +67,14 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
     const bool probes = rules.Of(job, i) == nullptr;
     const int extra = probes ? 0 : rules.ExtraDepthOf(header);
     const int least_depth = header.end_level < kLevels ? kLevels - header.end_level + extra : 0;
-    FindReaches({&scores_[i * stride], stride}, ProductUnder(header.threshold),
-                static_cast<float>((kLevelsPerE * std::log(length)) + kMargin + extra),
-                &reaches_[i * stride]);
+    reach_terms_[i] = {ProductUnder(header.threshold),
+                       static_cast<float>((kLevelsPerE * std::log(length)) + kMargin + extra)};
+    int16_t* const reaches = &reaches_[i * (stride + kWindow)];
+    std::fill_n(reaches + stride, kWindow, 0);
     int8_t* const bytes = &bytes_[i * ByteWidth(dim)];
     const float scale = ByteScale(RowOf(units, i), range);
     queries_[i] = {&scores_[i * stride],
-                   &reaches_[i * stride],
+                   reaches,
                    bytes,
                    1 / scale,
                    RoundToBytes(RowOf(units, i), scale, bytes),
@@ -86,22 +88,30 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
     queries_[i].probe.least_depth = queries_[i].least_depth;
     queries_[i].probe.reaches = queries_[i].reaches;
   }
+  // Probes read them all.
+  if (rules.probed()) ScoreLists(lists, 0, stride);
 }
 
-std::shared_ptr<const RotatedQueries> DealtQueries::Kept(uint32_t group) const {
-  const absl::MutexLock lock(mutex_);
-  const auto found = kept_.find(group);
-  return found == kept_.end() ? nullptr : found->second;
+size_t DealtQueries::ScoreLists(const ListScorer& lists, size_t first, size_t end) const {
+  constexpr size_t kPanel = ListPanel::kLists;
+  const size_t stride = lists.stride();
+  for (first -= first % kPanel; first < std::min(end, stride); first += kPanel) {
+    absl::call_once(scored_[first / kPanel], [&] {
+      lists.Score(rounded_, first / kPanel, scores_.get());
+      for (size_t i = 0; i < queries_.size(); ++i) {
+        FindReaches({&scores_[(i * stride) + first], kPanel}, reach_terms_[i].threshold, reach_terms_[i].offset,
+                    &reaches_[(i * (stride + kWindow)) + first]);
+      }
+    });
+  }
+  return first < stride ? first : SIZE_MAX;
 }
 
-bool DealtQueries::Claim(uint32_t group) const {
-  const absl::MutexLock lock(mutex_);
-  return kept_.try_emplace(group).second;
-}
-
-void DealtQueries::Keep(uint32_t group, std::shared_ptr<const RotatedQueries> rotated) const {
-  const absl::MutexLock lock(mutex_);
-  kept_[group] = std::move(rotated);
+RotatedQueries* DealtQueries::Claim(uint32_t group) const {
+  Place& place = PlaceOf(group);
+  if (place.claimed.load(std::memory_order_relaxed) || place.claimed.exchange(true)) return nullptr;
+  place.rotated = std::make_unique<RotatedQueries>();
+  return place.rotated.get();
 }
 
 }  // namespace genpin

@@ -64,7 +64,6 @@ class DealtScanner::Pass {
       if (stretch.first < stretch.end) ScanStretch(stretch);
     }
     sure_.Finish();
-    crowds_.Release();
   }
 
   // The first tile from `tile` on that the present queries visit, or else `end`.
@@ -92,6 +91,7 @@ class DealtScanner::Pass {
       masks_.Add(reader.eligible, reader.job->masked(crowds_.members[i].query), reader.job->found_lists());
     }
     Fetching fetching{{tiles_->Address(first), tiles_->Address(first)}};
+    Blocks ready = 0;  // in which all visitors have the window's depths
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
       if (const size_t next = NextVisited(masks_.NextWanted(tile), end); next > tile) {
         if (next == end) break;
@@ -99,7 +99,11 @@ class DealtScanner::Pass {
         fetching.stream = {tiles_->Address(tile), tiles_->Address(tile)};
       }
       FetchAhead(tile, end, fetching.stream);
-      if (window != tiles_->At(tile).first_list) crowds_.MoveWindows(window = tiles_->At(tile).first_list);
+      if (window != tiles_->At(tile).first_list || (ready & BlockOf(tile - first)) == 0) {
+        // A window seldom has more tiles than a block.
+        ready = masks_.differ() ? BlockOf(tile - first) | BlockOf(tile - first + kBlockTiles - 1) : kAllBlocks;
+        crowds_.MoveWindows(window = tiles_->At(tile).first_list, masks_, ready);
+      }
       const uint64_t before = lines_wanted();
       Visit(tile, fetching);
       const size_t lines = std::min(lines_wanted() - before, tile_lines());

@@ -63,6 +63,7 @@ class DealtShard final : public LoadedShard {
   // Only if the rules are probed.
   const Strips& strips() const { return strips_; }
   const Rulebook& rules() const { return *rules_; }
+  const ListScorer& lists() const { return lists_; }
   const Rotation& RotationOf(uint32_t group) const { return rotations_[group]; }
   const StepFinder& StepsOf(uint32_t group) const { return steps_[group]; }
   // Which of the index's rotations that is.

@@ -38,9 +38,9 @@ ListScorer::ListScorer(MatrixView centroids)
   }
 }
 
-void ListScorer::Score(MatrixView queries, float* scores) const {
+ListScorer::Queries ListScorer::Round(MatrixView queries) const {
   const size_t count = queries.rows();
-  std::vector<int16_t> rounded((count + kScoredAtOnce) * 2 * pairs_);
+  std::vector<int16_t> rounded(count * 2 * pairs_);
   std::vector<float> offsets(count);
   for (size_t i = 0; i < count; ++i) {
     std::ranges::transform(RowOf(queries, i), &rounded[i * 2 * pairs_], [](float value) {
@@ -49,10 +49,13 @@ void ListScorer::Score(MatrixView queries, float* scores) const {
     offsets[i] =
         static_cast<float>(std::transform_reduce(mean_.begin(), mean_.end(), RowOf(queries, i).begin(), 0.));
   }
-  for (size_t first = 0; first < stride(); first += kPanel) {
-    ScorePanel({&rounded_[2 * first * pairs_], &scales_[first], &errors_[first], pairs_}, rounded.data(),
-               offsets, scores + first, stride());
-  }
+  return {std::move(rounded), std::move(offsets)};
+}
+
+void ListScorer::Score(const Queries& queries, size_t panel, float* scores) const {
+  const size_t first = panel * kPanel;
+  ScorePanel({&rounded_[2 * first * pairs_], &scales_[first], &errors_[first], pairs_}, queries.rounded.data(),
+             queries.offsets, scores + first, stride());
 }
 
 }  // namespace genpin

@@ -15,8 +15,15 @@ class ListScorer {
 
   // The number of lists, rounded up to whole panels.
   size_t stride() const { return scales_.size(); }
-  // Sets `scores` [queries, stride()] to at least the true ones. No query is longer than 1.01.
-  void Score(MatrixView queries, float* scores) const;
+
+  struct Queries {
+    std::vector<int16_t> rounded;
+    std::vector<float> offsets;
+  };
+  // None is longer than 1.01. The result serves for any shard of the generation.
+  Queries Round(MatrixView queries) const;
+  // Sets the scores of one panel's lists, in `scores` [queries, stride()], to at least the true ones.
+  void Score(const Queries& queries, size_t panel, float* scores) const;
 
  private:
   size_t pairs_;  // of dimensions

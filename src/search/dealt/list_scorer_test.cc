@@ -23,7 +23,8 @@ TEST(ListScorer, NoScoreIsTooLowAndNoneFarTooHigh) {
       const Eigen::MatrixXd exact = queries.cast<double>() * centroids.cast<double>().transpose();
       OnEveryTarget([&] {
         Matrix scores(queries.rows(), scorer.stride());
-        scorer.Score(ViewOf(Flat(queries), dim), scores.data());
+        const ListScorer::Queries rounded = scorer.Round(ViewOf(Flat(queries), dim));
+        for (const size_t panel : {1, 0}) scorer.Score(rounded, panel, scores.data());
         for (Eigen::Index list = 0; list < exact.cols(); ++list) {
           const Eigen::VectorXd over = scores.col(list).cast<double>() - exact.col(list);
           ASSERT_GE(over.minCoeff(), 0) << dim << " " << size << " " << offset;

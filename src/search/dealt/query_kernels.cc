@@ -1,6 +1,7 @@
 #include "search/dealt/query_kernels.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <numeric>
@@ -30,24 +31,24 @@ const DealtKernels* DealtKernelsHere() {
 #endif
 }
 
-void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const float> offsets, float* scores,
-                size_t stride) {
+// For so many queries.
+template <size_t kRows>
+void ScoreRows(const ListPanel& panel, const int16_t* queries, const float* offsets, float* scores, size_t stride) {
   constexpr hn::CappedTag<int32_t, 16> kInts;
   constexpr hn::Repartition<int16_t, decltype(kInts)> kShorts;
   constexpr hn::RebindToFloat<decltype(kInts)> kFloats;
   constexpr size_t kLanes = hn::MaxLanes(kInts);
-  constexpr size_t kVectors = HWY_TARGET <= HWY_AVX3 || HWY_ARCH_ARM_A64 ? 4 : 2;
-  for (size_t query = 0; query < offsets.size(); query += kScoredAtOnce) {
+  constexpr size_t kVectors = HWY_TARGET <= HWY_AVX3 || HWY_ARCH_ARM_A64 || kRows <= 2 ? 4 : 2;
     for (size_t first = 0; first < ListPanel::kLists; first += kVectors * kLanes) {
-      hn::Vec<decltype(kInts)> sums[kScoredAtOnce * kVectors];
+      hn::Vec<decltype(kInts)> sums[kRows * kVectors];
 #pragma GCC unroll 16
       for (auto& sum : sums) sum = hn::Zero(kInts);
       for (size_t pair = 0; pair < panel.pairs; ++pair) {
         const int16_t* const lists = panel.rounded + (2 * ((pair * ListPanel::kLists) + first));
 #pragma GCC unroll 16
-        for (size_t i = 0; i < kScoredAtOnce * kVectors; ++i) {
+        for (size_t i = 0; i < kRows * kVectors; ++i) {
           int32_t two = 0;
-          std::memcpy(&two, queries + (2 * (((query + (i / kVectors)) * panel.pairs) + pair)), sizeof two);
+          std::memcpy(&two, queries + (2 * (((i / kVectors) * panel.pairs) + pair)), sizeof two);
           const auto own = hn::BitCast(kShorts, hn::Set(kInts, two));
           const auto some = hn::Load(kShorts, lists + (i % kVectors * 2 * kLanes));
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
@@ -59,15 +60,22 @@ void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const 
         }
       }
 #pragma GCC unroll 16
-      for (size_t i = 0; i < kScoredAtOnce * kVectors; ++i) {
-        const size_t row = query + (i / kVectors);
+      for (size_t i = 0; i < kRows * kVectors; ++i) {
+        const size_t row = i / kVectors;
         const size_t list = first + (i % kVectors * kLanes);
-        if (row >= offsets.size()) break;
         const auto rest = hn::Add(hn::LoadU(kFloats, panel.errors + list), hn::Set(kFloats, offsets[row]));
         hn::StoreU(hn::MulAdd(hn::ConvertTo(kFloats, sums[i]), hn::LoadU(kFloats, panel.scales + list), rest),
                    kFloats, scores + (row * stride) + list);
       }
     }
+}
+
+void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const float> offsets, float* scores,
+                size_t stride) {
+  constexpr std::array kByRows{ScoreRows<1>, ScoreRows<2>, ScoreRows<3>, ScoreRows<4>};
+  for (size_t query = 0; query < offsets.size(); query += kByRows.size()) {
+    kByRows[std::min(kByRows.size(), offsets.size() - query) - 1](
+        panel, queries + (2 * query * panel.pairs), &offsets[query], scores + (query * stride), stride);
   }
 }
 
@@ -86,11 +94,11 @@ void FindReaches(const float* scores, size_t count, float threshold, float offse
   }
 }
 
-void FillWindows(const int16_t* const* reaches, size_t count, const int16_t* sizes, size_t first_list,
-                 Crowd& crowd) {
+void FillWindows(const int16_t* const* reaches, std::span<const uint8_t> queries, const int16_t* sizes,
+                 size_t first_list, Crowd& crowd) {
   constexpr hn::CappedTag<int16_t, kWindow> kShorts;
   constexpr hn::Rebind<uint8_t, decltype(kShorts)> kBytes;
-  for (size_t query = 0; query < count; ++query) {
+  for (const size_t query : queries) {
     const int16_t* const own = reaches[query] + first_list;
     for (size_t i = 0; i < kWindow; i += hn::Lanes(kShorts)) {
       const auto depths =
@@ -237,9 +245,9 @@ void FindReaches(std::span<const float> scores, float threshold, float offset, i
   HWY_DYNAMIC_DISPATCH(FindReaches)(scores.data(), scores.size(), threshold, offset, reaches);
 }
 
-void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, size_t first_list,
-                 Crowd& crowd) {
-  HWY_DYNAMIC_DISPATCH(FillWindows)(reaches.data(), reaches.size(), sizes, first_list, crowd);
+void FillWindows(const int16_t* const* reaches, std::span<const uint8_t> queries, const int16_t* sizes,
+                 size_t first_list, Crowd& crowd) {
+  HWY_DYNAMIC_DISPATCH(FillWindows)(reaches, queries, sizes, first_list, crowd);
 }
 
 void FloorSums(const PartedSums& sums, int16_t* steps, uint64_t* near) {

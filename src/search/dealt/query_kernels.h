@@ -17,8 +17,7 @@ struct ListPanel {
   const float* errors;
   size_t pairs;
 };
-inline constexpr size_t kScoredAtOnce = 4;
-// Sets a row of `scores` for each of `queries` [offsets.size() + kScoredAtOnce, 2 * pairs]: its product with
+// Sets a row of `scores` for each of `queries` [offsets.size(), 2 * pairs]: its product with
 // each list times the scale, plus the error and its offset.
 void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const float> offsets, float* scores,
                 size_t stride);
@@ -28,9 +27,9 @@ void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const 
 // fuse their multiplications get the same.
 void FindReaches(std::span<const float> scores, float threshold, float offset, int16_t* reaches);
 
-// Sets each query's window to its reaches from `first_list` plus `sizes`, within what a byte holds.
-void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, size_t first_list,
-                 Crowd& crowd);
+// Sets the window of each of those `queries` to its reaches from `first_list` plus `sizes`, within what a byte holds.
+void FillWindows(const int16_t* const* reaches, std::span<const uint8_t> queries, const int16_t* sizes,
+                 size_t first_list, Crowd& crowd);
 
 // A query's coordinates in steps, as sums of parts times a scale.
 struct PartedSums {

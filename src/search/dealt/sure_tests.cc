@@ -43,6 +43,7 @@ void SureTests::ReadThresholds() {
 RowTest SureTests::RowTestOf(size_t number) {
   const TileRows& tile = tiles_->RowsIn(number);
   if (std::exchange(needs_list_, tile.list) != tile.list) {
+    crowds_.ScoreForAll(tile.list);
     for (size_t i = 0; i < crowds_.size; ++i) needs_[i] = crowds_.NeedOf(i, tile.list);
   }
   FindStarts({needs_.data(), crowds_.size},

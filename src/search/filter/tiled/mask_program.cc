@@ -43,9 +43,9 @@ class BlockWords {
 };
 
 // Marks the ranks that reach `bound`: those that carry out of the top if 2^digits less the bound is added.
-HWY_INLINE void MarkFrom(const Step& step, uint32_t bound, const Bits* ranks, size_t word, Words* marked) {
+HWY_INLINE void MarkFrom(uint32_t bound, size_t digits, const Bits* ranks, size_t stride, size_t word, Words* marked) {
   ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
-  for (size_t digit = 0; digit < step.digits; ++digit, ranks += step.stride) {
+  for (size_t digit = 0; digit < digits; ++digit, ranks += stride) {
     const BlockWords own(ranks, word);
     const Words added = hn::Set(kWords, -uint64_t{(-bound >> digit) & 1U});
     ForEachTile([&](size_t i) HWY_ATTR {
@@ -99,6 +99,31 @@ HWY_INLINE void HideOf(const Step& step, size_t tile, size_t word, const Words* 
   ForEachTile([&](size_t i) HWY_ATTR { hidden[i] = hn::OrAnd(hidden[i], items[i], chosen(i)); });
 }
 
+HWY_INLINE void HideOutside(const Step& step, size_t tile, size_t word, Words* hidden) {
+  const Bits* const ranks = step.ranks + tile;
+  Words marked[kTogether];
+  // All ranks of a narrow range have the same first digits, which need only be equal.
+  const size_t digits = step.first == 0 || step.end == 0 ? step.digits : std::bit_width(step.first ^ (step.end - 1));
+  if (digits < step.digits) {
+    ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
+    for (size_t digit = digits; digit < step.digits; ++digit) {
+      const BlockWords own(ranks + (digit * step.stride), word);
+      const Words wanted = hn::Set(kWords, -uint64_t{(step.first >> digit) & 1U});
+      ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Or(marked[i], hn::Xor(own[i], wanted)); });
+    }
+    HideOf<true>(step, tile, word, marked, hidden);
+  }
+  const uint64_t low = (uint64_t{1} << digits) - 1;
+  if ((step.first & low) != 0) {
+    MarkFrom(step.first, digits, ranks, step.stride, word, marked);
+    HideOf<false>(step, tile, word, marked, hidden);
+  }
+  if ((step.end & low) != 0) {
+    MarkFrom(step.end, digits, ranks, step.stride, word, marked);
+    HideOf<true>(step, tile, word, marked, hidden);
+  }
+}
+
 // For one vector's width of kTogether tiles, which stay in registers. It takes one step, or a list and the
 // step that empties it, and returns the next.
 HWY_INLINE const Step* TakeSteps(const Step* step, Blocks blocks, size_t tile, size_t word, Words* hidden) {
@@ -111,14 +136,7 @@ HWY_INLINE const Step* TakeSteps(const Step* step, Blocks blocks, size_t tile, s
   if (step->kind == Step::Kind::kHide) {
     add(hidden);
   } else if (step->kind == Step::Kind::kHideOutside) {
-    if (step->first != 0) {
-      MarkFrom(*step, step->first, step->ranks + tile, word, marked);
-      HideOf<false>(*step, tile, word, marked, hidden);
-    }
-    if (step->end != 0) {
-      MarkFrom(*step, step->end, step->ranks + tile, word, marked);
-      HideOf<true>(*step, tile, word, marked, hidden);
-    }
+    HideOutside(*step, tile, word, hidden);
   } else {
     ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
     for (; step->kind == Step::Kind::kList; ++step) add(marked);

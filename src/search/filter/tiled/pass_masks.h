@@ -34,6 +34,9 @@ class PassMasks {
   // After all calls of Add. No query has an item from `tile` up to the result, which is at most the end.
   size_t NextWanted(size_t tile);
 
+  // After that, the blocks in which the query may have an item.
+  Blocks PossibleFor(size_t query) const { return queries_[query].possible; }
+
   // Call with ascending tiles. What follows holds for the last two that it was called with.
   void MoveTo(size_t tile) {
     if (!differ_) return;
