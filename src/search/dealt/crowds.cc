@@ -147,6 +147,7 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
     unkept.push_back(reader);
     if (waiting() >= kRotatedAtOnce / 2) flush();
   };
+  for (const DealtQueries* const job : derived_) job->Fetch(number);
   Grow(own_, readers_.size());
   rotated_.assign(readers_.size(), nullptr);
   for (size_t reader = 0; kept && reader < readers_.size(); ++reader) {

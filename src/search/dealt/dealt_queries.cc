@@ -99,8 +99,8 @@ size_t DealtQueries::ScoreLists(const ListScorer& lists, size_t first, size_t en
     absl::call_once(scored_[first / kPanel], [&] {
       lists.Score(rounded_, first / kPanel, scores_.get());
       for (size_t i = 0; i < queries_.size(); ++i) {
-        FindReaches({&scores_[(i * stride) + first], kPanel}, reach_terms_[i].threshold, reach_terms_[i].offset,
-                    &reaches_[(i * (stride + kWindow)) + first]);
+        FindReaches({&scores_[(i * stride) + first], kPanel}, reach_terms_[i].threshold,
+                    reach_terms_[i].offset, &reaches_[(i * (stride + kWindow)) + first]);
       }
     });
   }

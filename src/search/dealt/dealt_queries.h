@@ -87,6 +87,12 @@ class DealtQueries {
   // A filter may leave few lists to visit, and jobs that come to them together read their centroids once.
   size_t ScoreLists(const ListScorer& lists, size_t first, size_t end) const;
 
+  // Asks for what the next calls of that, and those for the group below, will read.
+  void Fetch(uint32_t group) const {
+    FetchSoon(scored_.data(), static_cast<ptrdiff_t>(scored_.size() * sizeof(absl::once_flag)));
+    __builtin_prefetch(&PlaceOf(group));
+  }
+
   // A group that takes several slices is worth rotating for once. Only the first caller gets a place for
   // that, which lives as long as this does. It fills that, and then calls Keep.
   RotatedQueries* Claim(uint32_t group) const;

@@ -101,7 +101,8 @@ class DealtScanner::Pass {
       FetchAhead(tile, end, fetching.stream);
       if (window != tiles_->At(tile).first_list || (ready & BlockOf(tile - first)) == 0) {
         // A window seldom has more tiles than a block.
-        ready = masks_.differ() ? BlockOf(tile - first) | BlockOf(tile - first + kBlockTiles - 1) : kAllBlocks;
+        ready =
+            masks_.differ() ? BlockOf(tile - first) | BlockOf(tile - first + kBlockTiles - 1) : kAllBlocks;
         crowds_.MoveWindows(window = tiles_->At(tile).first_list, masks_, ready);
       }
       const uint64_t before = lines_wanted();

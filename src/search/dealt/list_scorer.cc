@@ -54,8 +54,8 @@ ListScorer::Queries ListScorer::Round(MatrixView queries) const {
 
 void ListScorer::Score(const Queries& queries, size_t panel, float* scores) const {
   const size_t first = panel * kPanel;
-  ScorePanel({&rounded_[2 * first * pairs_], &scales_[first], &errors_[first], pairs_}, queries.rounded.data(),
-             queries.offsets, scores + first, stride());
+  ScorePanel({&rounded_[2 * first * pairs_], &scales_[first], &errors_[first], pairs_},
+             queries.rounded.data(), queries.offsets, scores + first, stride());
 }
 
 }  // namespace genpin

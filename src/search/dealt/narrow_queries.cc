@@ -1,8 +1,22 @@
 #include "search/dealt/narrow_queries.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "search/codes/ahead.h"
 
 namespace genpin {
+namespace {
+
+constexpr size_t kMostFetched = 8;  // conditions of a filter
+
+void ForEachFilter(std::span<const ScanReader> readers, auto visit) {
+  for (const ScanReader& reader : readers) {
+    for (size_t query = 0; query < reader.job->size(); ++query) visit(reader.job->masked(query));
+  }
+}
+
+}  // namespace
 
 void NarrowQueries::Find(const AttributeIndex& attributes, std::span<const ScanReader> readers,
                          size_t first_tile, size_t end_tile) {
@@ -26,6 +40,15 @@ void NarrowQueries::Find(const AttributeIndex& attributes, std::span<const ScanR
     for (const uint32_t own : own_) wanted_[own - first_tile] = 1;
     return true;
   };
+  // Other cores have read the filters last, and the slice is about to compile them.
+  ForEachFilter(readers, [](const Filter& filter) {
+    FetchSoon(filter.data(),
+              static_cast<ptrdiff_t>(std::min(filter.size(), kMostFetched) * sizeof(Condition)));
+  });
+  ForEachFilter(readers, [](const Filter& filter) {
+    for (const Condition& condition : filter | std::views::take(kMostFetched))
+      __builtin_prefetch(condition.any_of.empty() ? condition.none_of.data() : condition.any_of.data());
+  });
   for (const ScanReader& reader : readers) {
     firsts_.push_back(narrow_.size());
     for (size_t query = 0; query < reader.job->size(); ++query)

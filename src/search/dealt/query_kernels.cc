@@ -33,41 +33,42 @@ const DealtKernels* DealtKernelsHere() {
 
 // For so many queries.
 template <size_t kRows>
-void ScoreRows(const ListPanel& panel, const int16_t* queries, const float* offsets, float* scores, size_t stride) {
+void ScoreRows(const ListPanel& panel, const int16_t* queries, const float* offsets, float* scores,
+               size_t stride) {
   constexpr hn::CappedTag<int32_t, 16> kInts;
   constexpr hn::Repartition<int16_t, decltype(kInts)> kShorts;
   constexpr hn::RebindToFloat<decltype(kInts)> kFloats;
   constexpr size_t kLanes = hn::MaxLanes(kInts);
   constexpr size_t kVectors = HWY_TARGET <= HWY_AVX3 || HWY_ARCH_ARM_A64 || kRows <= 2 ? 4 : 2;
-    for (size_t first = 0; first < ListPanel::kLists; first += kVectors * kLanes) {
-      hn::Vec<decltype(kInts)> sums[kRows * kVectors];
+  for (size_t first = 0; first < ListPanel::kLists; first += kVectors * kLanes) {
+    hn::Vec<decltype(kInts)> sums[kRows * kVectors];
 #pragma GCC unroll 16
-      for (auto& sum : sums) sum = hn::Zero(kInts);
-      for (size_t pair = 0; pair < panel.pairs; ++pair) {
-        const int16_t* const lists = panel.rounded + (2 * ((pair * ListPanel::kLists) + first));
-#pragma GCC unroll 16
-        for (size_t i = 0; i < kRows * kVectors; ++i) {
-          int32_t two = 0;
-          std::memcpy(&two, queries + (2 * (((i / kVectors) * panel.pairs) + pair)), sizeof two);
-          const auto own = hn::BitCast(kShorts, hn::Set(kInts, two));
-          const auto some = hn::Load(kShorts, lists + (i % kVectors * 2 * kLanes));
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
-          // With the intrinsic, GCC copies each sum.
-          asm("vpdpwssd %2, %1, %0" : "+v"(sums[i].raw) : "v"(own.raw), "v"(some.raw));
-#else
-          sums[i] = hn::Add(sums[i], hn::WidenMulPairwiseAdd(kInts, own, some));
-#endif
-        }
-      }
+    for (auto& sum : sums) sum = hn::Zero(kInts);
+    for (size_t pair = 0; pair < panel.pairs; ++pair) {
+      const int16_t* const lists = panel.rounded + (2 * ((pair * ListPanel::kLists) + first));
 #pragma GCC unroll 16
       for (size_t i = 0; i < kRows * kVectors; ++i) {
-        const size_t row = i / kVectors;
-        const size_t list = first + (i % kVectors * kLanes);
-        const auto rest = hn::Add(hn::LoadU(kFloats, panel.errors + list), hn::Set(kFloats, offsets[row]));
-        hn::StoreU(hn::MulAdd(hn::ConvertTo(kFloats, sums[i]), hn::LoadU(kFloats, panel.scales + list), rest),
-                   kFloats, scores + (row * stride) + list);
+        int32_t two = 0;
+        std::memcpy(&two, queries + (2 * (((i / kVectors) * panel.pairs) + pair)), sizeof two);
+        const auto own = hn::BitCast(kShorts, hn::Set(kInts, two));
+        const auto some = hn::Load(kShorts, lists + (i % kVectors * 2 * kLanes));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+        // With the intrinsic, GCC copies each sum.
+        asm("vpdpwssd %2, %1, %0" : "+v"(sums[i].raw) : "v"(own.raw), "v"(some.raw));
+#else
+        sums[i] = hn::Add(sums[i], hn::WidenMulPairwiseAdd(kInts, own, some));
+#endif
       }
     }
+#pragma GCC unroll 16
+    for (size_t i = 0; i < kRows * kVectors; ++i) {
+      const size_t row = i / kVectors;
+      const size_t list = first + (i % kVectors * kLanes);
+      const auto rest = hn::Add(hn::LoadU(kFloats, panel.errors + list), hn::Set(kFloats, offsets[row]));
+      hn::StoreU(hn::MulAdd(hn::ConvertTo(kFloats, sums[i]), hn::LoadU(kFloats, panel.scales + list), rest),
+                 kFloats, scores + (row * stride) + list);
+    }
+  }
 }
 
 void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const float> offsets, float* scores,

@@ -27,7 +27,8 @@ void ScorePanel(const ListPanel& panel, const int16_t* queries, std::span<const 
 // fuse their multiplications get the same.
 void FindReaches(std::span<const float> scores, float threshold, float offset, int16_t* reaches);
 
-// Sets the window of each of those `queries` to its reaches from `first_list` plus `sizes`, within what a byte holds.
+// Sets the window of each of those `queries` to its reaches from `first_list` plus `sizes`, within what a
+// byte holds.
 void FillWindows(const int16_t* const* reaches, std::span<const uint8_t> queries, const int16_t* sizes,
                  size_t first_list, Crowd& crowd);
 

@@ -43,7 +43,8 @@ class BlockWords {
 };
 
 // Marks the ranks that reach `bound`: those that carry out of the top if 2^digits less the bound is added.
-HWY_INLINE void MarkFrom(uint32_t bound, size_t digits, const Bits* ranks, size_t stride, size_t word, Words* marked) {
+HWY_INLINE void MarkFrom(uint32_t bound, size_t digits, const Bits* ranks, size_t stride, size_t word,
+                         Words* marked) {
   ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
   for (size_t digit = 0; digit < digits; ++digit, ranks += stride) {
     const BlockWords own(ranks, word);
@@ -103,7 +104,8 @@ HWY_INLINE void HideOutside(const Step& step, size_t tile, size_t word, Words* h
   const Bits* const ranks = step.ranks + tile;
   Words marked[kTogether];
   // All ranks of a narrow range have the same first digits, which need only be equal.
-  const size_t digits = step.first == 0 || step.end == 0 ? step.digits : std::bit_width(step.first ^ (step.end - 1));
+  const size_t digits =
+      step.first == 0 || step.end == 0 ? step.digits : std::bit_width(step.first ^ (step.end - 1));
   if (digits < step.digits) {
     ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
     for (size_t digit = digits; digit < step.digits; ++digit) {

@@ -96,9 +96,8 @@ void PassMasks::Make(size_t tile) {
     const Query& own = queries_[query];
     const std::span base = own.base->hidden().subspan(tile, tiles);
     if (own.filter != nullptr) {
-      MaskBlock spare;
       size_t joined = 0;
-      joined_[joined++] = WholeBlock(base, spare);
+      joined_[joined++] = WholeBlock(base, spare_);
       for (size_t i = own.first; i < own.end; ++i) joined_[joined++] = clauses_.HiddenBy(numbers_[i]);
       JoinMasks(std::span(joined_).first(joined), tiles,
                 {&hidden_[row + query], &shown_[row + query], stride_});

@@ -90,6 +90,7 @@ class PassMasks {
   SharedClauses clauses_;
   std::vector<uint32_t> numbers_;  // of all queries' clauses
   std::vector<const Bits*> joined_;
+  MaskBlock spare_;
   std::vector<uint32_t> visitors_;   // of the present block
   std::array<ptrdiff_t, 2> made_{};  // the first tile of each half of the rows
   size_t newer_ = 0;
