@@ -194,6 +194,21 @@ def test_an_aborted_attempt_is_made_anew_from_the_present_position(controllers, 
     assert own.added[1].attempt.position == 1
 
 
+def test_filling_gaps_passes_over_videos_that_no_longer_exist(controllers, writer, monkeypatch):
+    monkeypatch.setattr(writer, "missing", lambda run, from_run: np.array([4, 5, 6]))
+    with pytest.warns(UserWarning, match="left out 1 of the missing items, such as 5.*take_down"):
+        assert writer.fill_gaps(lambda run, ids: embed(run, ids[ids != 5])) == 2
+    for none in lambda run, ids: None, lambda run, ids: embed(run, ids)[:0]:
+        with pytest.warns(UserWarning, match="left out 3"):
+            assert writer.fill_gaps(none) == 0
+    for wrong in [4, 7], [6, 4], [4, 4]:
+        with pytest.raises(ValueError, match="only of ids that it is given"):
+            writer.fill_gaps(lambda run, _, ids=wrong: embed(run, np.array(ids)))
+    with pytest.raises(ValueError, match="the rows of the ids that it is given"):
+        writer.upload([4, 5], lambda run, ids: embed(run, ids[:1]))
+    assert [request.item_ids for request in controllers[0].added] == [[4, 6]]
+
+
 def test_a_run_that_is_aborted_meanwhile_has_no_gap_to_fill(controllers, writer, monkeypatch):
     own = controllers[0]
     own.runs.append(pb.TrainingRun(name="newer", staged=True))

@@ -29,13 +29,15 @@ from genpin._rows import Rows, as_ids
 from genpin._tls_files import TlsFiles
 from genpin.v1 import items_pb2 as pb
 
-# Seconds after which a silent controller is given up for another. A change of attributes waits for its fence.
+# Seconds after which a silent controller is given up for another. Some calls wait for a fence.
 PATIENCE, FENCE_PATIENCE = 10.0, 30.0
 LONGEST_PAUSE = 1.0
 GAP_BATCH = 4096
 
 # From a training run and ids to their rows by that run's item tower, and their attributes.
 Embed = Callable[[str, np.ndarray], Rows | tuple[Rows, Attributes | None]]
+# The same, but it may leave out the ids of items that no longer exist, and give None if none does.
+EmbedExisting = Callable[[str, np.ndarray], Rows | tuple[Rows, Attributes | None] | None]
 
 
 @dataclass(frozen=True)
@@ -82,6 +84,16 @@ def _columns(cells: dict[str, list[pb.AttributeValue]], rows: slice) -> list[pb.
     return [pb.AttributeColumn(name=name, values=values[rows]) for name, values in cells.items()]
 
 
+def _rows_of(embedded: object) -> tuple[Rows, Attributes | None]:
+    rows, attributes = embedded if isinstance(embedded, tuple) else (embedded, None)
+    if not isinstance(rows, Rows):
+        raise TypeError(
+            f"embed gave {type(rows).__name__} in place of sealed rows: "
+            "make them with the embed of that run's seal.Checkpoint"
+        )
+    return rows, attributes
+
+
 @contextmanager
 def _noting_failure(failures: list[Exception]) -> Iterator[None]:
     """What fails for one run must not hold up the others. An outage would fail them all, so it is raised."""
@@ -94,7 +106,7 @@ def _noting_failure(failures: list[Exception]) -> Iterator[None]:
 
 
 class Writer:
-    """Adds items, and changes attributes. Thread-safe. Any call may raise Refused, and is safe to repeat."""
+    """Adds, changes and takes down items. Thread-safe. Any call may raise Refused, and is safe to repeat."""
 
     def __init__(
         self,
@@ -141,25 +153,37 @@ class Writer:
         failures = list[Exception]()
         while run := next((run for run in state.live_runs if run not in done), None):
             with _noting_failure(failures):
-                state = self._add_embedded(run, ids, embed)
+                rows, attributes = _rows_of(embed(run, ids.copy()))
+                if not np.array_equal(rows.ids, ids):
+                    raise ValueError("embed must return the rows of the ids that it is given, in their order")
+                state = self._add_unless_aborted(run, rows, attributes)
             done.add(run)
         if failures:
             raise failures[0]
         return state.position
 
-    def fill_gaps(self, embed: Embed) -> int:
+    def fill_gaps(self, embed: EmbedExisting) -> int:
         """Gives each serving or staged run what was added to any other run, and returns how many items.
 
         Call it every few seconds. That ends a hold for `fresh-gap`, and makes up for a rollback.
-        Failures are as in `upload`.
+        Failures are as in `upload`. `embed` may leave out videos that no longer exist, or return None if none
+        does. Those are passed over with a warning, and stay missing until they are taken down.
         """
-        state, filled, failures = self.state(), 0, list[Exception]()
+        state, filled, gone, failures = self.state(), 0, set[int](), list[Exception]()
         for run, other in itertools.product(state.live_runs, ["", *state.runs]):
             with _noting_failure(failures):
                 ids = self._gap(run, other)
                 for first in range(0, len(ids), GAP_BATCH):
-                    self._add_embedded(run, ids[first : first + GAP_BATCH], embed)
-                filled += len(ids)
+                    some = ids[first : first + GAP_BATCH]
+                    added = self._add_existing(run, some, embed)
+                    filled += len(added)
+                    gone.update(np.setdiff1d(some, added).tolist())
+        if gone:
+            warnings.warn(
+                f"embed left out {len(gone)} of the missing items, such as {min(gone)}; a rollout stays held "
+                "for them until they are added or taken down: if they no longer exist, call take_down",
+                stacklevel=2,
+            )
         if failures:
             raise failures[0]
         return filled
@@ -185,6 +209,17 @@ class Writer:
             return pb.SetAttributesRequest(item_ids=ids[rows].tolist(), attributes=_columns(cells, rows))
 
         return self._write("SetAttributes", request_for, len(ids), 8, FENCE_PATIENCE)
+
+    def take_down(self, item_ids: ArrayLike) -> None:
+        """As `genpin takedown add`. Returns once no response can hold the items, after about 7 s."""
+
+        def send(request: bytes, channel: Any, seconds: float) -> None:
+            channel.unary_unary("/genpin.v1.Items/TakeDown", bytes, bytes)(request, timeout=seconds)
+
+        ids, step = as_ids(item_ids), MESSAGE_BYTES // 8 - 1
+        for first in range(0, len(ids), step):
+            request = pb.TakeDownRequest(item_ids=ids[first : first + step].tolist())
+            self._retry(partial(send, request.SerializeToString()), FENCE_PATIENCE)
 
     def missing(self, training_run: str, from_run: str = "") -> np.ndarray:
         """The ids that this run lacks, of those that were added to another, or else to the serving one."""
@@ -222,17 +257,19 @@ class Writer:
                 raise
             return as_ids([])
 
-    def _add_embedded(self, run: str, ids: np.ndarray, embed: Embed) -> LogState:
+    def _add_existing(self, run: str, ids: np.ndarray, embed: EmbedExisting) -> np.ndarray:
+        """Returns those of the ids that `embed` has rows for."""
+        if (embedded := embed(run, ids.copy())) is None:
+            return ids[:0]
+        rows, attributes = _rows_of(embedded)
+        if not np.array_equal(rows.ids, ids[np.isin(ids, rows.ids)]):
+            raise ValueError("embed must return rows only of ids that it is given, in their order")
+        if len(rows):
+            self._add_unless_aborted(run, rows, attributes)
+        return rows.ids
+
+    def _add_unless_aborted(self, run: str, rows: Rows, attributes: Attributes | None) -> LogState:
         """A run that has been aborted meanwhile needs nothing."""
-        embedded = embed(run, ids.copy())
-        rows, attributes = embedded if isinstance(embedded, tuple) else (embedded, None)
-        if not isinstance(rows, Rows):
-            raise TypeError(
-                f"embed gave {type(rows).__name__} in place of sealed rows: "
-                "make them with the embed of that run's seal.Checkpoint"
-            )
-        if not np.array_equal(rows.ids, ids):
-            raise ValueError("embed must return the rows of the ids that it is given, in their order")
         try:
             return self.add(run, rows, attributes)
         except Refused:

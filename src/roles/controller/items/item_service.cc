@@ -7,8 +7,8 @@
 #include "base/status.h"
 #include "io/grpc/protocol.h"
 #include "io/grpc/server.h"
-#include "io/store/deadline.h"
 #include "roles/controller/items/item_requests.h"
+#include "roles/controller/items/serving_calls.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/stored_schema.h"
@@ -36,27 +36,6 @@ constexpr Duration kKeptLife = 10s;
 constexpr size_t kBytesForCalls = size_t{192} << 20;
 constexpr size_t kIdsInAMessage = 100'000;
 
-// Once the service stops, each sleep counts as longer than anyone's patience. So no wait holds up the exit.
-class ImpatientEnvironment final : public Environment {
- public:
-  Instant Now() override { return RealEnvironment().Now() + skipped_; }
-  void Sleep(Duration duration) override {
-    if (StoreDeadline::Check().ok()) return RealEnvironment().Sleep(duration);
-    skipped_ += 1h;
-  }
-  uint64_t Random() override { return RealEnvironment().Random(); }
-
- private:
-  Duration skipped_{};
-};
-
-// Whatever has become of the store or etcd, the caller is to try again.
-absl::Status AsOutage(const absl::Status& status) { return absl::UnavailableError(status.message()); }
-
-void EndAll(const CallQueue::Calls& calls, const absl::Status& why) {
-  for (const auto& call : calls) call->End(why);
-}
-
 }  // namespace
 
 ItemService::ItemService(Etcd& etcd, Store& store, LastState last_state)
@@ -70,7 +49,8 @@ ItemService::ItemService(Etcd& etcd, Store& store, LastState last_state)
       new_changes_(1, SIZE_MAX, std::bind_front(&ItemService::Begin, this, std::ref(changes_))),
       fences_(kFencingThreads, SIZE_MAX, std::bind_front(&ItemService::Fence, this)),
       states_(1, SIZE_MAX, std::bind_front(&ItemService::GetState, this)),
-      gaps_(1, 0, std::bind_front(&ItemService::ListMissing, this)) {}
+      gaps_(1, 0, std::bind_front(&ItemService::ListMissing, this)),
+      takedowns_(etcd, store) {}
 
 ItemService::~ItemService() {
   if (listener_) listener_->Drain();
@@ -85,6 +65,7 @@ absl::Status ItemService::Listen(const std::string& address, const Security& sec
   methods["/genpin.v1.Items/SetAttributes"] = [this] { return new_changes_.NewCall(); };
   methods["/genpin.v1.Items/GetState"] = [this] { return states_.NewCall(); };
   methods["/genpin.v1.Items/ListMissing"] = [this] { return gaps_.NewCall(); };
+  methods["/genpin.v1.Items/TakeDown"] = [this] { return takedowns_.NewCall(); };
   ASSIGN_OR_RETURN(listener_, rpc::Serve(address, security, 1, std::move(methods), Audience::kWriters,
                                          net::Budget::Make({.bytes = kBytesForCalls})));
   return absl::OkStatus();

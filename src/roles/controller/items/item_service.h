@@ -16,6 +16,7 @@
 #include "io/net/listener.h"
 #include "roles/controller/items/joined_calls.h"
 #include "roles/controller/items/repeat_finder.h"
+#include "roles/controller/items/takedown_calls.h"
 #include "rollout/items/attribute_fence.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/kept_runs.h"
@@ -78,6 +79,7 @@ class ItemService {
   CallQueue fences_;
   CallQueue states_;
   CallQueue gaps_;
+  TakedownCalls takedowns_;
   std::unique_ptr<net::Listener> listener_;
 };
 
