@@ -177,6 +177,14 @@ class Filters:
         low = self._rng.random() * (1 - share)
         return {"filter": [{"attribute": "quality", "min": low, "max": low + share}]}
 
+    def in_branches(self, share: float, branches: int) -> Fields:
+        """An `either` of random ranges that do not overlap."""
+        lows = (np.arange(branches) + self._rng.random(branches) * (1 - share)) / branches
+        ranges = [
+            {"attribute": "quality", "min": low, "max": low + share / branches} for low in lows.tolist()
+        ]
+        return {"filter": [{"either": [{"all": [each]} for each in ranges]}]}
+
     def by_topic(self, share: float) -> Fields:
         """Neighbouring topics, thinned at random if they are more than `share`."""
         low = self._rng.random() * (1 - share)

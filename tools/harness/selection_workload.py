@@ -21,6 +21,8 @@ _DRAWS: dict[str, Callable[[Filters], Fields]] = {
     "tags": lambda filters: filters.kinds["tags"](),
     "blocked": lambda filters: filters.kinds["blocked"](),
     "followed": lambda filters: filters.kinds["followed"](),
+    "quarter": lambda filters: filters.at_random(0.24),
+    "quarter_in_branches": lambda filters: filters.in_branches(0.24, 3),
     "tenth": lambda filters: filters.at_random(0.1),
     "hundredth": lambda filters: filters.at_random(0.01),
     "thousandth": lambda filters: filters.at_random(0.001),

@@ -42,21 +42,31 @@ class BlockWords {
   const uint64_t* first_;
 };
 
-// Marks the ranks that reach `bound`: those that carry out of the top if 2^digits less the bound is added.
-HWY_INLINE void MarkFrom(uint32_t bound, size_t digits, const Bits* ranks, size_t stride, size_t word,
-                         Words* marked) {
-  ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Zero(kWords); });
+// Marks the ranks that reach an odd number of the bounds. One reaches a bound if it carries out of the top
+// when 2^digits less the bound is added.
+template <size_t kBounds>
+HWY_INLINE void MarkFrom(std::array<uint32_t, kBounds> bounds, size_t digits, const Bits* ranks,
+                         size_t stride, size_t word, Words* marked) {
+  Words other[kTogether];
+  ForEachTile([&](size_t i) HWY_ATTR { marked[i] = other[i] = hn::Zero(kWords); });
   for (size_t digit = 0; digit < digits; ++digit, ranks += stride) {
     const BlockWords own(ranks, word);
-    const Words added = hn::Set(kWords, -uint64_t{(-bound >> digit) & 1U});
-    ForEachTile([&](size_t i) HWY_ATTR {
+    const auto carry = [&](Words before, Words rank, uint32_t bound) HWY_ATTR {
+      static constexpr std::array<uint64_t, 2> kFilled{0, UINT64_MAX};
+      const Words added = hn::Set(kWords, kFilled[(-bound >> digit) & 1U]);
 #if HWY_TARGET <= HWY_AVX3
-      marked[i].raw = _mm512_ternarylogic_epi64(marked[i].raw, added.raw, own[i].raw, 0xe8);
+      return Words{_mm512_ternarylogic_epi64(before.raw, added.raw, rank.raw, 0xe8)};
 #else
-      marked[i] = hn::Xor(marked[i], hn::AndNot(hn::Xor(added, own[i]), hn::Xor(marked[i], added)));
+      return hn::Xor(before, hn::AndNot(hn::Xor(added, rank), hn::Xor(before, added)));
 #endif
+    };
+    ForEachTile([&](size_t i) HWY_ATTR {
+      const Words rank = own[i];
+      marked[i] = carry(marked[i], rank, bounds.front());
+      if constexpr (kBounds == 2) other[i] = carry(other[i], rank, bounds.back());
     });
   }
+  ForEachTile([&](size_t i) HWY_ATTR { marked[i] = hn::Xor(marked[i], other[i]); });
 }
 
 // The open sets of branches, with the innermost last.
@@ -116,12 +126,17 @@ HWY_INLINE void HideOutside(const Step& step, size_t tile, size_t word, Words* h
     HideOf<true>(step, tile, word, marked, hidden);
   }
   const uint64_t low = (uint64_t{1} << digits) - 1;
+  // AVX2 has too few registers to compare with both at once.
+  if (HWY_TARGET <= HWY_AVX3 && (step.first & low) != 0 && (step.end & low) != 0) {
+    MarkFrom<2>({step.first, step.end}, digits, ranks, step.stride, word, marked);
+    return HideOf<false>(step, tile, word, marked, hidden);
+  }
   if ((step.first & low) != 0) {
-    MarkFrom(step.first, digits, ranks, step.stride, word, marked);
+    MarkFrom<1>({step.first}, digits, ranks, step.stride, word, marked);
     HideOf<false>(step, tile, word, marked, hidden);
   }
   if ((step.end & low) != 0) {
-    MarkFrom(step.end, digits, ranks, step.stride, word, marked);
+    MarkFrom<1>({step.end}, digits, ranks, step.stride, word, marked);
     HideOf<true>(step, tile, word, marked, hidden);
   }
 }

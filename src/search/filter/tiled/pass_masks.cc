@@ -96,9 +96,9 @@ void PassMasks::Make(size_t tile) {
     const Query& own = queries_[query];
     const std::span base = own.base->hidden().subspan(tile, tiles);
     if (own.filter != nullptr) {
-      size_t joined = 0;
-      joined_[joined++] = WholeBlock(base, spare_);
-      for (size_t i = own.first; i < own.end; ++i) joined_[joined++] = clauses_.HiddenBy(numbers_[i]);
+      const size_t joined = 1 + own.end - own.first;
+      joined_[0] = WholeBlock(base, spare_);
+      clauses_.Get(std::span(numbers_).subspan(own.first, joined - 1), joined_.data() + 1);
       JoinMasks(std::span(joined_).first(joined), tiles,
                 {&hidden_[row + query], &shown_[row + query], stride_});
       continue;

@@ -23,8 +23,8 @@ class SharedClauses {
 
   // For the block that starts at `tile`.
   void Make(size_t tile);
-  // In that block, if the clause is wanted there.
-  const Bits* HiddenBy(uint32_t number) const { return hidden_[number]; }
+  // Writes a program's masks in that block, where it is wanted. They last until the next call.
+  void Get(std::span<const uint32_t> numbers, const Bits** masks);
 
   // Says which block is next. Call FetchSome for each tile until then.
   void Foresee(size_t tile) { fetcher_.Begin(tile); }
@@ -35,6 +35,7 @@ class SharedClauses {
   struct Clause {
     Steps steps;
     Blocks blocks;
+    uint32_t uses;
   };
   // A filter's further steps make one clause, which bounds the memory.
   static constexpr size_t kMostOfAProgram = 12;
@@ -46,9 +47,16 @@ class SharedClauses {
   // By hash, the latest such clause plus 1. A collision only repeats some work.
   std::array<uint16_t, 1 << kSlotBits> slots_{};
   MaskFetcher fetcher_;
+  // Numbers of the clauses that are a mask as they stand, of the others that have several uses, and of those
+  // of them that the block needs.
+  std::vector<uint32_t> masks_;
+  std::vector<uint32_t> shared_;
   std::vector<uint32_t> wanted_;
-  std::vector<const Bits*> hidden_;  // by clause
+  size_t tile_ = 0;
+  // By clause. One that has a single use is null, and is worked out only then, in the nearest cache.
+  std::vector<const Bits*> hidden_;
   std::vector<MaskBlock> made_;
+  std::array<MaskBlock, kMostOfAProgram> own_;
 };
 
 }  // namespace genpin
