@@ -1,5 +1,6 @@
 #include "base/pages.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -11,6 +12,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/sha256.h"
 #include "base/threads.h"
+#include "base/verified_parts.h"
 
 namespace genpin {
 namespace {
@@ -88,6 +90,20 @@ TEST(Pages, ALoaderRestsWhileItReadsAFile) {
   };
   InTheBackground({.rest = rest}, [&] { EXPECT_TRUE(ReadVerified(path, Sha256Of(content)).ok()); });
   EXPECT_GE(rests, 4);
+  std::filesystem::remove(path);
+}
+
+TEST(Pages, ALargeFileIsReadWholeWhereverItIsCut) {
+  std::string content((9 << 20) + 123, 0);
+  for (size_t at = 0; at < content.size(); ++at) content[at] = static_cast<char>(at % 251);
+  const Path path = Path(testing::TempDir()) / absl::StrCat("large-", getpid());
+  ASSERT_TRUE(WriteFileAtomically(path, content).ok());
+  const File file = File::Open(path, O_RDONLY).value();
+  const std::array<uint64_t, 3> cuts = {64, (4 << 20) + 1, content.size() - 1};
+  std::string read;
+  for (const auto parts = ReadVerifiedParts(file, Sha256Of(content), cuts); const Pages& part : parts.value())
+    read.append(reinterpret_cast<const char*>(part.bytes().data()), part.bytes().size());
+  EXPECT_TRUE(read == content);
   std::filesystem::remove(path);
 }
 

@@ -1,6 +1,7 @@
 #include "commands/publish/identity/vector_sketch.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 
@@ -14,6 +15,25 @@ namespace {
 
 constexpr int kBuckets = 4096;
 constexpr size_t kFewestToFit = 16;
+
+#ifdef __x86_64__
+[[gnu::target("sse4.2")]] uint32_t CrcByInstruction(std::span<const float> vector) {
+  uint64_t crc = UINT32_MAX;
+  for (; vector.size() >= 2; vector = vector.subspan(2))
+    crc = __builtin_ia32_crc32di(crc, std::bit_cast<uint64_t>(std::array{vector[0], vector[1]}));
+  if (!vector.empty()) crc = __builtin_ia32_crc32si(crc, std::bit_cast<uint32_t>(vector[0]));
+  return ~crc;
+}
+#endif
+
+// Abseil uses the processor's instruction only if it was built for one that has it.
+uint32_t Crc32c(std::span<const float> vector) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("sse4.2")) return CrcByInstruction(vector);
+#endif
+  return static_cast<uint32_t>(
+      absl::ComputeCrc32c({reinterpret_cast<const char*>(vector.data()), vector.size_bytes()}));
+}
 
 int BucketsOf(const pb::VectorSketch& sketch) {
   return std::min({sketch.sample_ids_size(), sketch.sample_hashes_size(), sketch.id_sums_size(),
@@ -63,9 +83,7 @@ VectorSketcher::VectorSketcher() : lowest_hashes_(kBuckets, UINT64_MAX) {
 
 void VectorSketcher::Add(int64_t id, std::span<const float> vector) {
   const uint64_t id_hash = Mix(id);
-  const absl::crc32c_t crc =
-      absl::ComputeCrc32c({reinterpret_cast<const char*>(vector.data()), vector.size_bytes()});
-  const auto item_hash = static_cast<uint32_t>(Mix(id_hash ^ static_cast<uint32_t>(crc)));
+  const auto item_hash = static_cast<uint32_t>(Mix(id_hash ^ Crc32c(vector)));
   const int bucket = static_cast<int>(id_hash % kBuckets);
   sketch_.set_id_sums(bucket, sketch_.id_sums(bucket) + static_cast<uint32_t>(id_hash >> 32));
   sketch_.set_item_sums(bucket, sketch_.item_sums(bucket) + item_hash);

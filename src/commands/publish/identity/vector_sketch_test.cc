@@ -6,6 +6,9 @@
 #include <functional>
 #include <ranges>
 
+#include "absl/crc/crc32c.h"
+#include "base/mix.h"
+
 namespace genpin {
 namespace {
 
@@ -16,6 +19,19 @@ pb::VectorSketch Sketch(auto ids, const std::function<bool(int64_t)>& moved = []
 }
 
 using std::views::iota;
+
+// Stored sketches have these hashes.
+TEST(VectorSketch, HashesARowByItsCrc32c) {
+  for (const size_t dim : {1, 2, 7, 128}) {
+    std::vector<float> row(dim);
+    for (size_t i = 0; i < dim; ++i) row[i] = static_cast<float>(Mix(i) % 1000) / 7;
+    VectorSketcher sketcher;
+    sketcher.Add(5, row);
+    const absl::crc32c_t crc = absl::ComputeCrc32c({reinterpret_cast<char*>(row.data()), dim * sizeof(float)});
+    EXPECT_EQ(sketcher.sketch().sample_hashes(static_cast<int>(Mix(5) % 4096)),
+              static_cast<uint32_t>(Mix(Mix(5) ^ static_cast<uint32_t>(crc))));
+  }
+}
 
 TEST(VectorSketch, TheSameVectorsAgreeInAnyOrderAndForAnyIds) {
   const pb::VectorSketch whole = Sketch(iota(-50'000, 50'000));

@@ -56,41 +56,24 @@ class RankedColumn {
   std::shared_ptr<const SortedValues> members_;  // of its lists, if it has any
 };
 
-// Takes the ranks of a column's places, and writes their digits 64 places at a time.
-class RankWriter {
- public:
-  // `ranks` are zero.
-  RankWriter(std::span<Bits> ranks, size_t digits, size_t stride)
-      : ranks_(ranks), digits_(digits), stride_(stride) {}
-
-  // Quick if the places ascend.
-  void Add(uint32_t place, size_t rank) {
-    if (place / 64 != word_) Flush();
-    word_ = place / 64;
-    for (size_t byte = 0; byte < bytes_.size(); ++byte) bytes_[byte][place % 64] = rank >> (8 * byte);
-  }
-
-  void Flush() {
-    constexpr uint64_t kLowBits = 0x0101010101010101;
-    constexpr uint64_t kGather = 0x0102040810204080;  // moves the low bit of each byte into the top byte
-    constexpr size_t kTileWords = kTileItems / 64;
-    for (size_t digit = 0; digit < digits_; ++digit) {
-      const auto eights = std::bit_cast<std::array<uint64_t, 8>>(bytes_[digit / 8]);
-      uint64_t word = 0;
-      for (size_t i = 0; i < eights.size(); ++i)
-        word |= (((eights[i] >> (digit % 8)) & kLowBits) * kGather >> 56) << (8 * i);
-      ranks_[(stride_ * digit) + (word_ / kTileWords)].words[word_ % kTileWords] |= word;
+// Writes the digits of the ranks, which go by place, 64 places at a time.
+void WriteDigits(std::span<const uint32_t> by_place, size_t digits, size_t stride, std::span<Bits> ranks) {
+  constexpr uint64_t kLowBits = 0x0101010101010101;
+  constexpr uint64_t kGather = 0x0102040810204080;  // moves the low bit of each byte into the top byte
+  constexpr size_t kTileWords = kTileItems / 64;
+  std::array<uint8_t, 64> bytes{};  // the one with this digit, of each place
+  for (size_t word = 0; word < by_place.size() / 64; ++word) {
+    for (size_t digit = 0; digit < digits; ++digit) {
+      for (size_t i = 0; digit % 8 == 0 && i < bytes.size(); ++i) bytes[i] = by_place[(64 * word) + i] >> digit;
+      uint64_t bits = 0;
+      for (size_t first = 0; const uint64_t eight : std::bit_cast<std::array<uint64_t, 8>>(bytes)) {
+        bits |= (((eight >> (digit % 8)) & kLowBits) * kGather >> 56) << first;
+        first += 8;
+      }
+      ranks[(stride * digit) + (word / kTileWords)].words[word % kTileWords] = bits;
     }
-    bytes_ = {};
   }
-
- private:
-  std::span<Bits> ranks_;
-  size_t digits_;
-  size_t stride_;
-  size_t word_ = 0;
-  std::array<std::array<uint8_t, 64>, 4> bytes_{};  // of the ranks of that word's places, the lowest first
-};
+}
 
 }  // namespace
 
@@ -118,7 +101,7 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
   RoughRanges::Counts counts{};
   std::vector<uint64_t> entries;
   if (listed) entries.reserve(ranked.CountValues());
-  RankWriter ranks(by_value.ranks, digits_, stride_);
+  std::vector<uint32_t> ranks(digits_ > 0 ? tiles * kTileItems : 0);
   for (size_t item = 0; item < places.size(); ++item) {
     const uint32_t place = places[item];
     const std::span values = ranked[item];
@@ -130,10 +113,10 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
       const size_t rank = ranked.RankOf(value);
       if (listed) entries.push_back(ValuePlaces::Entry(rank, place));
       if (is_rough) ++counts[rank >> (digits_ - RoughRanges::kDigits)];
-      if (digits_ > 0) ranks.Add(place, rank);
+      if (digits_ > 0) ranks[place] = rank;
     }
   }
-  ranks.Flush();
+  WriteDigits(std::exchange(ranks, {}), digits_, stride_, by_value.ranks);
   if (is_rough) by_value.rough = RoughRanges(by_value.values, digits_, counts);
   if (listed) by_value.places = ValuePlaces({by_value.values, by_value.storage}, std::move(entries), tiles);
   by_value_ = std::make_shared<const ByValue>(std::move(by_value));
