@@ -2,7 +2,7 @@
 
 import json
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import grpc
 import numpy as np
@@ -20,13 +20,16 @@ STEP = 5000
 
 @contextmanager
 def within_limit(cluster, limit=LIMIT):
-    """Restarts the only replica, and watches its memory."""
-    replica = cluster.relaunch(cluster.nodes("replica")[0], {"--memory-limit": limit, "--cores": 2})
+    """Restarts the replicas, and watches their memory for as long as they run."""
+    flags = {"--memory-limit": limit, "--cores": 2}
+    replicas = [cluster.relaunch(replica, flags) for replica in cluster.nodes("replica")]
     seen, done = [], threading.Event()
 
     def watch():
         while not done.wait(0.02):
-            seen.append(Footprint.of(replica).memory)
+            for replica in replicas:
+                with suppress(OSError, KeyError, IndexError):  # It has been killed.
+                    seen.append(Footprint.of(replica).memory)
 
     watcher = threading.Thread(target=watch)
     watcher.start()
@@ -35,6 +38,7 @@ def within_limit(cluster, limit=LIMIT):
     finally:
         done.set()
         watcher.join()
+    print(f"the most memory was {max(seen) >> 20} of {limit >> 20} MiB")
     assert max(seen) >> 20 <= limit >> 20
 
 
@@ -73,20 +77,20 @@ def until_refused(write):
         try:
             write(first)
         except Refused as refusal:
-            assert refusal.code == grpc.StatusCode.RESOURCE_EXHAUSTED and "replica-0" in refusal.message
+            assert refusal.code == grpc.StatusCode.RESOURCE_EXHAUSTED and "replica-" in refusal.message
             return first
     pytest.fail("nothing was refused")
 
 
-def publish_at_end(cluster, export):
+def publish_at_end(cluster, export, never_accepted=("fresh-gap", "copies")):
     index = export.build_index(
-        1, export.directory / "index", "--position", cluster.run("items position").stdout.split()[-1]
+        cluster.shards, export.directory / "index", "--position", cluster.run("items position").stdout.split()[-1]
     )
     files = "--tower", export.tower, "--index", index, "--histories", export.histories
     cluster.run("publish", *files, *export.flags, "--unsealed", "--no-wait")
 
     def goes_live(status):
-        if reasons := set(status.get("held_for", [])) - {"fresh-gap", "copies"}:
+        if reasons := set(status.get("held_for", [])) - set(never_accepted):
             cluster.run("accept", status["staged"], "--for", ",".join(reasons), check=False)
         return status["serving"] == 2
 
@@ -120,6 +124,43 @@ def test_all_that_is_accepted_fits_a_restart_and_an_export(start_cluster, export
             cluster.wait_until_ready()
             publish_at_end(cluster, catalog(exports[0], tmp_path / "after", members, added))
             wait_until(lambda: added_items(cluster) == 0, "the export to replace the additions")
+
+
+def test_full_replicas_restart_lose_one_roll_out_and_roll_back(start_cluster, exports, tmp_path):
+    cluster, run, limit = start_cluster(4, 2, "--hosts", 4), exports[0].training_run, 128 << 20
+    ids = np.load(exports[0].ids)
+
+    def write(first):
+        writer.set_attributes(ids[:2000], {"regions": regions(ids[:2000] + first, 2)})
+        add(writer, run, first, members=1)
+
+    def wait_for_additions(count):
+        wait_until(lambda: cluster.total("replica", "genpin_added_items") == count, f"{count} added items")
+
+    with Writer.local(cluster.directory) as writer:
+        with within_limit(cluster, limit):
+            cluster.publish(catalog(exports[0], tmp_path / "before", members=1))
+            added = until_refused(write)
+            assert added >= 30_000
+            wait_for_additions(2 * added)
+        with within_limit(cluster, limit):
+            cluster.wait_until_ready()
+            wait_for_additions(2 * added)
+            cluster.kill(cluster.nodes("replica")[-1])
+            publish_at_end(cluster, catalog(exports[0], tmp_path / "after", 1, added), ["fresh-gap"])
+            wait_for_additions(0)
+            cluster.run("rollback", "--to", 1, "--no-wait")
+
+            def goes_back(status):
+                if "copies" in status.get("held_for", []):
+                    cluster.run("accept", status["staged"], "--for", "copies", check=False)
+                return status["acknowledged"] == 3
+
+            cluster.wait_for_status("the rollback", goes_back)
+            for item in range(-added, 0, added // 20):
+                request = {"item_ids": [1], "explain_item_id": item, "require_complete": True}
+                told = wait_until(lambda asked=request: cluster.query(asked)[1].get("explanation"), "an answer")
+                assert told["reason"] in ("RETURNED", "OUTSCORED", "MISSED")
 
 
 def test_changed_lists_are_refused_before_they_fill_a_replica(start_cluster, exports, tmp_path):

@@ -1,4 +1,4 @@
-# B2340: stand-ins for a dead replica took the memory that a rollout needed, fixed in part (open)
+# B2340: stand-ins for a dead replica took the memory that a rollout needed
 
 **Found by** a model testing the fix of B2204.
 
@@ -12,7 +12,8 @@
 
 **What failed.** We let such stand-ins give way by themselves, and the case passed. But that takes a shard's second copy without an operator's word, so we undid it.
 
-**What remains.** The estimate must include the scratch memory, which replicas do not report yet. Since B2480 the wait also names the `accept` if a shard has no copy at all. `TightMemory.StandInsThatOnlySeemedToLeaveRoomStillHoldARollout` is expected to fail.
+**A later attempt.** We placed a spare copy only where one more shard would fit, in place of the unknown scratch memory. That cost fleets with little scratch their spares too, so it stayed out.
 
-**A later attempt.** We placed a spare copy only where one more shard would fit, in place of the unknown scratch memory. Of 17 simulations of the fleet, none got worse, and the canary's expected failure passed on its one seed.
-But the example's shards then have one copy from the loss on, whether or not a rollout comes, and so would those of fleets whose scratch memory is small. It stayed out. We did not try a report of the true figure.
+**The rest of the fix.** Each node's [ledger](../memory-ledger.md) now reports the scratch of its largest load, and placement keeps that free. `TightMemory.StandInsLeaveRoomForARolloutAndItsScratch` was the expected failure.
+
+**Cost.** Where a stand-in only seemed to leave room for a rollout, it is no longer placed, and the shard stays a copy short until a replica joins.

@@ -1,4 +1,4 @@
-# B2486: a replica keeps all changed attributes once for each arrival of shards, fixed in part (open)
+# B2486: a replica keeps all changed attributes once for each arrival of shards
 
 **Found by** a model testing the fixes to placement. For shards that return, the fix of B2481 caused it.
 
@@ -12,5 +12,7 @@
 
 **Cost.** One more field in a replica's status.
 
-**What remains.** The sets do take the memory, so four of them leave room for 2/5 of the changes, until the next publish. `AddedShardsTest.ShardsThatComeApartStillEachKeepAllChanges` shows that.
-A set cannot be cut down by an id's home, since the catalog may have the item on any shard. Sharing one set among all arrivals was not tried. Undoing B2481 would be worse, as replicas then pass their limit.
+**The rest of the fix.** The sets did take the memory, so four of them left room for 2/5 of the changes. A later arrival still reads its own set while it loads. Once it has read the same as the oldest arrival of its manifest, it drops that and shares the other's.
+One thread advances both to the same head, so each brings the set the same values. One that could read only a part of them takes none, or it would set values back. `AddedShardsTest.ShardsThatComeApartKeepOneSetOfChanges` shows the sharing.
+
+We considered cutting each set down to the ids whose home is here, once its shards have loaded. That would save 15/16 of it at 40M items. But the replica could then no longer count the distinct changes, which the next load needs room for.

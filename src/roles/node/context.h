@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/tls/asio.h"
+#include "roles/node/loading/ledger.h"
 #include "roles/node/membership/join_check.h"
 #include "roles/node/membership/own_status.h"
 #include "roles/node/metrics.h"
@@ -34,6 +35,7 @@ struct NodeContext {
   // To watch the files' expiry. This one reads them all.
   const TlsContext watched_tls = TlsServerContext(options.security, Audience::kClients).value_or(tls);
   const StoreLayout catalog;
+  const std::shared_ptr<MemoryLedger> ledger = options.ledger ? options.ledger : NewLedger(options);
   NodeMetrics metrics;
   Wakeups wakeups;
   Serving serving;
@@ -45,7 +47,6 @@ struct NodeContext {
   std::atomic<double> answers_a_second = 0;
   std::atomic<uint64_t> complaints = 0;                   // from peers that got a damaged file from this node
   std::atomic<Instant> reload_expected = Instant::min();  // of a floor that was lost, by then
-  std::atomic<uint64_t> scan_memory = UINT64_MAX;
 };
 
 }  // namespace genpin

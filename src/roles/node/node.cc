@@ -74,6 +74,11 @@ std::function<LoadReport()> NotingService(const NodeContext& node, std::function
 
 }  // namespace
 
+std::shared_ptr<MemoryLedger> NewLedger(const NodeOptions& options) {
+  return std::make_shared<MemoryLedger>(MemoryLimit(options.memory_limit),
+                                        MemoryLedger::Process{.free_idle = options.free_idle_memory});
+}
+
 // Each part uses only those above it, and is destroyed before them.
 struct Node::Parts {
   DataDirectory directory;
@@ -208,8 +213,6 @@ Takedowns Node::takedowns() const { return parts_->context->serving.Get(&Serving
 bool Node::IsAssigned(uint32_t shard_count, uint32_t shard) const {
   return Holds(*parts_->context->view.ReadShared().assignment, shard_count, shard);
 }
-
-uint64_t Node::scan_memory() const { return parts_->context->scan_memory; }
 
 MemoryRoom Node::room() const { return parts_->keeper->room(); }
 

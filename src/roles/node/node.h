@@ -26,6 +26,9 @@ class Registry;
 
 namespace genpin {
 
+class MemoryEntry;
+class MemoryLedger;
+
 // The memory that the item log has added to what was loaded.
 struct Growth {
   bool operator==(const Growth&) const = default;
@@ -49,7 +52,7 @@ struct Resident {
   // Either object may outlive the other, and both are used at once. It must be quick. Null means that the
   // node is to load the generation as any other.
   virtual std::unique_ptr<Resident> Share() const { return nullptr; }
-  // Its part of NodeOptions::other_memory.
+  // Its part of the ledger's MemoryUse::kItemLog.
   virtual Growth growth() const { return {}; }
 
   GenerationKey key;   // set by the node
@@ -67,8 +70,10 @@ struct LocalGeneration {
   uint32_t shard = 0;
   Path shard_file;               // replicas
   std::vector<uint32_t> shards;  // replicas: all that this one is to hold of the generation, ascending
-  // Call it with all the Growth that the load will have, before more is taken. An error is the load's.
-  std::function<absl::Status(uint64_t)> reserve = [](uint64_t) { return absl::OkStatus(); };
+  // Reserves all the Growth that the load will have, in the role's own entry. An error is the load's.
+  std::function<absl::Status(MemoryEntry&, uint64_t)> reserve = [](MemoryEntry&, uint64_t) {
+    return absl::OkStatus();
+  };
 };
 
 // Loads and warms a generation, and checks its known answers. Called off the request threads, and on
@@ -188,12 +193,15 @@ struct NodeOptions {
   // How long serving needs a load in the background to sleep, after that has computed for so long.
   std::function<Duration(Duration)> loader_rest = [](Duration) { return Duration(); };
   PeerMethods peer_methods;  // the role's own
-  // What the role keeps beside the generations, and cannot free.
-  std::function<uint64_t()> other_memory = [] { return 0; };
+  // For a role that keeps things beside the generations: the result of NewLedger. If null, the node makes its
+  // own.
+  std::shared_ptr<MemoryLedger> ledger;
   // What the loader takes for a shard. If empty, the node goes by the index's own estimate.
   std::function<LoadMemory(const pb::IndexDescription&, const pb::SearchSettings&, uint32_t shard)>
       memory_for_shard;
 };
+
+std::shared_ptr<MemoryLedger> NewLedger(const NodeOptions& options);
 
 // Thread-safe. Start returns at once, and the node joins and catches up in the background, so
 // `loader` and `report` may be called before it returns. `metrics` must outlive the node.
@@ -241,8 +249,6 @@ class Node {
   bool has_shards() const;
   // The latest list that this node has read. A replica's may be behind a gateway's, or ahead of it.
   Takedowns takedowns() const;
-  // Replicas: the bytes that waiting scans may take. What its shards leave, up to a quarter of its limit.
-  uint64_t scan_memory() const;
   // Replicas: whether its plan has that shard, of any generation.
   bool IsAssigned(uint32_t shard_count, uint32_t shard) const;
   MemoryRoom room() const;

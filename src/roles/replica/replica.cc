@@ -9,6 +9,7 @@
 #include "io/http/node_routes.h"
 #include "io/tls/asio.h"
 #include "roles/node/loading/allocator.h"
+#include "roles/node/loading/ledger.h"
 #include "roles/node/loading/memory.h"
 #include "roles/replica/added/item_follower.h"
 #include "roles/replica/added/repeat_service.h"
@@ -30,13 +31,14 @@ class RunningReplica final : public Replica {
       const absl::MutexLock lock(mutex_);
       return service_ ? LoaderRest(cpu, service_->queueing()) : Duration();
     };
+    ledger_ = options.ledger = NewLedger(options);
     options.memory_for_shard = std::bind_front(&ScanBackEnd::MemoryToLoad, &back_end_);
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
     ASSIGN_OR_RETURN(store_, OpenStore(options.store));
     ASSIGN_OR_RETURN(etcd_, OpenEtcd(options.etcd, options.security));
     options.etcd_client = etcd_;
     ASSIGN_OR_RETURN(TlsContext peer_tls, TlsClientContext(options.security));
-    relay_.emplace(ItemLog(StoreLayout(*store_)), [this] { return last_spare_.load(); });
+    relay_.emplace(ItemLog(StoreLayout(*store_)), ledger_);
     options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
     shelves_.emplace(options.data_dir);
     options.peer_methods[kReadShelfMethod] = [this] { return shelves_->NewCall(); };
@@ -46,13 +48,12 @@ class RunningReplica final : public Replica {
         [this](uint64_t position, const absl::Status& problem) {
           if (started_) node_->ReportItemLog(position, problem);
         },
-        std::bind_front(&RunningReplica::Spare, this),
+        ledger_,
         [this](uint32_t count, uint32_t shard) { return !started_ || node_->IsAssigned(count, shard); },
         options.loader_rest);
     options.may_return = [this] { return follower_->CheckHasHeardEtcd(); };
     repeats_.emplace(*follower_);
     options.peer_methods[kFindRepeatsMethod] = [this] { return repeats_->NewCall(); };
-    options.other_memory = [this] { return counted_bytes_ = follower_->bytes(); };
     ASSIGN_OR_RETURN(node_, Node::Start(options, std::bind_front(&RunningReplica::Load, this),
                                         std::bind_front(&RunningReplica::Report, this), registry_));
     started_ = true;
@@ -66,7 +67,7 @@ class RunningReplica final : public Replica {
                            .tls = tls_.get(),
                            .back_end = &back_end_,
                            .cores = CoreCount(),
-                           .scan_memory = [this] { return node_->scan_memory(); }},
+                           .scan_memory = [this] { return ScanMemory(ledger_->listed(), ledger_->limit()); }},
         metrics_);
     lock.Release();
     RETURN_IF_ERROR(service_->Listen(options.listen));
@@ -89,14 +90,6 @@ class RunningReplica final : public Replica {
  private:
   Takedowns takedowns() const { return started_ ? node_->takedowns() : Takedowns(); }
 
-  // The node counts only every few seconds, in which the log can bring hundreds of megabytes.
-  uint64_t Spare() {
-    if (!started_) return 0;
-    const uint64_t room = node_->room().for_requests - kHeadroom;
-    const uint64_t counted = counted_bytes_;
-    return last_spare_ = room - std::min(room, std::max(follower_->bytes(), counted) - counted);
-  }
-
   absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files) {
     ASSIGN_OR_RETURN(std::shared_ptr<AddedShards> added, follower_->Join(files));
     ASSIGN_OR_RETURN(std::unique_ptr<ServedShard> shard, ServedShard::Load(back_end_, files, takedowns()));
@@ -108,7 +101,6 @@ class RunningReplica final : public Replica {
 
   LoadReport Report() {
     follower_->UpdateMetrics();
-    Spare();
     relay_->Upkeep();
     return metrics_.latency.Recent();
   }
@@ -118,8 +110,7 @@ class RunningReplica final : public Replica {
   ReplicaMetrics metrics_{registry_};
   TlsContext tls_;
   std::atomic<bool> started_ = false;              // the loader may be called before `node_` is set
-  std::atomic<uint64_t> counted_bytes_ = 0;        // the follower's, when the node last asked
-  std::atomic<uint64_t> last_spare_ = UINT64_MAX;  // for the relay, which outlives the node
+  std::shared_ptr<MemoryLedger> ledger_;
   absl::Mutex mutex_;                              // for the node's use of the service, which it outlives
   std::optional<ScanService> service_;
   std::unique_ptr<Store> store_;

@@ -45,6 +45,37 @@ uint64_t MaskAndListBytes(uint64_t values, uint64_t distinct, uint64_t places) {
                                 : std::min(16 * values, 8 * std::max(values, places));
 }
 
+// Of an attribute, in so many of the index's items.
+uint64_t ValuesIn(const pb::IndexDescription& index, const pb::Attribute& attribute, uint64_t items) {
+  const double share = static_cast<double>(items) / static_cast<double>(std::max<uint64_t>(1, index.items()));
+  return static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
+}
+
+uint64_t ColumnIndexBytes(const pb::IndexDescription& index, uint64_t items) {
+  const uint64_t places = items + (items / 4) + kTileItems;
+  const auto packed = [](uint64_t count, uint64_t largest) { return count * std::bit_width(largest) / 8; };
+  uint64_t bytes = index.attributes().empty() ? 0 : items * sizeof(uint32_t);  // for their places
+  for (const pb::Attribute& attribute : index.attributes()) {
+    const uint64_t values = ValuesIn(index, attribute, items);
+    const uint64_t distinct = std::min(values, attribute.distinct());
+    // The distinct values, each item's number among them or among the lists, and the masks of which have any.
+    bytes += (distinct * sizeof(Value)) + packed(items, attribute.list() ? items : distinct) + (places / 4);
+    bytes += distinct * (attribute.text_bytes() / std::max<uint64_t>(1, attribute.distinct()));
+    if (TakesRanges(attribute)) bytes += packed(places, distinct);
+    if (TakesLists(attribute))
+      bytes += (2 * distinct) + packed(distinct, values) + MaskAndListBytes(values, distinct, places);
+  }
+  return bytes;
+}
+
+// Columns are indexed one at a time.
+uint64_t SortingBytes(const pb::IndexDescription& index, uint64_t items) {
+  uint64_t most = 0;
+  for (const pb::Attribute& attribute : index.attributes())
+    most = std::max(most, (4 * items) + (24 * ValuesIn(index, attribute, items)));
+  return most;
+}
+
 uint64_t RowBytes(const pb::IndexDescription& index) {
   return std::max(1U, index.dim()) * BytesOf(PrecisionOf(index));
 }
@@ -73,15 +104,18 @@ class DealtSizes {
                            (probed ? (axes_ / 8) + 4 : 0);
     const uint64_t for_lists = 2 * (lists_ + 64) * index_.dim() * sizeof(float);
     const uint64_t item = RowBytes(index_) + sizeof(int64_t) + kIdPlaceBytes;
-    return (items_ * item) + AttributeBytes(index_, items_) + ListBytes(index_, items_) + (places_ * place) +
+    return (items_ * item) + ColumnIndexBytes(index_, items_) + ListBytes(index_, items_) + (places_ * place) +
            (5 * groups_ * RotationBytes(index_)) + for_lists;
   }
 
   // The file but for its rows, and beside that each item's codes and a few numbers while it waits for its
-  // place, or later the attributes in their new order. A thread makes a rotation.
+  // place, or later the table of one column's distinct lists. The file is freed before the columns are
+  // sorted. A thread makes a rotation.
   LoadScratch Scratch() const {
     const uint64_t rest = file_ - std::min(file_, items_ * RowBytes(index_));
-    return {.once = rest + std::max(((axes_ / 4) + 48) * places_, rest),
+    const uint64_t compacting = index_.attributes().empty() ? 0 : 84 * items_;
+    return {.once = std::max(rest + std::max(((axes_ / 4) + 48) * places_, compacting),
+                             SortingBytes(index_, items_)),
             .each_thread = 6 * RotationBytes(index_)};
   }
 
@@ -141,24 +175,7 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
 }
 
 uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
-  const double share = static_cast<double>(items) / static_cast<double>(std::max<uint64_t>(1, index.items()));
-  const uint64_t places = items + (items / 4) + kTileItems;
-  const auto packed = [](uint64_t count, uint64_t largest) { return count * std::bit_width(largest) / 8; };
-  uint64_t bytes = index.attributes().empty() ? 0 : items * sizeof(uint32_t);  // for their places
-  uint64_t scratch = 0;
-  for (const pb::Attribute& attribute : index.attributes()) {
-    const auto values = static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
-    const uint64_t distinct = std::min(values, attribute.distinct());
-    // The distinct values, each item's number among them or among the lists, and the masks of which have any.
-    bytes += (distinct * sizeof(Value)) + packed(items, attribute.list() ? items : distinct) + (places / 4);
-    bytes += distinct * (attribute.text_bytes() / std::max<uint64_t>(1, attribute.distinct()));
-    if (TakesRanges(attribute)) bytes += packed(places, distinct);
-    if (TakesLists(attribute))
-      bytes += (2 * distinct) + packed(distinct, values) + MaskAndListBytes(values, distinct, places);
-    // Columns are indexed one at a time.
-    scratch = std::max(scratch, (4 * items) + (24 * values));
-  }
-  return bytes + scratch;
+  return ColumnIndexBytes(index, items) + SortingBytes(index, items);
 }
 
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, const pb::SearchSettings& settings,

@@ -54,7 +54,7 @@ void ItemRoom::Look(const ClusterState& state, uint64_t position) {
   for (const auto& [name, node] : state.nodes) {
     if (IsGateway(node) || !BelongsTo(node, config) || node.memory_limit() == 0) continue;
     Replica replica{node.memory_limit(), Less(node.memory_limit(), node.memory_bytes()),
-                    node.reserved_memory()};
+                    node.reserved_memory(), node.scratch_memory()};
     for (const pb::GenerationStatus& copy : node.generations()) {
       if (copy.state() != pb::GenerationStatus::READY) continue;
       const pb::GenerationRef& generation = copy.generation();
@@ -195,9 +195,9 @@ std::optional<std::string> ItemRoom::Shortage(const ClusterState& state, const p
     if (bytes <= kMostBytesUnchecked || is_tiny) return std::nullopt;
     return "the leader has yet to see a ready replica, so wait for one and try again";
   }
-  const uint64_t beside = BytesBesideItems(std::max(change.dim(), kept_.most_dim));
   for (const auto& [name, replica] : replicas_) {
     const Need need = NeedOf(state, replica, change.training_run(), bytes);
+    const uint64_t beside = BytesBesideItems(std::max(change.dim(), kept_.most_dim), replica.scratch);
     const uint64_t room = std::min(ShareOf(kMostShareOfLimit, replica.limit),
                                    RoomForShards(replica.limit, replica.reserved + beside));
     const uint64_t allowed = room + (is_small ? kRoomForSmallChanges : 0);

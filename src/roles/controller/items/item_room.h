@@ -58,6 +58,7 @@ class ItemRoom {
     uint64_t limit = 0;
     uint64_t unused = 0;  // of that, as it was measured
     uint64_t reserved = 0;
+    uint64_t scratch = 0;
     std::map<uint64_t, Held> held;  // by id
   };
   struct Taken {

@@ -28,7 +28,7 @@ bool MemoryAccount::HasKnownMemory(const Machine& machine) {
 
 uint64_t MemoryAccount::Room(const Machine& machine) {
   if (!HasKnownMemory(machine)) return UINT64_MAX;
-  return RoomForShards(machine.node->memory_limit(), machine.node->reserved_memory());
+  return RoomForShards(machine.node->memory_limit(), ReservedOn(*machine.node));
 }
 
 size_t MemoryAccount::Planned(const Machine& machine, const Generation& generation) {

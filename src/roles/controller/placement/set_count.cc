@@ -66,7 +66,7 @@ size_t SetsToServe(const LayoutTurn& turn) {
   const auto share = [&](const MemoryAccount::Generation& one) { return one.ShareOf(sets); };
   for (const Machine& machine : turn.machines) {
     if (!machine.reachable || machine.drained) continue;
-    const uint64_t room = RoomForShards(machine.node->memory_limit(), machine.node->reserved_memory());
+    const uint64_t room = RoomForShards(machine.node->memory_limit(), ReservedOn(*machine.node));
     while (sets < most && turn.account.Serving(share) > room) ++sets;
   }
   return sets;

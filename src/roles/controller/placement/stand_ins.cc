@@ -79,7 +79,7 @@ Price PriceOf(const Need& need, const Machine& machine, const CopyCounts& counts
   };
   const uint64_t least = account.Serving(without_spares);
   if (least <= room) return Price::kSpareCopies;
-  const bool loads = least + machine.node->reserved_memory() <= machine.node->memory_limit();
+  const bool loads = least + ReservedOn(*machine.node) <= machine.node->memory_limit();
   return loads ? Price::kRoomForRequests : Price::kTooHigh;
 }
 

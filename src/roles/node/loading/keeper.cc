@@ -76,6 +76,7 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
       directory_(directory),
       means_{.sources = std::move(sources),
              .loader = std::move(loader),
+             .awaited = MemoryEntry(node_.ledger, MemoryUse::kAwaited),
              .clean_disk =
                  [this] {
                    ReleaseMovedShards();
@@ -97,23 +98,28 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
 
 // A container can be resized while it runs.
 void Keeper::FollowMemoryLimit() {
+  MemoryLedger& ledger = *node_.ledger;
   const uint64_t limit = MemoryLimit(node_.options.memory_limit);
-  const uint64_t beside = means_.other_memory = node_.options.other_memory();
-  const uint64_t own =
-      first_memory_ + beside + TakedownMemory(node_.serving.Get(&Serving::Terms::takedowns).ids->size());
-  uint64_t held = own;
-  for (const Leaving& leaving : leaving_) held += leaving.generation->bytes;
-  for (const Line& line : std::views::values(lines_)) held += line.ResidentBytes();
+  ledger.SetLimit(limit);
+  process_memory_.Settle(first_memory_ +
+                         TakedownMemory(node_.serving.Get(&Serving::Terms::takedowns).ids->size()));
+  const uint64_t of_log = ledger.BytesOf(MemoryUse::kItemLog);
+  const uint64_t held = process_memory_.bytes() + of_log + ledger.BytesOf(MemoryUse::kGeneration);
+  uint64_t awaited = 0;
+  uint64_t scratch = 0;
   // The next generation is likely to be like the largest serving one.
-  uint64_t in_rollout = own;
+  uint64_t in_rollout = process_memory_.bytes() + of_log;
   uint64_t next = 0;
-  uint64_t added = 0;  // of `beside`, what the copies report as their own, or is about to be freed
+  uint64_t added = 0;  // of `of_log`, what the copies report as their own, or is about to be freed
   for (Line& line : std::views::values(lines_)) {
-    // Requests make way for a load, unless it would not fit even so.
     for (LocalCopy& copy : std::views::values(line.copies)) {
       copy.FollowGrowth();
       if (copy.resident()) added += copy.growth().added_bytes;
-      if (copy.coming() && CheckFits(copy.load_bytes(), held, limit).ok()) held += copy.load_bytes();
+      // A staged one that is too large for this node must not make it seem too small for what serves.
+      if (!copy.short_of_memory() || copy.key().id == line.heard.ids.floor) scratch = std::max(scratch, copy.scratch_bytes());
+      // Requests make way for a load, unless it would not fit even so.
+      if (copy.coming() && CheckFits(copy.load_bytes(), held + awaited, limit).ok())
+        awaited += copy.load_bytes();
     }
     uint64_t again = 0;
     for (const LocalCopy& copy : std::views::values(line.CopiesOf(line.heard.ids.floor))) {
@@ -122,22 +128,19 @@ void Keeper::FollowMemoryLimit() {
     }
     next = std::max(next, again);
   }
-  in_rollout += next;
+  means_.awaited.Settle(awaited);
   for (const Leaving& leaving : leaving_) added += leaving.generation->growth().bytes();
-  limit_ = limit;
-  request_memory_ = RequestMemory(held, limit);
-  node_.scan_memory = ScanMemory(held, limit);
-  KeepFreedMemory(RequestMemory(std::max(held, in_rollout), limit) - RequestMemory(limit, limit));
+  KeepFreedMemory(RequestMemory(std::max(held + awaited, in_rollout + next), limit) - kHeadroom);
 
-  if (limit < means_.memory_limit) node_.options.free_idle_memory();
-  node_.status.SetMemoryLimit(limit, first_memory_ + beside - std::min(beside, added) + kHeadroom);
-  if (std::exchange(means_.memory_limit, limit) == limit) return;
+  if (limit < limit_) node_.options.free_idle_memory();
+  node_.status.SetMemoryLimit(limit, first_memory_ + of_log - std::min(of_log, added) + kHeadroom, scratch);
+  if (std::exchange(limit_, limit) == limit) return;
   node_.metrics.memory_limit.Set(static_cast<double>(limit));
   RetryAll();
 }
 
 Duration Keeper::Step(const std::stop_token& stop) {
-  means_.memory = {};
+  node_.ledger->ForgetMeasurement();
   DropLost();
   FollowMemoryLimit();
   const ClusterView::Shared heard = node_.view.ReadShared();
@@ -247,7 +250,7 @@ void Keeper::GiveWay() {
     if (ids.staged != 0 && line.heard.Wanted(ids.staged).manifest != line.heard.fence.floor.manifest)
       demands.push_back(line.DemandOf(ids.staged));
   }
-  const uint64_t room = means_.memory_limit - std::min(means_.memory_limit, first_memory_ + kHeadroom);
+  const uint64_t room = limit_ - std::min(limit_, first_memory_ + kHeadroom);
   const RightOfWay::Yield yield = right_of_way_.Next(std::move(demands), held, room, BootClock::now());
   for (Line& line : std::views::values(lines_)) {
     const auto yields = [&](const Copies::value_type& one) {

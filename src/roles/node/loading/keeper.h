@@ -28,7 +28,7 @@ class Keeper {
   Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader);
 
   // Any thread may ask.
-  MemoryRoom room() const { return {limit_, request_memory_}; }
+  MemoryRoom room() const { return {node_.ledger->limit(), node_.ledger->for_requests()}; }
 
  private:
   // No longer listed, but requests may still hold it, and until `hidden_at` find it.
@@ -96,8 +96,8 @@ class Keeper {
   Instant rest_until_;
   uint64_t interrupted_ = 0;     // the urgent generation whose load has made way for a lost floor
   const uint64_t first_memory_;  // of the process, with nothing loaded
-  std::atomic<uint64_t> limit_ = UINT64_MAX;
-  std::atomic<uint64_t> request_memory_ = UINT64_MAX;
+  MemoryEntry process_memory_{node_.ledger, MemoryUse::kProcess};
+  uint64_t limit_ = 0;  // as of the last step
   QuotaBrake brake_;
   StallWatch stall_watch_;
   std::jthread thread_;

@@ -431,7 +431,7 @@ TEST_F(KeeperTest, ALostTowerThatServedIsTriedEveryFewSecondsHoweverOftenItsLoad
   Tell();
   const LocalCopy::Means means{.sources = {*node_, cache_, nullptr},
                                .loader = [this](const LocalGeneration& files) { return Load(files); },
-                               .memory_limit = kLimit};
+                               .awaited = MemoryEntry(node_->ledger, MemoryUse::kAwaited)};
   const auto wait_after_kills = [&](const pb::GenerationRef& generation, bool has_loaded = true) {
     flag_ = !has_loaded;
     loads_.at(generation.id()) = 0;

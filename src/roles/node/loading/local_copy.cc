@@ -93,7 +93,7 @@ void LocalCopy::Withhold(bool withheld) {
 absl::Status LocalCopy::Step(const std::stop_token& stop) {
   // Verify what the disk has.
   if (!fetch_ || ManifestHasArrived()) {
-    if (short_of_memory_) return CheckMemory();  // spares a retry the hashing
+    if (short_of_memory_) return ReserveLoad().status();  // spares a retry the hashing
     complaints_ = node_.complaints;
     RETURN_IF_ERROR(fetch_.emplace(means_.sources, key_, shard_).Begin(/*was_there=*/!unfinished()));
     manifest_stamp_ = means_.sources.cache.Stamp(key_.manifest);
@@ -112,6 +112,7 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
             : LoadMemory{MemoryToLoad(manifest, shard_), ScratchToLoad(manifest.index(), shard_)};
     load_bytes_ = memory.bytes;
     scratch_ = memory.scratch;
+    is_dealt_ = shard_ && manifest.index().groups() > 0;
   }
   // Fetch the rest, from where the controller says.
   if (!fetch_->complete()) {
@@ -146,20 +147,24 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
 absl::Status LocalCopy::Load(LocalGeneration files) {
   sized_ = true;
   state_ = State::FETCHED;
-  RETURN_IF_ERROR(CheckMemory());
+  ASSIGN_OR_RETURN(const std::shared_ptr<MemoryEntry> entry, ReserveLoad());
+  means_.awaited.Settle(std::max(means_.awaited.bytes(), load_bytes_) - load_bytes_);
+  // Requests keep the other half.
+  const std::unique_ptr<MemoryEntry> for_threads =
+      node_.ledger->Borrow(std::min(node_.ledger->Left() / 2, (CoreCount() - 1) * scratch_.each_thread));
+  most_threads_ =
+      scratch_.each_thread == 0 ? CoreCount() : 1 + (for_threads->bytes() / scratch_.each_thread);
   Report(State::LOADING);
-  uint64_t reserved = 0;
-  files.reserve = [&](uint64_t total) {
-    if (total <= reserved) return absl::OkStatus();
-    absl::Status status = Reserve(std::exchange(reserved, total), total);
+  files.reserve = [&](MemoryEntry& own, uint64_t total) {
+    absl::Status status = ReserveItemLog(own, total);
     // So that placement learns of it.
     if (!status.ok()) growth_.added_bytes = total / std::max<size_t>(files.shards.size(), 1);
     return status;
   };
   ASSIGN_OR_RETURN(std::unique_ptr<Resident> generation, means_.loader(files));
-  const uint64_t bytes = generation->bytes == 0 ? load_bytes_ : generation->bytes;
+  entry->Settle(generation->bytes == 0 ? load_bytes_ : generation->bytes);
   load_ = key_.id;
-  Serve(std::move(generation), bytes);
+  Serve(std::move(generation), entry);
   node_.metrics.loads.Increment();
   return absl::OkStatus();
 }
@@ -175,45 +180,58 @@ void LocalCopy::ShareIfAlike(const LocalCopy& other) {
   sized_ = repairing_ = true;
   short_of_memory_ = false;
   problem_.clear();
-  Serve(std::move(generation), other.resident_->bytes);
+  Serve(std::move(generation), other.entry_.lock());
   Report(state_);
 }
 
-void LocalCopy::Serve(std::unique_ptr<Resident> generation, uint64_t bytes) {
+void LocalCopy::Serve(std::unique_ptr<Resident> generation, const std::shared_ptr<MemoryEntry>& entry) {
   generation->key = key_;
   generation->model = model_;
   generation->shard = shard_.value_or(0);
-  generation->bytes = bytes;
-  resident_ = std::move(generation);
+  generation->bytes = entry->bytes();
+  struct Entered {
+    std::shared_ptr<MemoryEntry> entry;
+    std::unique_ptr<Resident> generation;  // is freed first
+  };
+  const auto both = std::make_shared<Entered>(entry, std::move(generation));
+  entry_ = entry;
+  resident_ = {both, both->generation.get()};
   growth_ = resident_->growth();
   node_.serving.Add(resident_);
   LOG(INFO) << Name() << " is ready";
 }
 
-absl::Status LocalCopy::CheckMemory() {
-  // Beside added items it must ask for no more than their admission has kept.
-  const uint64_t scratch =
-      means_.other_memory > 0 ? BuildingBytes(scratch_) : scratch_.once + scratch_.each_thread;
-  const absl::StatusOr<uint64_t> left =
-      means_.memory.Take(load_bytes_ + scratch, means_.memory_limit, node_.options.free_idle_memory);
-  short_of_memory_ = absl::IsResourceExhausted(left.status());
-  // Requests keep the other half.
-  most_threads_ = 1 + (left.value_or(0) / 2 / std::max<uint64_t>(scratch_.each_thread, 1));
-  return left.status();
+// A replica must ask for no more than the admission of writes has kept.
+uint64_t LocalCopy::ScratchOfOneThread() const {
+  return shard_ ? BuildingBytes(scratch_) : scratch_.once + scratch_.each_thread;
 }
 
-absl::Status LocalCopy::Reserve(uint64_t held, uint64_t total) {
-  // The shard itself has yet to be loaded. Confirmed items of a serving generation come before room for
-  // requests.
-  const uint64_t limit = means_.memory_limit - load_bytes_ + (node_.serving.Serves(key_.id) ? kHeadroom : 0);
+uint64_t LocalCopy::scratch_bytes() const {
+  if (!sized_) return 0;
+  if (!is_dealt_) return ScratchOfOneThread();
+  const double grown =
+      static_cast<double>(growth_.added_bytes) / static_cast<double>(std::max<uint64_t>(1, load_bytes_));
+  return BuildingBytes({.once = static_cast<uint64_t>((1 + grown) * static_cast<double>(scratch_.once)),
+                        .each_thread = scratch_.each_thread});
+}
+
+absl::StatusOr<std::shared_ptr<MemoryEntry>> LocalCopy::ReserveLoad() {
+  auto entry = std::make_shared<MemoryEntry>(node_.ledger, MemoryUse::kGeneration);
+  const absl::Status status = entry->Reserve(load_bytes_ + ScratchOfOneThread());
+  short_of_memory_ = absl::IsResourceExhausted(status);
+  RETURN_IF_ERROR(status);
+  return entry;
+}
+
+absl::Status LocalCopy::ReserveItemLog(MemoryEntry& entry, uint64_t total) {
   const absl::Status status =
-      means_.memory.Take(total - held, limit, node_.options.free_idle_memory).status();
+      entry.Reserve(total, node_.serving.Serves(key_.id) ? MemoryClaim::kConfirmed : MemoryClaim::kOrdinary);
   short_of_memory_ = absl::IsResourceExhausted(status);
   if (!short_of_memory_) return status;
   return absl::ResourceExhaustedError(absl::StrFormat(
       "it needs %d MiB of memory, and at least %d MiB for added items and changed attributes, which the "
       "limit of %d MiB does not leave; give the node more memory, or add replicas",
-      load_bytes_ >> 20, total >> 20, means_.memory_limit >> 20));
+      load_bytes_ >> 20, total >> 20, node_.ledger->limit() >> 20));
 }
 
 void LocalCopy::FollowGrowth() {

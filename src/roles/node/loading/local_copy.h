@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "roles/node/files/fetch.h"
+#include "roles/node/loading/ledger.h"
 #include "roles/node/loading/memory.h"
 #include "search/format/description.h"
 
@@ -24,9 +25,7 @@ class LocalCopy {
   struct Means {
     Fetch::Sources sources;
     Loader loader;
-    uint64_t memory_limit = 0;
-    uint64_t other_memory = 0;   // as in NodeOptions
-    mutable MemoryGauge memory;  // a new one for each of the keeper's steps
+    mutable MemoryEntry awaited;  // the copies that are `coming`, until their loads begin
     // Removes unused generations below `before` from the disk, but for `served_kept` that have served.
     std::function<void()> clean_disk;  // of all that is not in use
   };
@@ -53,6 +52,8 @@ class LocalCopy {
   bool reports_shortage() const { return short_of_memory_ && !problem_.empty(); }
   // The most that it takes while it loads, once it knows its files.
   uint64_t load_bytes() const { return load_bytes_; }
+  // What a load of it takes for a while beside those, also once an export has its added items.
+  uint64_t scratch_bytes() const;
   // Puts what the item log has added to it into the node's status.
   void FollowGrowth();
   const Growth& growth() const { return growth_; }
@@ -92,10 +93,11 @@ class LocalCopy {
   bool ManifestHasArrived() const;
   absl::Status Step(const std::stop_token& stop);
   absl::Status Load(LocalGeneration files);
-  void Serve(std::unique_ptr<Resident> generation, uint64_t bytes);
-  absl::Status CheckMemory();
-  // For the item log's part of a load, which grows from `held` bytes to `total`.
-  absl::Status Reserve(uint64_t held, uint64_t total);
+  // `entry` lives for as long as the generation does.
+  void Serve(std::unique_ptr<Resident> generation, const std::shared_ptr<MemoryEntry>& entry);
+  uint64_t ScratchOfOneThread() const;
+  absl::StatusOr<std::shared_ptr<MemoryEntry>> ReserveLoad();
+  absl::Status ReserveItemLog(MemoryEntry& entry, uint64_t total);
   void Fail(const absl::Status& failure);
   void Report(pb::GenerationStatus::State state);
   std::string Name() const;
@@ -108,6 +110,7 @@ class LocalCopy {
   const std::optional<uint32_t> shard_;
   std::atomic<pb::GenerationStatus::State> state_ = pb::GenerationStatus::PENDING;
   std::shared_ptr<const Resident> resident_;
+  std::weak_ptr<MemoryEntry> entry_;
   uint64_t load_ = 0;  // the generation for which that was loaded
 
   std::optional<Fetch> fetch_;  // the present attempt
@@ -118,6 +121,7 @@ class LocalCopy {
   uint64_t load_bytes_ = 0;
   Growth growth_;
   LoadScratch scratch_;
+  bool is_dealt_ = false;  // then that grows with its items
   size_t most_threads_ = 1;
   bool sized_ = false;  // its status gives `load_bytes_`, since it has been fetched
   bool short_of_memory_ = false;

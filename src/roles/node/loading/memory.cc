@@ -1,6 +1,5 @@
 #include "roles/node/loading/memory.h"
 
-#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,11 +21,6 @@ namespace {
 bool IsShortage(int error) { return error == EMFILE || error == ENFILE || error == ENOMEM; }
 
 uint64_t MachineMemory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
-
-absl::StatusOr<uint64_t> MemoryInUse() {
-  ASSIGN_OR_RETURN(const uint64_t own, PrivateMemory());
-  return own + ChildMemory::OfAll();
-}
 
 }  // namespace
 
@@ -56,6 +50,11 @@ uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shar
                : SampleLoadBytes(index) + TowerLoadBytes(manifest);
 }
 
+absl::StatusOr<uint64_t> MemoryInUse() {
+  ASSIGN_OR_RETURN(const uint64_t own, PrivateMemory());
+  return own + ChildMemory::OfAll();
+}
+
 uint64_t AnonymousMemory() {
   static std::atomic<uint64_t> last = 0;
   return last = MemoryInUse().value_or(last.load());
@@ -76,30 +75,12 @@ uint64_t ScanMemory(uint64_t loaded, uint64_t limit) {
   return std::min(MostScanMemory(limit), RequestMemory(loaded, limit));
 }
 
-absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit) {
-  if (needed + used + kHeadroom <= limit) return absl::OkStatus();
+absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit, uint64_t for_requests) {
+  if (needed + used + for_requests <= limit) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "it needs %d MiB of memory, beside %d MiB in use and %d MiB kept for requests, and the limit is "
       "%d MiB; give the node more memory, or abort and publish a smaller generation",
-      needed >> 20, used >> 20, kHeadroom >> 20, limit >> 20));
-}
-
-absl::StatusOr<uint64_t> MemoryGauge::Take(uint64_t needed, uint64_t limit,
-                                           absl::FunctionRef<void()> free_idle) {
-  if (!used_) {
-    ASSIGN_OR_RETURN(used_, MemoryInUse());
-  }
-  if (!tight_ && !CheckFits(needed, *used_, limit).ok()) {
-    // Only now, because it locks the request threads' heaps, perhaps from a thread of low priority.
-    free_idle();
-    malloc_trim(0);
-    ASSIGN_OR_RETURN(used_, MemoryInUse());
-    tight_ = true;
-  }
-  RETURN_IF_ERROR(CheckFits(needed, *used_, limit));
-  tight_ = false;
-  *used_ += needed;
-  return limit - *used_ - kHeadroom;
+      needed >> 20, used >> 20, for_requests >> 20, limit >> 20));
 }
 
 }  // namespace genpin

@@ -1,10 +1,9 @@
-// Whether a generation fits, decided before it is loaded.
+// How much memory a node may use and does use. ledger.h decides what gets it.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
-#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/clock.h"
 #include "base/file.h"
@@ -24,7 +23,9 @@ uint64_t MemoryLimit(uint64_t given);
 // The most that a shard, or else a gateway's part of a generation, takes while it loads.
 uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shard);
 
-// The memory of this process and its children that the kernel cannot take back, as it was last read.
+// The memory of this process and its children that the kernel cannot take back.
+absl::StatusOr<uint64_t> MemoryInUse();
+// The same, as it was last read.
 uint64_t AnonymousMemory();
 
 // The same for a figure that may be a second old, or 2% off. A reading walks all of the process's pages, and
@@ -46,19 +47,7 @@ uint64_t RequestMemory(uint64_t held, uint64_t limit);
 inline uint64_t MostScanMemory(uint64_t limit) { return limit / 4; }
 uint64_t ScanMemory(uint64_t loaded, uint64_t limit);
 
-// RESOURCE_EXHAUSTED, with the sizes, unless `needed` fits beside `used` with room for requests.
-absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit);
-
-// Checks loads that follow one another closely against what this process and its children use. Reading that
-// walks all their memory, so the loads share a reading, and each that passes is added to it.
-class MemoryGauge {
- public:
-  // As CheckFits, if need be after `free_idle`. Returns how much is then left over.
-  absl::StatusOr<uint64_t> Take(uint64_t needed, uint64_t limit, absl::FunctionRef<void()> free_idle);
-
- private:
-  std::optional<uint64_t> used_;
-  bool tight_ = false;  // `used_` was read with all freed that can be, and nothing has been added
-};
+// RESOURCE_EXHAUSTED, with the sizes, unless `needed` fits beside `used` and `for_requests`.
+absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit, uint64_t for_requests = kHeadroom);
 
 }  // namespace genpin

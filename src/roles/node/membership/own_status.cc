@@ -115,10 +115,11 @@ void OwnStatus::SetPeerAddress(std::string address) {
   status_.mutable_member()->set_peer_address(std::move(address));
 }
 
-void OwnStatus::SetMemoryLimit(uint64_t bytes, uint64_t reserved) {
+void OwnStatus::SetMemoryLimit(uint64_t bytes, uint64_t reserved, uint64_t scratch) {
   const absl::MutexLock lock(mutex_);
   status_.set_memory_limit(bytes);
   status_.set_reserved_memory(reserved);
+  status_.set_scratch_memory(scratch);
 }
 
 void OwnStatus::SetDraining() {

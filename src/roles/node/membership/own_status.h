@@ -44,7 +44,7 @@ class OwnStatus {
   uint64_t incarnation() const { return incarnation_; }
 
   void SetPeerAddress(std::string address);
-  void SetMemoryLimit(uint64_t bytes, uint64_t reserved);
+  void SetMemoryLimit(uint64_t bytes, uint64_t reserved, uint64_t scratch);
   void SetDraining();
   void SetLoad(const LoadReport& load, uint64_t memory_bytes);
   void SetUnreached(const std::vector<uint64_t>& incarnations);

@@ -4,7 +4,9 @@
 #include <ranges>
 #include <utility>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/log/log.h"
+#include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "io/store/deadline.h"
@@ -18,16 +20,30 @@ namespace {
 constexpr size_t kItemsAtOnce = 1 << 15;
 constexpr std::chrono::seconds kPatienceWithStore{2};
 
-uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
-
 }  // namespace
 
+absl::Status ReserveConfirmed(MemoryEntry& entry, uint64_t total) {
+  absl::Status status = entry.Reserve(total, MemoryClaim::kConfirmed);
+  if (!absl::IsResourceExhausted(status)) return status;
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "it has stopped following the item log, since %d MiB of added items and changed attributes would pass "
+      "its limit; give the node more memory, or add replicas",
+      total >> 20));
+}
+
 AddedShards::AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
-                         std::vector<uint32_t> shards, Path data_dir, const std::vector<uint32_t>& shelved)
+                         std::vector<uint32_t> shards, Path data_dir, const std::vector<uint32_t>& shelved, std::shared_ptr<MemoryLedger> ledger)
     : manifest_(std::move(manifest)),
-      reader_(std::move(reader), index(), data_dir, shelved.empty() ? shards : shelved),
+      ledger_(std::move(ledger)),
+      reader_(std::move(reader), index(), data_dir, shelved.empty() ? shards : shelved, ledger_),
       versions_(index(), shards, std::move(data_dir), texts_),
-      shards_(std::move(shards)) {}
+      shards_(std::move(shards)),
+      changes_(std::make_shared<SharedChanges>(index().attributes())) {
+  reader_.FetchOnly(shards_);
+  changes_->Share(texts_, shards_.size());
+}
+
+AddedShards::~AddedShards() { changes_->Share(texts_, 0); }
 
 std::shared_ptr<const AddedShards::View> AddedShards::view() const {
   const absl::MutexLock lock(mutex_);
@@ -46,17 +62,21 @@ size_t AddedShards::items() const {
   return items;
 }
 
+uint64_t AddedShards::ChangedBytesOf(size_t shards) const {
+  return (changes_->bytes() * shards / changes_->shards()) + (own_bytes_ * shards / shards_.size());
+}
+
 Growth AddedShards::growth() const {
-  const std::shared_ptr<const View> now = view();
-  Growth growth{.changed_bytes = changed_bytes_, .position = now->position};
-  for (const auto& part : now->parts) growth.added_bytes += part->bytes();
+  const absl::MutexLock lock(mutex_);
+  Growth growth{.changed_bytes = ChangedBytesOf(shards_.size()), .position = view_->position};
+  for (const auto& part : view_->parts) growth.added_bytes += part->bytes();
   return growth;
 }
 
 Growth AddedShards::GrowthOfOneShard() const {
   const absl::MutexLock lock(mutex_);
-  Growth growth{.changed_bytes = changed_bytes_ / shards_.size(), .position = view_->position};
-  growth.shards_together = shards_.size();
+  Growth growth{.changed_bytes = ChangedBytesOf(1), .position = view_->position};
+  growth.shards_together = changes_->shards();
   for (const auto& part : view_->parts) {
     growth.added_bytes += part->bytes() / part->shards().size();
     growth.added_items += part->items().size() / part->shards().size();
@@ -66,7 +86,9 @@ Growth AddedShards::GrowthOfOneShard() const {
 
 bool AddedShards::Attach(const ServedShard& shard) {
   const absl::MutexLock lock(advancing_);
-  versions_.changes().ApplyTo(shard.data().attributes(), shard.places(), index().position());
+  changes_->Read([&](const AttributeChanges& all) {
+    all.ApplyTo(shard.data().attributes(), shard.places(), index().position());
+  });
   std::erase_if(attached_, [](const Attached& one) { return one.shard.expired(); });
   attached_.push_back({shard.shared_data(), shard.shared_places()});
   ever_attached_.insert(shard.data().number());
@@ -86,13 +108,36 @@ void AddedShards::LetGo(absl::FunctionRef<bool(uint32_t, uint32_t)> assigned) {
   }
   if (std::erase_if(kept, [&](uint32_t shard) { return !stays[shard]; }) == 0 || kept.empty()) return;
   versions_.HoldOnly(kept);
+  reader_.FetchOnly(kept);
   const absl::MutexLock showing(mutex_);
+  changes_->Share(texts_, kept.size());
   shards_ = std::move(kept);
 }
 
+bool AddedShards::ShareChangesOf(AddedShards& older) {
+  const auto state_of = [](AddedShards& one) {
+    const absl::MutexLock lock(one.advancing_);
+    return std::pair(one.changes_, std::tuple(one.epoch_, one.changes_cursor_.last().ToString(),
+                                              one.changes_read_.load()));
+  };
+  auto [changes, read] = state_of(older);
+  const auto [own, own_read] = state_of(*this);
+  if (own == changes || own_read != read) return own == changes;
+  {
+    const absl::MutexLock lock(advancing_);
+    const absl::MutexLock showing(mutex_);
+    own->Share(texts_, 0);
+    changes->Share(texts_, shards_.size());
+    changes_ = std::move(changes);
+  }
+  for (AddedShards* const one : {this, &older}) one->entry_.Settle(one->growth().bytes());
+  return true;
+}
+
 absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
-                                  const Allowance& allowance) {
+                                  const Reserver& reserve) {
   const absl::MutexLock lock(advancing_);
+  const absl::Cleanup settle = [&] { entry_.Settle(growth().bytes()); };
   // What an error has left over would miss the next changes.
   if (taken_.size() > 0) RETURN_IF_ERROR(Show(view()->position, takedowns));
   const auto claim_nothing = [&] {
@@ -107,14 +152,14 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
                        (index().attributes().empty() || changes_cursor_.IsLevel(StreamOf(head, ""), 0));
     if (!level) RETURN_IF_ERROR(claim_nothing());
   }
-  absl::Status status = ReadChanges(head, allowance);
-  if (!absl::IsResourceExhausted(status)) status.Update(ReadAdditions(head, takedowns, allowance));
+  absl::Status status = ReadChanges(head, reserve);
+  if (!absl::IsResourceExhausted(status)) status.Update(ReadAdditions(head, takedowns, reserve));
   if (additions_.contradicted() || changes_cursor_.contradicted()) status.Update(claim_nothing());
   return status;
 }
 
 absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Takedowns& takedowns,
-                                        const Allowance& allowance) {
+                                        const Reserver& reserve) {
   const pb::ItemStream& stream = StreamOf(head, index().training_run());
   ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, ListUnread(stream));
   const auto show = [&] {
@@ -128,9 +173,7 @@ absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Taked
                          : std::ranges::upper_bound(chain, changes_read_.load(), {}, &SegmentName::position));
   if (!unread.empty() && stream.dim() != index().dim())
     return absl::DataLossError("the item log has vectors of another size for this training run");
-  const uint64_t before = growth().bytes();
-  uint64_t held = before;
-  const auto spare = [&] { return Less(allowance.spare, Less(held, before)); };
+  uint64_t held = growth().bytes();
   uint64_t unshown = 0;  // bytes
   const auto take = [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
     advancing_.AssertHeld();
@@ -138,10 +181,10 @@ absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Taked
       if (PositionOf(segment, batch) <= std::max(index().position(), stream.trimmed())) continue;
       ASSIGN_OR_RETURN(const Attributes given, ColumnsOf(batch));
       unshown += AddedBytes(index().dim(), batch.ids_size(), given);
-      if (allowance.reserve) RETURN_IF_ERROR(allowance.reserve(held + unshown));
+      RETURN_IF_ERROR(reserve(entry_, held + unshown));
       RETURN_IF_ERROR(Take(batch, given, PositionOf(segment, batch)));
       // Rows are copied several times on their way into a part.
-      if (taken_.size() < kItemsAtOnce && unshown < std::max(spare() / 16, kLeastStepBytes)) continue;
+      if (taken_.size() < kItemsAtOnce && unshown < std::max(ledger_->spare() / 16, kLeastStepBytes)) continue;
       unshown = 0;
       RETURN_IF_ERROR(show());
       held = growth().bytes();
@@ -150,7 +193,7 @@ absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Taked
     return absl::OkStatus();
   };
   absl::Status status = unread.empty() ? absl::OkStatus() : ReadCatalog();
-  if (status.ok()) status = reader_.Fetch(stream, unread, shards().size(), spare, take);
+  if (status.ok()) status = reader_.Fetch(stream, unread, take);
   if (!absl::IsResourceExhausted(status)) status.Update(show());
   return status;
 }
@@ -198,7 +241,7 @@ absl::Status AddedShards::ReadCatalog() {
   return absl::OkStatus();
 }
 
-absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowance& allowance) {
+absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserver& reserve) {
   changes_read_ = std::min(changes_read_.load(), head.position());
   const pb::ItemStream& stream =
       index().attributes().empty() ? pb::ItemStream::default_instance() : StreamOf(head, "");
@@ -220,9 +263,8 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
   }
   AttributeChanges later(index().attributes());
   std::vector<SegmentName> read;
-  const auto spare = [&] { return Less(allowance.spare, later.bytes()); };
   const absl::Status status = reader_.Fetch(
-      stream, unread, shards().size(), spare,
+      stream, unread,
       [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
         advancing_.AssertHeld();
         for (const pb::ItemBatch& batch : segment.batches()) {
@@ -232,10 +274,9 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
             if (position > parked_through_) versions_.Park(batch.ids(), attributes);
             continue;
           }
-          if (allowance.reserve)
-            RETURN_IF_ERROR(allowance.reserve(growth().bytes() + later.bytes() + ChangedBytes(attributes)));
+          RETURN_IF_ERROR(reserve(entry_, growth().bytes() + later.bytes() + ChangedBytes(attributes)));
           recent_.Note(position, batch.ids());
-          texts_.KeepChanged(attributes.texts);
+          changes_->KeepTexts(attributes.texts);
           later.Note(position, batch.ids(), attributes);
         }
         parked_through_ = std::max(parked_through_, name.position);
@@ -247,7 +288,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
   const uint64_t whole = status.ok() ? head.position() : reached.WholeThrough(unread, head.position());
   // Part of a reading counts unless it would set values back. But a pack lacks the values that later ones
   // have replaced, so it must have come as far as the segments that are never packed.
-  if (!status.ok() && (!absl::IsUnavailable(status) || whole < changes_read_ ||
+  if (!status.ok() && (!absl::IsUnavailable(status) || whole < std::max(changes_read_.load(), changes_->through()) ||
                        whole + 1 < RecentSegmentsOf(stream).front().position))
     return status;
   for (const Attached& one : attached_) {
@@ -257,9 +298,11 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Allowan
   }
   for (const std::shared_ptr<const View> now = view(); const auto& part : now->parts)
     later.ApplyTo(part->data().attributes(), part->served()->places(), 0);
-  versions_.changes().Absorb(std::move(later));
-  texts_.Sweep([&changes = versions_.changes()](LoggedTexts::Visitor visit) { changes.VisitStrings(visit); });
-  changed_bytes_ = versions_.changed_bytes();
+  changes_->Absorb(std::move(later), whole);
+  changes_->Read([&](const AttributeChanges& all) {
+    texts_.Sweep([&](LoggedTexts::Visitor visit) { all.VisitStrings(visit); });
+  });
+  own_bytes_ = versions_.bytes();
   changes_cursor_ = reached;
   changes_read_ = whole;
   reader_.DropPackedChanges(read);
@@ -281,8 +324,11 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemS
 
 absl::Status AddedShards::Take(const pb::ItemBatch& batch, const Attributes& given, uint64_t position) {
   const size_t before = taken_.size();
-  absl::Status status = versions_.Add(batch, given, taken_);
-  changed_bytes_ = versions_.changed_bytes();
+  absl::Status status = changes_->Read([&](const AttributeChanges& all) {
+    advancing_.AssertHeld();
+    return versions_.Add(batch, given, all, taken_);
+  });
+  own_bytes_ = versions_.bytes();
   for (const int64_t& id : std::span(taken_.ids).subspan(before)) recent_.Note(position, {&id, 1});
   return status;
 }
@@ -326,8 +372,12 @@ absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns, uint64_t mos
                    BuildAddedPart(*manifest_, shards(), {}, merged, takedowns));
 
   const absl::MutexLock no_changes(advancing_);
-  if (whole && changes_cursor_.last().position > before->position)
-    versions_.changes().ApplyTo(whole->data().attributes(), whole->served()->places(), before->position);
+  if (whole && changes_cursor_.last().position > before->position) {
+    changes_->Read([&](const AttributeChanges& all) {
+      all.ApplyTo(whole->data().attributes(), whole->served()->places(), before->position);
+    });
+  }
+  const absl::Cleanup settle = [&] { entry_.Settle(growth().bytes()); };
   const absl::MutexLock lock(mutex_);
   View next = *view_;
   const auto found = std::ranges::search(next.parts, merged);

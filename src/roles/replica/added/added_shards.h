@@ -18,6 +18,7 @@
 #include "roles/replica/added/item_versions.h"
 #include "roles/replica/added/log_reader.h"
 #include "roles/replica/added/recent_ids.h"
+#include "roles/replica/added/shared_changes.h"
 #include "roles/replica/added/stream_cursor.h"
 #include "rollout/items/vector_sketch.h"
 
@@ -26,13 +27,9 @@ namespace genpin {
 // However short memory is, a reading or a merge may take on so much at a time.
 inline constexpr uint64_t kLeastStepBytes = 4 << 20;
 
-// The memory that reading the log may take.
-struct Allowance {
-  // The less there is, the smaller are the steps.
-  uint64_t spare = UINT64_MAX;
-  // Is told the bytes that will be held in all, before they are taken. An error ends the reading.
-  std::function<absl::Status(uint64_t)> reserve;
-};
+// Makes the entry hold so many bytes in all, before they are taken. An error ends the reading.
+using Reserver = std::function<absl::Status(MemoryEntry&, uint64_t)>;
+absl::Status ReserveConfirmed(MemoryEntry& entry, uint64_t total);
 
 // Thread-safe. Reading never waits for Advance or Merge.
 class AddedShards {
@@ -47,15 +44,18 @@ class AddedShards {
     pb::FindRepeatsResponse::Vector vector = pb::FindRepeatsResponse::UNKNOWN;
   };
 
-  // `shards` ascend. So do `shelved`, if its shelf is one of more shards than those. It begins with no items.
+  // `shards` ascend. So do `shelved`, if the disk has their segments on a shelf of more shards than those. It
+  // begins with no items, and keeps its own entry in the ledger.
   AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
-              std::vector<uint32_t> shards, Path data_dir = {}, const std::vector<uint32_t>& shelved = {});
+              std::vector<uint32_t> shards, Path data_dir = {}, const std::vector<uint32_t>& shelved = {},
+              std::shared_ptr<MemoryLedger> ledger = std::make_shared<MemoryLedger>());
+  ~AddedShards();
 
   std::vector<uint32_t> shards() const;
   std::shared_ptr<const View> view() const;
   const RecentIds& recent() const { return recent_; }
   const LoggedTexts& texts() const { return texts_; }
-  const SegmentShelf& shelf() const { return reader_.shelf(); }
+  SegmentShelf shelf() const { return reader_.shelf(); }
   // It has all changes of attributes up to here, even while it is stuck on its additions.
   uint64_t changes_read() const { return changes_read_; }
   size_t items() const;
@@ -73,7 +73,10 @@ class AddedShards {
   // Reads the log up to `head`, which must be one that was committed. After an error it has what it could
   // read, its positions say how much that is, and it goes on from there.
   absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
-                       const Allowance& allowance = {});
+                       const Reserver& reserve = ReserveConfirmed);
+  // From now on the two, which are of one manifest, keep one set of the changes, if they have read the same.
+  // Returns whether they do. One thread must advance both, and each time to the same head.
+  bool ShareChangesOf(AddedShards& older);
   // Fills in `repeats` for the ids that belong here, unless it is advancing or has yet to read the addition.
   void FindRepeats(const pb::FindRepeatsRequest& addition, std::span<std::optional<Repeat>> repeats);
   // Rids a part of the shards that were let go, or else merges some frozen parts if that pays. It builds at
@@ -82,8 +85,8 @@ class AddedShards {
   // As ShardAttributes::Settle, for each of its shards and parts.
   void SettleAttributes(uint64_t most_bytes = UINT64_MAX);
   // Swaps the changes of attributes on the disk for the store's packs, if that halves them. A load does too.
-  absl::Status PackShelvedChanges(const pb::ItemLogHead& head, uint64_t spare) const {
-    return reader_.PackShelvedChanges(head, spare);
+  absl::Status PackShelvedChanges(const pb::ItemLogHead& head) const {
+    return reader_.PackShelvedChanges(head);
   }
 
  private:
@@ -92,16 +95,18 @@ class AddedShards {
     std::weak_ptr<const IdPlaces> places;
   };
 
+  // Its shards' part of the changes.
+  uint64_t ChangedBytesOf(size_t shards) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   const pb::IndexDescription& index() const { return manifest_->index(); }
   // Of the vector that is served here for that id, if any is.
   std::optional<VectorSketch> FindSketch(const View& now, int64_t id) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::Status ReadCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  absl::Status ReadChanges(const pb::ItemLogHead& head, const Allowance& allowance)
+  absl::Status ReadChanges(const pb::ItemLogHead& head, const Reserver& reserve)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // As far as the changes have been read.
   absl::Status ReadAdditions(const pb::ItemLogHead& head, const Takedowns& takedowns,
-                             const Allowance& allowance) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+                             const Reserver& reserve) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListUnread(const pb::ItemStream& stream)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::Status Take(const pb::ItemBatch& batch, const Attributes& given, uint64_t position)
@@ -110,7 +115,9 @@ class AddedShards {
   absl::Status Show(uint64_t position, const Takedowns& takedowns) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
 
   const std::shared_ptr<const pb::Manifest> manifest_;
-  const LogReader reader_;
+  const std::shared_ptr<MemoryLedger> ledger_;
+  MemoryEntry entry_{ledger_, MemoryUse::kItemLog};
+  LogReader reader_;
   LoggedTexts texts_;
 
   absl::Mutex advancing_;
@@ -123,11 +130,13 @@ class AddedShards {
   std::vector<Attached> attached_ ABSL_GUARDED_BY(advancing_);
   std::set<uint32_t> ever_attached_ ABSL_GUARDED_BY(advancing_);
   std::atomic<uint64_t> changes_read_ = 0;
-  std::atomic<uint64_t> changed_bytes_ = 0;
+  std::atomic<uint64_t> own_bytes_ = 0;  // of changes, beside those that it shares
   RecentIds recent_;
 
   mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(advancing_);
   std::vector<uint32_t> shards_ ABSL_GUARDED_BY(mutex_);
+  // To replace it takes both locks, and to use it either.
+  std::shared_ptr<SharedChanges> changes_;
   std::shared_ptr<const View> view_ ABSL_GUARDED_BY(mutex_) = std::make_shared<View>();
 };
 

@@ -1,7 +1,6 @@
 #include "roles/replica/added/added_shards.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -160,7 +159,7 @@ TEST_F(AddedShardsTest, ReplacedValuesLeaveTheDiskWithoutALoad) {
     CHECK_OK(Advance(added));
   }
   Pack();
-  CHECK_OK(added.PackShelvedChanges(log.ReadHead(etcd).value(), UINT64_MAX));
+  CHECK_OK(added.PackShelvedChanges(log.ReadHead(etcd).value()));
   EXPECT_LT(SegmentShelf(directory, {}).Names().size(), 20);
   segments_read = 0;
   AddedShards restarted(reader, manifest, own, directory);
@@ -270,41 +269,82 @@ TEST_F(AddedShardsTest, AShardThatLeavesTakesItsItemsAlong) {
   EXPECT_EQ(Held(added), Due(Ids(200, 3200), 2, own));
 }
 
-// An open fault: B2481.
-TEST_F(AddedShardsTest, TheItemsOfShardsThatLeftAreStillFetched) {
-  std::filesystem::create_directories(directory / "data");
-  AddedShards added(reader, manifest, {0, 1, 2, 3}, directory / "data");
-  added.LetGo([](uint32_t, uint32_t shard) { return shard == 0; });
+TEST_F(AddedShardsTest, TheItemsOfShardsThatLeftAreNotFetchedAndARestartNeedsNoStore) {
+  const Path disk = directory / "data";
+  std::filesystem::create_directories(disk);
+  AddedShards added(reader, manifest, {0, 1, 2, 3}, disk);
   Write("run", Ids(kCatalog, 400), 1);
   CHECK_OK(Advance(added));
-  const pb::ItemSegment fetched = added.shelf().Read(added.shelf().Names().at(0).ToString()).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetched.batches(0).ids_size(), static_cast<int>(added.items())), "400");
+  added.LetGo([](uint32_t, uint32_t shard) { return shard == 0; });
+  Write("run", Ids(kCatalog + 400, 400), 1);
+  CHECK_OK(Advance(added));
+  const pb::ItemSegment fetched = added.shelf().Read(added.shelf().Names().at(1).ToString()).value();
+  EXPECT_EQ(fetched.batches(0).ids_size(), std::ssize(Due(Ids(kCatalog + 400, 400), 1, {0})));
+
+  segments_read = 0;
+  AddedShards restarted(reader, manifest, {0}, disk);
+  CHECK_OK(Advance(restarted));
+  EXPECT_EQ(segments_read, 0);
+  EXPECT_EQ(Held(restarted), Due(Ids(kCatalog, 800), 1, {0}));
 }
 
-TEST_F(AddedShardsTest, SegmentsWithTheItemsOfShardsThatLeftAreFetchedFewerAtOnce) {
-  AddedShards added(reader, manifest, {0, 1, 2, 3});
-  added.LetGo([](uint32_t, uint32_t shard) { return shard == 0; });
+TEST_F(AddedShardsTest, NoMoreSegmentsAreFetchedAtOnceThanTheLedgerLendsFor) {
+  const auto ledger = std::make_shared<MemoryLedger>();
+  ledger->SetLimit(300 << 20);  // half of what is spare has room for two
+  AddedShards added(reader, manifest, {0, 1, 2, 3}, {}, {}, ledger);
   for (int64_t segment = 1; segment <= 4; ++segment) Write("run", Ids(segment * kCatalog, 100), 1);
   std::vector<int> read_when_taken;
   segments_read = 0;
-  const Allowance allowance{.spare = 300 << 20, .reserve = [&](uint64_t) {  // for four of its own
-                              read_when_taken.push_back(segments_read);
-                              return absl::OkStatus();
-                            }};
-  CHECK_OK(added.Advance(log.ReadHead(etcd).value(), {}, allowance));
-  EXPECT_THAT(read_when_taken, testing::ElementsAre(1, 2, 3, 4));
+  CHECK_OK(added.Advance(log.ReadHead(etcd).value(), {}, [&](MemoryEntry&, uint64_t) {
+    read_when_taken.push_back(segments_read);
+    return absl::OkStatus();
+  }));
+  EXPECT_THAT(read_when_taken, testing::ElementsAre(2, 2, 4, 4));
+  EXPECT_EQ(ledger->listed(), added.growth().bytes());
 }
 
-// An open fault: B2486.
-TEST_F(AddedShardsTest, ShardsThatComeApartStillEachKeepAllChanges) {
-  Write("", Ids(0, 100), 2);
-  const auto bytes = [&](std::vector<uint32_t> shards) {
-    AddedShards added(reader, manifest, std::move(shards));
-    CHECK_OK(Advance(added));
-    return added.growth().changed_bytes;
-  };
-  const uint64_t together = bytes({0, 1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(bytes({0}) + bytes({1}), together), "together");
+TEST_F(AddedShardsTest, ConfirmedWritesThatWouldPassTheLimitWaitForMemory) {
+  std::shared_ptr<MemoryLedger> ledger;
+  ledger = std::make_shared<MemoryLedger>(
+      100'000, MemoryLedger::Process{.measure = [&] { return ledger->listed(); }});
+  AddedShards added(reader, manifest, own, {}, {}, ledger);
+  const uint64_t fitting = Write("run", Ids(kCatalog, 100), 1);
+  CHECK_OK(Advance(added));
+  Write("run", Ids(kCatalog + 100, 2000), 1);
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_TRUE(absl::IsResourceExhausted(Advance(added)));
+  const uint64_t last = Write("", Ids(kCatalog, 2100), 2);
+  EXPECT_TRUE(absl::IsResourceExhausted(Advance(added)));
+  EXPECT_EQ(added.view()->position, fitting);
+  ledger->SetLimit(1 << 30);
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(added.view()->position, last);
+  EXPECT_EQ(Held(added), Due(Ids(kCatalog, 2100), 2, own));
+}
+
+TEST_F(AddedShardsTest, ShardsThatComeApartKeepOneSetOfChanges) {
+  const auto ledger = std::make_shared<MemoryLedger>();
+  std::optional<AddedShards> first;
+  first.emplace(reader, manifest, std::vector<uint32_t>{0}, Path(), std::vector<uint32_t>(), ledger);
+  AddedShards later(reader, manifest, {1}, {}, {}, ledger);
+  Write("", Ids(0, 300), 2);
+  CHECK_OK(Advance(*first));
+  const uint64_t once = ledger->listed();
+  EXPECT_FALSE(later.ShareChangesOf(*first)) << "it has not read the same";
+  CHECK_OK(Advance(later));
+  EXPECT_EQ(ledger->listed(), 2 * once);
+  ASSERT_TRUE(later.ShareChangesOf(*first));
+  EXPECT_EQ(ledger->listed(), once);
+  EXPECT_EQ(later.GrowthOfOneShard().shards_together, 2);
+
+  Write("", Ids(200, 100), 3);
+  Write("run", Ids(100, 200), 1);
+  Rated due = Due(Ids(100, 100), 2, {1});
+  due.merge(Due(Ids(200, 100), 3, {1}));
+  CHECK_OK(Advance(*first));
+  first.reset();
+  CHECK_OK(Advance(later));
+  EXPECT_EQ(Held(later), due);
+  EXPECT_EQ(later.growth().changed_bytes, once);
 }
 
 TEST_F(AddedShardsTest, NoMergeTakesMoreThanItIsAllowed) {
@@ -409,10 +449,10 @@ TEST_F(AddedShardsTest, AReaderThatPacksHaveOvertakenGoesOn) {
   }
   Pack();
   DeleteWhatIsPacked();
-  const Allowance watched{.reserve = [&](uint64_t) {
+  const Reserver watched = [&](MemoryEntry&, uint64_t) {
     EXPECT_GE(added.view()->position, 10);
     return absl::OkStatus();
-  }};
+  };
   EXPECT_EQ(added.Advance(log.ReadHead(etcd).value(), {}, watched), absl::OkStatus());
   EXPECT_EQ(Held(added), Due(Ids(kCatalog, 640), 1, own));
 }

@@ -33,14 +33,14 @@ constexpr int kSecondsBetweenWarnings = 10;
 
 ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls,
                            std::function<Takedowns()> takedowns, prometheus::Registry& registry,
-                           OnRead on_read, SpareMemory spare, Assigned assigned, Rest rest)
+                           OnRead on_read, std::shared_ptr<MemoryLedger> ledger, Assigned assigned, Rest rest)
     : etcd_(etcd),
       log_(catalog),
       data_dir_(std::move(data_dir)),
       reader_(std::make_shared<SegmentReader>(log_, std::move(tls))),
       takedowns_(std::move(takedowns)),
       on_read_(std::move(on_read)),
-      spare_(std::move(spare)),
+      ledger_(std::move(ledger)),
       assigned_(std::move(assigned)),
       rest_(std::move(rest)),
       position_(
@@ -74,9 +74,9 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
             .shards();
     std::vector<uint32_t> together;
     std::ranges::set_intersection(shards, shelved, std::back_inserter(together));
-    added = std::make_shared<AddedShards>(reader_, files.manifest, together, data_dir_, shelved);
-    ASSIGN_OR_RETURN(const Allowance allowance, AllowanceFor(files, together));
-    return Blame(added->Advance(head, takedowns_(), allowance));
+    added = std::make_shared<AddedShards>(reader_, files.manifest, together, data_dir_, shelved, ledger_);
+    ASSIGN_OR_RETURN(const Reserver reserve, ReserverFor(files, together));
+    return Blame(added->Advance(head, takedowns_(), reserve));
   };
   // A silent store would take minutes to fail, in which the node fetches no other shard.
   std::optional<StoreDeadline> deadline;
@@ -124,20 +124,22 @@ absl::Status ItemFollower::Blame(const absl::Status& status) const {
   return absl::UnavailableError("the store holds no cluster, as if it were not mounted");
 }
 
-absl::StatusOr<Allowance> ItemFollower::AllowanceFor(const LocalGeneration& files,
+absl::StatusOr<Reserver> ItemFollower::ReserverFor(const LocalGeneration& files,
                                                      const std::vector<uint32_t>& shards) {
   const std::pair load(files.key.manifest, shards);
   absl::ReleasableMutexLock lock(mutex_);
   const uint64_t lacked = lacked_.contains(load) ? lacked_.at(load) : 0;
   lock.Release();
-  RETURN_IF_ERROR(files.reserve(lacked));
-  const auto reserve = [this, &files, load](uint64_t bytes) {
-    absl::Status status = files.reserve(bytes);
+  if (lacked > 0) {
+    MemoryEntry trial(ledger_, MemoryUse::kItemLog);
+    RETURN_IF_ERROR(files.reserve(trial, lacked));
+  }
+  return [this, &files, load](MemoryEntry& entry, uint64_t bytes) {
+    absl::Status status = files.reserve(entry, bytes);
     const absl::MutexLock noting(mutex_);
     if (absl::IsResourceExhausted(status)) lacked_[load] = bytes;
     return status;
   };
-  return Allowance{spare_(), reserve};
 }
 
 // Either of etcd and the store will do. The store is asked once, since etcd may have been restored.
@@ -187,12 +189,6 @@ std::vector<std::shared_ptr<AddedShards>> ItemFollower::Of(std::string_view mani
     if (std::shared_ptr<AddedShards> added = one.added.lock()) found.push_back(std::move(added));
   }
   return found;
-}
-
-uint64_t ItemFollower::bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& added : All()) bytes += added->growth().bytes();
-  return bytes;
 }
 
 void ItemFollower::UpdateMetrics() {
@@ -246,8 +242,9 @@ void ItemFollower::Follow(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       absl::Status status = TakeTurn();
       // An outage of the store shows by itself.
-      on_read_(ChangesRead(),
-               absl::IsDataLoss(status) || absl::IsFailedPrecondition(status) ? status : absl::OkStatus());
+      const bool shows =
+          absl::IsDataLoss(status) || absl::IsFailedPrecondition(status) || absl::IsResourceExhausted(status);
+      on_read_(ChangesRead(), shows ? status : absl::OkStatus());
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
           << "cannot follow the item log: " << status.message();
       follower_wakeup_.Wait(stop, status.ok() ? kIdleInterval : kRetryInterval);
@@ -307,10 +304,24 @@ absl::Status ItemFollower::Advance() {
   absl::Status status;
   for (const auto& added : All(&head)) {
     added->LetGo(assigned_);
-    status.Update(added->Advance(head, takedowns_(), {spare_()}));
+    status.Update(added->Advance(head, takedowns_()));
   }
+  ShareChanges();
   merger_wakeup_.Notify();
   return status;
+}
+
+void ItemFollower::ShareChanges() {
+  absl::ReleasableMutexLock lock(mutex_);
+  const std::vector<Followed> all = followed_;
+  lock.Release();
+  std::map<std::string_view, std::shared_ptr<AddedShards>> oldest;  // by manifest
+  for (const Followed& one : all) {
+    const std::shared_ptr<AddedShards> added = one.added.lock();
+    if (added == nullptr) continue;
+    if (const auto [first, is_new] = oldest.try_emplace(one.manifest, added); !is_new)
+      added->ShareChangesOf(*first->second);
+  }
 }
 
 uint64_t ItemFollower::ChangesRead() const {
@@ -322,7 +333,7 @@ uint64_t ItemFollower::ChangesRead() const {
 void ItemFollower::KeepMerging(const std::stop_token& stop) {
   // A merge holds its items twice. It may take a quarter of the spare memory, and ends if a load needs that.
   std::atomic<uint64_t> allowed = 0;
-  EnterBackground({.cancelled = [&] { return stop.stop_requested() || spare_() < allowed; }, .rest = rest_});
+  EnterBackground({.cancelled = [&] { return stop.stop_requested() || (allowed > 0 && ledger_->overdrawn()); }, .rest = rest_});
   for (Instant cleaned = BootClock::now(); !stop.stop_requested();) {
     if (BootClock::now() >= cleaned + kCleaningInterval) {
       std::set<Path> in_use;
@@ -330,13 +341,14 @@ void ItemFollower::KeepMerging(const std::stop_token& stop) {
       SegmentShelf::Clean(data_dir_, in_use);
       if (const auto all = All(); !all.empty()) {
         const StoreDeadline deadline(stop);
-        all.front()->PackShelvedChanges(KnownHead(), spare_()).IgnoreError();  // it only saves disk
+        all.front()->PackShelvedChanges(KnownHead()).IgnoreError();  // it only saves disk
       }
       cleaned = BootClock::now();
     }
     bool merged = false;
     for (const auto& added : All()) {
-      allowed = spare_() / 4;
+      const std::unique_ptr<MemoryEntry> loan = ledger_->Borrow(ledger_->spare() / 4);
+      allowed = loan->bytes();
       added->SettleAttributes(std::max(allowed.load(), kLeastStepBytes));
       const absl::StatusOr<bool> outcome =
           added->Merge(takedowns_(), std::max(allowed.load(), kLeastStepBytes));
@@ -344,7 +356,8 @@ void ItemFollower::KeepMerging(const std::stop_token& stop) {
           << "cannot merge added items: " << outcome.status().message();
       merged |= outcome.value_or(false);
     }
-    if (merged) ReturnFreedMemoryIfShort(spare_());
+    allowed = 0;
+    if (merged) ReturnFreedMemoryIfShort(ledger_->spare());
     if (!merged) merger_wakeup_.Wait(stop, kIdleInterval);
   }
 }

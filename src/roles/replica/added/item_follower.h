@@ -30,7 +30,7 @@ class ItemFollower {
   ItemFollower(
       Etcd& etcd, StoreLayout catalog, Path data_dir, TlsContext tls, std::function<Takedowns()> takedowns,
       prometheus::Registry& registry, OnRead on_read = [](uint64_t, const absl::Status&) {},
-      SpareMemory spare = [] { return UINT64_MAX; },
+      std::shared_ptr<MemoryLedger> ledger = std::make_shared<MemoryLedger>(),
       Assigned assigned = [](uint32_t, uint32_t) { return true; }, Rest rest = nullptr);
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
@@ -46,8 +46,6 @@ class ItemFollower {
   // Ends its threads, and so its calls of `takedowns`, `on_read` and `assigned`.
   void Stop();
 
-  // The memory that all added items keep.
-  uint64_t bytes() const;
   // Call about once a second.
   void UpdateMetrics();
 
@@ -60,7 +58,7 @@ class ItemFollower {
   // With a head that none of them is past.
   std::vector<std::shared_ptr<AddedShards>> All(pb::ItemLogHead* head = nullptr) const;
   // Fails at once if they would again find no memory, so that a retry reads nothing.
-  absl::StatusOr<Allowance> AllowanceFor(const LocalGeneration& files, const std::vector<uint32_t>& shards);
+  absl::StatusOr<Reserver> ReserverFor(const LocalGeneration& files, const std::vector<uint32_t>& shards);
   void Raise(pb::ItemLogHead head);
   void Hear(const EtcdMirror::News& news);
   absl::StatusOr<pb::ItemLogHead> ReadHead();
@@ -74,6 +72,7 @@ class ItemFollower {
   absl::Status TakeTurn();
   absl::Status FindHead();
   absl::Status Advance();
+  void ShareChanges();
   uint64_t ChangesRead() const;
   void KeepMerging(const std::stop_token& stop);
 
@@ -83,7 +82,7 @@ class ItemFollower {
   const std::shared_ptr<SegmentReader> reader_;
   const std::function<Takedowns()> takedowns_;
   const OnRead on_read_;
-  const SpareMemory spare_;
+  const std::shared_ptr<MemoryLedger> ledger_;
   const Assigned assigned_;
   const Rest rest_;
   prometheus::Gauge& position_;

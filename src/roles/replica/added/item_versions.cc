@@ -32,7 +32,7 @@ bool ItemVersions::MayBeAdded(int64_t id) const {
   return Holds(id) && !(in_catalog_ && std::ranges::binary_search(*in_catalog_, id));
 }
 
-absl::Status ItemVersions::Add(const pb::ItemBatch& batch, const Attributes& given, AddedRows& rows) {
+absl::Status ItemVersions::Add(const pb::ItemBatch& batch, const Attributes& given, const AttributeChanges& changes, AddedRows& rows) {
   const size_t dim = index_.dim();
   rows.columns.resize(index_.attributes_size());
   const std::span<const int64_t> ids = batch.ids();
@@ -53,7 +53,7 @@ absl::Status ItemVersions::Add(const pb::ItemBatch& batch, const Attributes& giv
       } else if (HoldsStrings(number)) {
         texts_.KeepAdded(earlier, given.texts);
       }
-      rows.columns[number].Add(changes_.ValuesOf(number, id, earlier));
+      rows.columns[number].Add(changes.ValuesOf(number, id, earlier));
     }
   }
   return absl::OkStatus();

@@ -35,16 +35,17 @@ class ItemVersions {
   void SetCatalog(std::vector<int64_t> ids) { in_catalog_ = std::move(ids); }
 
   // Appends the items of `batch` that are the first of their ids to `rows`, with the values that hold now.
-  absl::Status Add(const pb::ItemBatch& batch, const Attributes& given, AddedRows& rows);
+  // `changes` are those after the export's position.
+  absl::Status Add(const pb::ItemBatch& batch, const Attributes& given, const AttributeChanges& changes,
+                   AddedRows& rows);
   // Whether the addition that counted for that id had these values, by their DigestOfValues.
   bool WasAddedWith(int64_t id, uint64_t digest) const;
   void ForgetAdditions() { added_.clear(); }
 
   // For a change from before the export's position. The catalog has it, but no addition undoes it.
   void Park(std::span<const int64_t> ids, const Attributes& changes);
-  // The later ones.
-  AttributeChanges& changes() { return changes_; }
-  uint64_t changed_bytes() const { return changes_.bytes() + parked_.bytes() + texts_.bytes(); }
+  // Of those, and of the texts.
+  uint64_t bytes() const { return parked_.bytes() + texts_.bytes(); }
 
  private:
   // False if it belongs elsewhere, or is known to be in the catalog.
@@ -58,7 +59,6 @@ class ItemVersions {
   std::vector<bool> held_;  // by shard
   std::optional<std::vector<int64_t>> in_catalog_;
   absl::flat_hash_map<int64_t, uint64_t> added_;
-  AttributeChanges changes_{index_.attributes()};
   ParkedChanges parked_;
 };
 

@@ -24,14 +24,22 @@ constexpr uint64_t kBytesWorthReturning = 512 << 10;
 }  // namespace
 
 LogReader::LogReader(std::shared_ptr<SegmentReader> segments, const pb::IndexDescription& index,
-                     Path data_dir, std::span<const uint32_t> shelved)
+                     Path data_dir, std::span<const uint32_t> shelved, std::shared_ptr<MemoryLedger> ledger)
     : segments_(std::move(segments)),
       index_(index),
       data_dir_(std::move(data_dir)),
-      shelf_(data_dir_, LabelOfAdditions(index, shelved)) {}
+      ledger_(std::move(ledger)),
+      shelf_(std::make_shared<SegmentShelf>(data_dir_, LabelOfAdditions(index, shelved))) {}
+
+void LogReader::FetchOnly(std::span<const uint32_t> shards) {
+  if (std::ranges::equal(shards, shelf().shards())) return;
+  auto narrow = std::make_shared<const SegmentShelf>(data_dir_, LabelOfAdditions(index_, shards));
+  narrow->TakeOver(shelf());
+  shelf_ = std::move(narrow);
+}
 
 absl::StatusOr<std::vector<SegmentName>> LogReader::ListAdditions(const pb::ItemStream& stream) const {
-  return log().ListSegments(stream, index_.position(), {.at_hand = shelf_.Names()});
+  return log().ListSegments(stream, index_.position(), {.at_hand = shelf().Names()});
 }
 
 // The store's packs are shorter than what the disk has gathered, so they come first.
@@ -43,10 +51,9 @@ absl::StatusOr<std::vector<SegmentName>> LogReader::ListChanges(const pb::ItemSt
   return log().ListSegments(stream, 0, {.at_hand = changes_shelf_.Names()});
 }
 
-absl::Status LogReader::Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names, size_t shards,
-                              Spare spare, ItemLog::NamedVisitor visit) const {
+absl::Status LogReader::Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names, ItemLog::NamedVisitor visit) const {
   const std::string& run = stream.training_run();
-  const SegmentShelf& shelf = run.empty() ? changes_shelf_ : shelf_;
+  const SegmentShelf shelf = run.empty() ? changes_shelf_ : this->shelf();
   const auto fetch = [&](const SegmentName& name) -> absl::StatusOr<pb::ItemSegment> {
     if (std::optional<pb::ItemSegment> kept = shelf.Read(name.ToString())) return *std::move(kept);
     absl::StatusOr<pb::ItemSegment> segment =
@@ -59,16 +66,18 @@ absl::Status LogReader::Fetch(const pb::ItemStream& stream, std::span<const Segm
     freed += segment.ByteSizeLong();
     return visit(name, segment);
   };
-  // The shelf's other shards are fetched too, though no memory was kept for them.
-  const size_t excess = std::max<size_t>(1, shelf.shards().size() / shards);
   while (!names.empty()) {
-    const uint64_t count = std::clamp<uint64_t>(spare() / excess / kBytesToFetchOne, 1, names.size());
+    // What is read needs memory too.
+    std::unique_ptr<MemoryEntry> loan =
+        ledger_->Borrow(std::min(ledger_->spare() / 2, kBytesToFetchOne * std::min(names.size(), ItemLog::kSegmentsAtOnce)));
+    const uint64_t count = std::max<uint64_t>(1, loan->bytes() / kBytesToFetchOne);
     RETURN_IF_ERROR(log().FetchSegments(stream, names.first(count), fetch, visit_and_count,
                                         [&] { return shelf.Names(); }));
+    loan.reset();
     names = names.subspan(count);
     if (freed < kBytesWorthReturning) continue;
     freed = 0;
-    ReturnFreedMemoryIfShort(spare());
+    ReturnFreedMemoryIfShort(ledger_->spare());
   }
   return absl::OkStatus();
 }
@@ -80,11 +89,11 @@ absl::StatusOr<std::vector<int64_t>> LogReader::ReadCatalog(const std::vector<ui
   Sha256 catalog;
   for (const pb::FileRef& shard : index_.shards()) catalog.Update(shard.sha256());
   const std::string file = catalog.Finish();
-  std::optional<pb::ItemSegment> kept = shelf_.Read(file);
+  std::optional<pb::ItemSegment> kept = shelf().Read(file);
   if (!kept) {
-    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, ReadCatalogIdsOf(store, index_, shelf_.shards(), local));
+    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, ReadCatalogIdsOf(store, index_, shelf().shards(), local));
     kept.emplace().add_batches()->mutable_ids()->Assign(ids.begin(), ids.end());
-    shelf_.Write(file, *kept);
+    shelf().Write(file, *kept);
   }
   std::vector<int64_t> own;
   for (const pb::ItemBatch& batch : kept->batches()) {
@@ -99,18 +108,18 @@ void LogReader::DropPackedChanges(std::span<const SegmentName> read) const {
   if (std::ranges::any_of(read, &SegmentName::is_pack)) changes_shelf_.DropPacked(read);
 }
 
-absl::Status LogReader::PackShelvedChanges(const pb::ItemLogHead& head, uint64_t spare) const {
+absl::Status LogReader::PackShelvedChanges(const pb::ItemLogHead& head) const {
   const std::set<std::string> shelved = changes_shelf_.Files();
   if (shelved.empty()) return absl::OkStatus();
   const pb::ItemStream& stream = StreamOf(head, "");
   ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, log().ListSegments(stream, 0));
   for (const SegmentName& name : chain) {
     const std::span pack(&name, 1);
-    if (!name.is_pack() || kCopiesWhileFetching * name.bytes > spare || shelved.contains(name.ToString()) ||
+    if (!name.is_pack() || kCopiesWhileFetching * name.bytes > ledger_->spare() || shelved.contains(name.ToString()) ||
         changes_shelf_.PackedBytes(pack) < 2 * name.bytes)
       continue;
     RETURN_IF_ERROR(
-        Fetch(stream, pack, 1, [&] { return spare; }, [](const auto&...) { return absl::OkStatus(); }));
+        Fetch(stream, pack, [](const auto&...) { return absl::OkStatus(); }));
     if (changes_shelf_.Read(name.ToString())) changes_shelf_.DropPacked(pack);
   }
   return absl::OkStatus();

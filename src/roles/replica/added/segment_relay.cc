@@ -125,9 +125,9 @@ void ReplyInChunks(const std::function<absl::StatusOr<std::string>(std::string_v
   }
 }
 
-SegmentRelay::SegmentRelay(ItemLog log, SpareMemory spare)
+SegmentRelay::SegmentRelay(ItemLog log, std::shared_ptr<MemoryLedger> ledger)
     : log_(log),
-      spare_(std::move(spare)),
+      ledger_(std::move(ledger)),
       calls_(kThreads, 0, std::bind_front(ReplyInChunks, std::bind_front(&SegmentRelay::Serve, this))) {}
 
 absl::StatusOr<std::string> SegmentRelay::Serve(std::string_view bytes) {
@@ -135,7 +135,9 @@ absl::StatusOr<std::string> SegmentRelay::Serve(std::string_view bytes) {
   const std::optional<SegmentName> name =
       request.ParseFromString(bytes) ? SegmentName::Parse(request.name()) : std::nullopt;
   if (!name) return absl::InvalidArgumentError("the request is malformed");
-  if (spare_() < kBytesToRelay) return absl::ResourceExhaustedError("it is short of memory");
+  if (ledger_->spare() < kBytesToRelay) return absl::ResourceExhaustedError("it is short of memory");
+  // The segment, its part, and that once more when sealed.
+  const std::unique_ptr<MemoryEntry> loan = ledger_->Borrow(3 * name->bytes);
   const StoreDeadline deadline(2 * kCallTimeout);
   ASSIGN_OR_RETURN(const auto whole, Get(request.training_run(), *name));
   ASSIGN_OR_RETURN(const pb::ItemSegment part, PartOf(*whole, request));
@@ -164,7 +166,7 @@ void SegmentRelay::Upkeep() {
   const absl::MutexLock lock(mutex_);
   const Instant old = BootClock::now() - kCacheLife;
   for (; !arrivals_.empty() &&
-         (bytes_ > kMostCachedBytes || spare_() < kBytesToRelay || arrivals_.front().at < old);
+         (bytes_ > kMostCachedBytes || ledger_->spare() < kBytesToRelay || arrivals_.front().at < old);
        arrivals_.pop_front()) {
     bytes_ -= arrivals_.front().bytes;
     cache_.erase(arrivals_.front().name);

@@ -20,14 +20,12 @@
 #include "io/grpc/client_connection.h"
 #include "io/net/event_loop.h"
 #include "io/tls/asio.h"
+#include "roles/node/loading/ledger.h"
 #include "rollout/items/item_log.h"
 
 namespace genpin {
 
 inline constexpr char kReadSegmentMethod[] = "/genpin.pb.ItemRelay/ReadSegment";
-
-// What a replica's generations, with those on their way, leave beyond the least for its requests.
-using SpareMemory = std::function<uint64_t()>;
 
 // Ends each call with what `serve` makes of its request, as a stream of pb::FileChunk.
 void ReplyInChunks(const std::function<absl::StatusOr<std::string>(std::string_view)>& serve,
@@ -37,7 +35,7 @@ void ReplyInChunks(const std::function<absl::StatusOr<std::string>(std::string_v
 class SegmentRelay {
  public:
   // While memory is short it passes nothing on, and readers go to other relays or to the store.
-  explicit SegmentRelay(ItemLog log, SpareMemory spare = [] { return UINT64_MAX; });
+  explicit SegmentRelay(ItemLog log, std::shared_ptr<MemoryLedger> ledger = std::make_shared<MemoryLedger>());
 
   std::shared_ptr<rpc::ServerCall> NewCall() { return calls_.NewCall(); }
   // Frees the segments that all have read by now. Call now and then.
@@ -58,7 +56,7 @@ class SegmentRelay {
   absl::StatusOr<std::shared_ptr<const pb::ItemSegment>> Get(std::string_view run, const SegmentName& name);
 
   const ItemLog log_;
-  const SpareMemory spare_;
+  const std::shared_ptr<MemoryLedger> ledger_;
   absl::Mutex mutex_;
   std::map<std::string, std::shared_ptr<Cached>> cache_ ABSL_GUARDED_BY(mutex_);  // by name
   std::deque<Arrival> arrivals_ ABSL_GUARDED_BY(mutex_);

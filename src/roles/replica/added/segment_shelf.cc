@@ -153,6 +153,16 @@ void SegmentShelf::Write(const std::string& file, const pb::ItemSegment& segment
       << "a restart will need the store for the item log: " << written.message();
 }
 
+void SegmentShelf::TakeOver(const SegmentShelf& wider) const {
+  const std::set<std::string> files = wider.Files();
+  if (directory_.empty() || files.empty()) return;
+  std::error_code ignored;
+  fs::create_directory(directory_, ignored);
+  for (const std::string& file : files) fs::create_hard_link(wider.directory_ / file, directory_ / file, ignored);
+  // Last, since Find prefers this one from then on.
+  WriteUnsynced(LabelFile(directory_), label_.SerializeAsString()).IgnoreError();
+}
+
 uint64_t SegmentShelf::PackedBytes(std::span<const SegmentName> chain) const {
   constexpr uint64_t kBlockBytes = 4096;
   uint64_t bytes = 0;

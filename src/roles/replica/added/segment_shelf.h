@@ -43,6 +43,8 @@ class SegmentShelf {
   // Removes a file that is damaged.
   std::optional<pb::ItemSegment> Read(const std::string& file) const;
   void Write(const std::string& file, const pb::ItemSegment& segment) const;
+  // Links to the files of a shelf that has these shards among others. Readers pass over the others' items.
+  void TakeOver(const SegmentShelf& wider) const;
   // Removes what the packs of `chain` replace.
   void DropPacked(std::span<const SegmentName> chain) const;
   // What that would free.
