@@ -27,7 +27,7 @@ A replica that is out of memory but has something to give up no longer counts as
 ## What it costs
 
 "A move never costs a copy" and "rollouts go on" cannot both hold. Take six replicas with room for 13 sets' worth, after a repair. The floor takes 8, and two staged copies of each shard take 6.
-So the old fleet simulation now lets a machine that is out of memory in a rollout go down to the members that the shard's set has, but never under two.
+At first the rollout went on by itself, and took such shards down to two copies. It [now waits](memory-ledger.md#a-move-never-costs-a-copy) for an operator's word.
 
 ## What failed
 

@@ -84,7 +84,10 @@ def until_refused(write):
 
 def publish_at_end(cluster, export, never_accepted=("fresh-gap", "copies")):
     index = export.build_index(
-        cluster.shards, export.directory / "index", "--position", cluster.run("items position").stdout.split()[-1]
+        cluster.shards,
+        export.directory / "index",
+        "--position",
+        cluster.run("items position").stdout.split()[-1],
     )
     files = "--tower", export.tower, "--index", index, "--histories", export.histories
     cluster.run("publish", *files, *export.flags, "--unsealed", "--no-wait")
@@ -159,7 +162,9 @@ def test_full_replicas_restart_lose_one_roll_out_and_roll_back(start_cluster, ex
             cluster.wait_for_status("the rollback", goes_back)
             for item in range(-added, 0, added // 20):
                 request = {"item_ids": [1], "explain_item_id": item, "require_complete": True}
-                told = wait_until(lambda asked=request: cluster.query(asked)[1].get("explanation"), "an answer")
+                told = wait_until(
+                    lambda asked=request: cluster.query(asked)[1].get("explanation"), "an answer"
+                )
                 assert told["reason"] in ("RETURNED", "OUTSCORED", "MISSED")
 
 

@@ -11,8 +11,8 @@
 namespace genpin {
 namespace {
 
-// Reads a file from its start. Its whole blocks bypass the page cache where the file system allows that, since
-// filling the cache with pages that are dropped at once costs more than the hashing.
+// Reads a file from its start. Its whole blocks bypass the page cache where the file system allows that,
+// since filling the cache with pages that are dropped at once costs more than the hashing.
 class BlockReader {
  public:
   BlockReader(const File& file, uint64_t size) : file_(file), size_(size) {}

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/match.h"
 #include "rollout/record/fleet/assignment.h"
 #include "simulation/fleet_world.h"
 
@@ -45,6 +46,9 @@ class Fleet final : FleetWorld {
     if (record.has_canary()) SteerCanary(record);
     outcome_.could_heal = CanHold(record.floor()) && CanHold(record.staged());
     while (outcome_.could_heal && outcome_.violation.empty() && !Unhealed().empty()) {
+      // As an operator would, once the controller asks.
+      if (absl::StrContains(models_.front().waiting_for, "to let spare copies make room"))
+        record.set_fewer_copies_accepted(true);
       Step();
       if (second_ == kStorm + kTimeToHeal) Fail(Unhealed());
     }

@@ -1,5 +1,4 @@
 // GENPIN_SEEDS=N runs N seeds, and GENPIN_SEED=S prints the run of seed S.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <iostream>
@@ -35,12 +34,9 @@ TEST(FleetOfModels, TightMemoryCostsNoLastCopyAndEndsEveryWait) {
   EXPECT_LT(total.spares_spent, total.drops / 5);
 }
 
-// An open fault: B2483.
-TEST(FleetOfModels, ATightFleetThatLosesHalfOfItsMachinesStillShortensACanary) {
-  for (const uint64_t seed : {1565, 1951}) {
-    const std::string violation = SimulateTightFleet(seed, FleetBug::kNone, nullptr).violation;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "violation");
-  }
+TEST(FleetOfModels, ATightFleetThatLosesHalfOfItsMachinesServesItsCanaryInTime) {
+  for (const uint64_t seed : {1565, 1951})
+    EXPECT_EQ(SimulateTightFleet(seed, FleetBug::kNone, nullptr).violation, "") << seed;
 }
 
 // The outcome in a named model, with a violation unless all went just as it does in `default`.

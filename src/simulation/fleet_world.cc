@@ -4,6 +4,7 @@
 #include <array>
 #include <functional>
 #include <ranges>
+#include <set>
 
 #include "absl/algorithm/container.h"
 #include "absl/log/check.h"
@@ -132,23 +133,32 @@ void FleetWorld::Step() {
       dropped.emplace_back(&machine, key);
     for (const uint32_t shard : held()) outcome_.moves += absl::c_binary_search(before, shard) ? 0 : 1;
   }
-  for (const auto& [machine, key] : dropped) CheckDrop(*machine, key.first, key.second);
+  NoteReasonsToSpend();
+  // A spare may be spent just after a move that counted on it, and both plans arrive in the same second.
+  std::multiset<FleetMachine::Key> spent;
+  for (const auto& [machine, key] : dropped) {
+    if (MaySpendSpares(*machine)) spent.insert(key);
+  }
+  for (const auto& [machine, key] : dropped)
+    CheckDrop(*machine, key.first, key.second, MaySpendSpares(*machine) ? 0 : spent.count(key));
   Report();
 }
 
-size_t FleetWorld::CopiesThatStay(const pb::Record& in, uint64_t id, uint32_t shard) const {
-  // With canaries or further models, a mere move may find no memory free.
-  if (machines_give_way_) return 1;
-  if (!in.has_staged()) return replicas();
-  // A rollout must not wait for good for the members that a set lacks.
-  const size_t members = absl::c_count_if(machines_, [&](const FleetMachine& one) {
-    return Works(one) &&
-           absl::c_binary_search(LayoutOf(one.member().assignment(), shard_counts.at(id)).shards(), shard);
-  });
-  return std::max<size_t>(members, 2);
+void FleetWorld::NoteReasonsToSpend() {
+  for (const Model& model : models_) {
+    if (model.record.fewer_copies_accepted()) last_reason_to_spend_ = second_;
+  }
+  // Only with canaries or further models may a shard that has no copy find no memory free.
+  for (const pb::GenerationRef& generation : AllRecords(record).Serving()) {
+    if (machines_give_way_ && Fewest(generation, second_) == 0) last_reason_to_spend_ = second_;
+  }
 }
 
-void FleetWorld::CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t shard) {
+bool FleetWorld::MaySpendSpares(const FleetMachine& machine) const {
+  return last_reason_to_spend_ >= second_ - kPlanArrives && machine.LackedMemory(second_ - kPlanArrives);
+}
+
+void FleetWorld::CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t shard, size_t spent_after) {
   for (const Model& model : models_) {
     const pb::Canary& canary = model.record.canary();
     if (id != model.record.floor().id() &&
@@ -158,10 +168,10 @@ void FleetWorld::CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t sh
     // An order from just before the commit was about a staged copy, which the commit must not have counted.
     const bool just_committed = second_ == model.committed_at && id == model.committed;
     size_t least = std::min(replicas(), just_committed ? model.commit_quorum[shard] : SIZE_MAX);
-    const size_t left = Usable(Generation(id), shard, Unnoticed());
-    if (left < least && machine.LackedMemory(second_ - kPlanArrives)) {
+    const size_t left = Usable(Generation(id), shard, Unnoticed()) + spent_after;
+    if (left < least && MaySpendSpares(machine)) {
       ++outcome_.spares_spent;
-      least = std::min(least, CopiesThatStay(model.record, id, shard));
+      least = 1;
     }
     if (left < least) {
       Fail(absl::StrFormat("a move lowered the usable copies of shard %d of generation %d to %d, on %s",
@@ -222,8 +232,11 @@ void FleetWorld::Control() {
     if (after == plans_.end() || after->second.assignment().version() == plan.assignment().version())
       continue;
     for (const pb::Assignment::Layout& layout : after->second.assignment().layouts()) {
-      Note(absl::StrFormat("  %s has %s of %d, and leaves %s", name, absl::StrJoin(layout.shards(), ","),
-                           layout.shard_count(), absl::StrJoin(layout.leaving(), ",")));
+      std::string waived;
+      for (const pb::Member::Ready& one : layout.waived())
+        absl::StrAppend(&waived, ", without ", one.generation(), ":", absl::StrJoin(one.shards(), ","));
+      Note(absl::StrFormat("  %s has %s of %d, and leaves %s%s", name, absl::StrJoin(layout.shards(), ","),
+                           layout.shard_count(), absl::StrJoin(layout.leaving(), ","), waived));
     }
   }
   for (Model& model : models_) Roll(model);

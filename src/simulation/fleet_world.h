@@ -91,9 +91,11 @@ class FleetWorld : protected SampleCluster {
  private:
   // Nobody can be blamed for counting on a copy that has failed since this second.
   int Unnoticed() const;
-  // How many copies a machine that lacks memory must leave.
-  size_t CopiesThatStay(const pb::Record& in, uint64_t id, uint32_t shard) const;
-  void CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t shard);
+  // Those are a shard that serves and has no copy, and an operator's `accept --for copies`.
+  void NoteReasonsToSpend();
+  // Whether it may take a shard down to one copy. Otherwise it must leave --replicas.
+  bool MaySpendSpares(const FleetMachine& machine) const;
+  void CheckDrop(const FleetMachine& machine, uint64_t id, uint32_t shard, size_t spent_after);
   void Report();
   void Control();
   void Roll(Model& model);
@@ -110,6 +112,7 @@ class FleetWorld : protected SampleCluster {
   const FleetBug bug_;
   std::string* const trace_;
   std::map<std::string, int> leases_;
+  int last_reason_to_spend_ = INT_MIN;
   CatalogSizes sizes_;
   std::deque<pb::Record> other_records_;
   pb::Record idle_default_;

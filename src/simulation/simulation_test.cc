@@ -133,6 +133,12 @@ TEST(Fleet, NoMoveCostsACopyAndAllHeals) {
   EXPECT_GT(healed, outcomes.size() * 3 / 4);
 }
 
+// In these, a move or a rollout once took a spare copy from a machine that was out of memory.
+TEST(Fleet, NoMoveCostsACopyWhereMemoryIsShort) {
+  for (const uint64_t seed : {1563, 1655, 2843, 3867, 4271})
+    EXPECT_EQ(SimulateFleet(seed).violation, "") << seed;
+}
+
 // Its sets become fewer during a rollout and a move, on machines with little memory.
 TEST(Fleet, StagedCopiesMakeRoomForAMove) {
   EXPECT_EQ(SimulateFleet(9752).violation, "");

@@ -109,9 +109,9 @@ class RunningReplica final : public Replica {
   prometheus::Registry registry_;
   ReplicaMetrics metrics_{registry_};
   TlsContext tls_;
-  std::atomic<bool> started_ = false;              // the loader may be called before `node_` is set
+  std::atomic<bool> started_ = false;  // the loader may be called before `node_` is set
   std::shared_ptr<MemoryLedger> ledger_;
-  absl::Mutex mutex_;                              // for the node's use of the service, which it outlives
+  absl::Mutex mutex_;  // for the node's use of the service, which it outlives
   std::optional<ScanService> service_;
   std::unique_ptr<Store> store_;
   std::shared_ptr<Etcd> etcd_;

@@ -104,8 +104,8 @@ class DealtSizes {
                            (probed ? (axes_ / 8) + 4 : 0);
     const uint64_t for_lists = 2 * (lists_ + 64) * index_.dim() * sizeof(float);
     const uint64_t item = RowBytes(index_) + sizeof(int64_t) + kIdPlaceBytes;
-    return (items_ * item) + ColumnIndexBytes(index_, items_) + ListBytes(index_, items_) + (places_ * place) +
-           (5 * groups_ * RotationBytes(index_)) + for_lists;
+    return (items_ * item) + ColumnIndexBytes(index_, items_) + ListBytes(index_, items_) +
+           (places_ * place) + (5 * groups_ * RotationBytes(index_)) + for_lists;
   }
 
   // The file but for its rows, and beside that each item's codes and a few numbers while it waits for its

@@ -20,8 +20,8 @@ inline uint64_t BuildingBytes(const LoadScratch& scratch) {
   return std::max(scratch.once + scratch.each_thread, kBorrowed) - kBorrowed;
 }
 // What a replica needs in a rollout beside its items and what it started with: the same for any part or
-// shard, or the `scratch` that it reports if that is more, the rotations of two generations, and its threads and
-// connections.
+// shard, or the `scratch` that it reports if that is more, the rotations of two generations, and its threads
+// and connections.
 uint64_t BytesBesideItems(size_t dim, uint64_t scratch);
 
 // For one item's changed attribute with so many values, in one generation: its place in a table that is

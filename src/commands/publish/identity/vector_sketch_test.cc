@@ -27,7 +27,8 @@ TEST(VectorSketch, HashesARowByItsCrc32c) {
     for (size_t i = 0; i < dim; ++i) row[i] = static_cast<float>(Mix(i) % 1000) / 7;
     VectorSketcher sketcher;
     sketcher.Add(5, row);
-    const absl::crc32c_t crc = absl::ComputeCrc32c({reinterpret_cast<char*>(row.data()), dim * sizeof(float)});
+    const absl::crc32c_t crc =
+        absl::ComputeCrc32c({reinterpret_cast<char*>(row.data()), dim * sizeof(float)});
     EXPECT_EQ(sketcher.sketch().sample_hashes(static_cast<int>(Mix(5) % 4096)),
               static_cast<uint32_t>(Mix(Mix(5) ^ static_cast<uint32_t>(crc))));
   }

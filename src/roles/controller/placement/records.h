@@ -14,7 +14,9 @@
 namespace genpin {
 
 // What no generation can keep on the node, by its ledger. The last one to load needs its scratch beside all.
-inline uint64_t ReservedOn(const pb::NodeStatus& node) { return node.reserved_memory() + node.scratch_memory(); }
+inline uint64_t ReservedOn(const pb::NodeStatus& node) {
+  return node.reserved_memory() + node.scratch_memory();
+}
 
 // What generations may take of a replica's memory. A tenth at least is for requests.
 inline uint64_t RoomForShards(uint64_t limit, uint64_t reserved) {

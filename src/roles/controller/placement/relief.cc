@@ -16,12 +16,12 @@ using Fleet = Relief::Fleet;
 // What a machine could not load, in bytes.
 struct Shortage {
   const Machine* machine;
-  uint64_t for_lost = 0;     // shards that serve and have no copy
+  uint64_t for_lost = 0;     // shards that serve and have no copy, and what it loads before them
   uint64_t for_serving = 0;  // those, and its own
   bool for_floor = false;
   uint64_t rollout = 0;  // the id of one that needs it
-  // Whether it is worth a shard's second copy is for an operator to say.
-  size_t copies_kept = 2;
+  // For that rollout. Whether it is worth any of a shard's --replicas copies is for an operator to say.
+  size_t copies_kept = 1;
 };
 
 // By staged generation, the shards of which its cutover needs more copies.
@@ -41,7 +41,7 @@ std::set<uint32_t> GapsOf(const LiveNodes& nodes, const pb::Record& record) {
 
 // Whether the machine's own shards of the generation fit beside those of all that go before it.
 bool WouldFit(const Fleet& fleet, const Machine& machine, uint64_t id) {
-  uint64_t bytes = machine.node->reserved_memory();
+  uint64_t bytes = ReservedOn(*machine.node);
   for (const pb::GenerationRef& one : fleet.records.Wanted()) {
     const auto& layout = LayoutOf(machine.plan->assignment(), ShardCount(one, fleet.records.config()));
     bytes += fleet.account.BytesOf(one.id()) * layout.shards_size();
@@ -74,22 +74,38 @@ bool IsLost(const Fleet& fleet, const pb::GenerationStatus& copy) {
   });
 }
 
+// A replica loads by rank, and reports one shortage at a time. So its own copies up to that rank would take
+// what is freed for a lost shard, round after round.
+uint64_t BytesToLoadThrough(const Fleet& fleet, const Machine& machine, Rank last) {
+  uint64_t bytes = 0;
+  for (const pb::GenerationStatus& copy : machine.node->generations()) {
+    const uint64_t id = copy.generation().id();
+    if (copy.state() != pb::GenerationStatus::READY && fleet.records.Serves(id) &&
+        fleet.records.RankOf(id) <= last && IsPlanned(fleet, machine, copy) &&
+        (Owns(fleet, machine, copy) || IsLost(fleet, copy)))
+      bytes += fleet.account.BytesOf(id);
+  }
+  return bytes;
+}
+
 Shortage ShortageOf(const Fleet& fleet, const Machine& machine, Gaps& gaps) {
   Shortage shortage{&machine};
+  std::optional<Rank> last_lost;
   for (const pb::GenerationStatus& copy : machine.node->generations()) {
     if (!copy.short_of_memory() || !IsPlanned(fleet, machine, copy)) continue;
     const uint64_t id = copy.generation().id();
     if (!fleet.records.Serves(id)) {
       if (!RolloutNeeds(fleet, machine, copy, gaps)) continue;
       shortage.rollout = id;
-      if (fleet.records.Of(id).fewer_copies_accepted() || fleet.records.config().replicas() == 1)
-        shortage.copies_kept = 1;
+      shortage.copies_kept =
+          fleet.records.Of(id).fewer_copies_accepted() ? 1 : fleet.records.config().replicas();
     } else if (const bool lost = IsLost(fleet, copy); lost || Owns(fleet, machine, copy)) {
-      shortage.for_lost += lost ? copy.load_bytes() : 0;
+      if (lost) last_lost = std::max(last_lost.value_or(fleet.records.RankOf(id)), fleet.records.RankOf(id));
       shortage.for_serving += copy.load_bytes();
       shortage.for_floor |= fleet.records.IsFloor(id);
     }
   }
+  if (last_lost) shortage.for_lost = BytesToLoadThrough(fleet, machine, *last_lost);
   return shortage;
 }
 
@@ -180,10 +196,10 @@ void Relief::Update(const Fleet& fleet, Instant now) {
   bool any = false;
   for (size_t least = std::max(2U, fleet.records.config().replicas()); least > 0 && !any; --least) {
     for (const Shortage& one : shortages) {
+      const bool for_rollout = one.rollout != 0 && least >= one.copies_kept;
+      if (!for_rollout && least < fleet.records.config().replicas()) continue;
       // A cutover would wait for each spare that stays to be staged too.
-      if (!Spend(fleet, one, one.rollout != 0 && least >= one.copies_kept ? UINT64_MAX : one.for_serving,
-                 least))
-        continue;
+      if (!Spend(fleet, one, for_rollout ? UINT64_MAX : one.for_serving, least)) continue;
       const pb::Member& member = one.machine->node->member();
       spent_[member.name()] = {member.assignment().version(), one.rollout};
       any = true;

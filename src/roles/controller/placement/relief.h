@@ -3,8 +3,9 @@
 // By then the replica has unloaded what is staged behind (roles/node/loading/right_of_way.h), and has been
 // let off each copy that its owners serve (handover.h). What else it holds for other sets gives way
 //  - at once to a shard that serves and has no copy, and
-//  - once no load is under way that would free memory, to its own shards, and to a rollout that cannot go
-//    without it.
+//  - once no load is under way that would free memory, to its own shards and to a rollout that cannot go
+//    without it, but only as far as each shard keeps --replicas copies. So a move never costs a copy, and a
+//    rollout does only once an operator has accepted that.
 // The last copy of a floor's or an open canary's shard never goes.
 #pragma once
 

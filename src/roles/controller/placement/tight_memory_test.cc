@@ -116,13 +116,16 @@ struct Tight : SampleCluster {
   std::function<bool(std::string_view, uint64_t)> cannot_load = [](auto, auto) { return false; };
 };
 
-TEST(TightMemory, AfterTheRepairOfALostSetThirdCopiesMakeWayForARollout) {
+TEST(TightMemory, AfterTheRepairOfALostSetThirdCopiesMakeWayForARolloutOnceThatIsAccepted) {
   Tight cluster(12, 3, /*machines=*/9, /*fitting=*/9);
   cluster.LoseSet(0);
   cluster.Run(10min);
   *cluster.record.mutable_staged() = cluster.Generation(2);
+  const size_t before = cluster.Fewest(1);
+  EXPECT_EQ(cluster.Run(5min), before);
+  cluster.record.set_fewer_copies_accepted(true);
   EXPECT_EQ(cluster.Run(1min), 2);
-  EXPECT_EQ(cluster.Fewest(2), 2);
+  EXPECT_GT(cluster.Fewest(2), 0);
 }
 
 TEST(TightMemory, NoCopyMakesWayForARolloutThatWouldNotFitEvenSo) {
@@ -160,13 +163,12 @@ TEST(TightMemory, ASecondCopyMakesWayForARolloutOnlyOnceThatIsAccepted) {
   EXPECT_GT(cluster.Fewest(2), 0);
 }
 
-// An open fault: B2340.
-TEST(TightMemory, StandInsThatOnlySeemedToLeaveRoomStillHoldARollout) {
+TEST(TightMemory, StandInsLeaveRoomForARolloutAndItsScratch) {
   Tight cluster(12, 2, /*machines=*/6, /*fitting=*/10);
   cluster.fitting = 9;
+  for (auto& [name, node] : cluster.nodes) node.set_scratch_memory(200);
   cluster.nodes.erase("0");
   cluster.Run(90s);
-  ASSERT_EQ(cluster.Fewest(1), 2);
   *cluster.record.mutable_staged() = cluster.Generation(2);
   EXPECT_GT(cluster.Run(2min), 0);
   const LiveNodes usable = Dependable(cluster.nodes, cluster.record);
@@ -175,7 +177,7 @@ TEST(TightMemory, StandInsThatOnlySeemedToLeaveRoomStillHoldARollout) {
   int thin = 0;
   for (uint32_t shard = 0; shard < 12; ++shard)
     thin += CountReady(groups[shard], cluster.record.staged(), shard) < quorum[shard];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(thin, 0), "thin");
+  EXPECT_EQ(thin, 0);
 }
 
 TEST(TightMemory, AStandInForOneModelStagesNothingForAnother) {

@@ -116,7 +116,8 @@ void Keeper::FollowMemoryLimit() {
       copy.FollowGrowth();
       if (copy.resident()) added += copy.growth().added_bytes;
       // A staged one that is too large for this node must not make it seem too small for what serves.
-      if (!copy.short_of_memory() || copy.key().id == line.heard.ids.floor) scratch = std::max(scratch, copy.scratch_bytes());
+      if (!copy.short_of_memory() || copy.key().id == line.heard.ids.floor)
+        scratch = std::max(scratch, copy.scratch_bytes());
       // Requests make way for a load, unless it would not fit even so.
       if (copy.coming() && CheckFits(copy.load_bytes(), held + awaited, limit).ok())
         awaited += copy.load_bytes();

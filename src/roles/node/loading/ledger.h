@@ -1,9 +1,9 @@
 // A node's one account of its memory.
 //
 // The invariant: whatever grows with the data is entered here before it is allocated, and stays entered until
-// it is freed. An entry is granted only if the process, with all that has been granted, stays under its limit.
-// Requests get what is left, and the figures that placement and the admission of writes go by are read from
-// here. journal/memory-ledger.md has the reasons.
+// it is freed. An entry is granted only if the process, with all that has been granted, stays under its
+// limit. Requests get what is left, and the figures that placement and the admission of writes go by are read
+// from here. journal/memory-ledger.md has the reasons.
 //
 // Entries are prices, which err on the high side. Before one is granted to a load, and before any is refused,
 // the sum is corrected by what the process is measured to use.
@@ -65,8 +65,9 @@ class MemoryEntry {
 class MemoryLedger : public std::enable_shared_from_this<MemoryLedger> {
  public:
   struct Process {
-    std::function<absl::StatusOr<uint64_t>()> measure;  // if null, the memory of this process and its children
-    std::function<void()> free_idle = [] {};            // frees what is kept only for speed
+    std::function<absl::StatusOr<uint64_t>()>
+        measure;                              // if null, the memory of this process and its children
+    std::function<void()> free_idle = [] {};  // frees what is kept only for speed
   };
 
   MemoryLedger() = default;  // with no limit
@@ -77,8 +78,8 @@ class MemoryLedger : public std::enable_shared_from_this<MemoryLedger> {
   // reservations share one.
   void ForgetMeasurement();
 
-  // For work that can do with less, or in smaller steps: up to `most` bytes of what is spare, and perhaps none.
-  // The smallest step comes out of kHeadroom. A load waits a few seconds for loans that are in its way.
+  // For work that can do with less, or in smaller steps: up to `most` bytes of what is spare, and perhaps
+  // none. The smallest step comes out of kHeadroom. A load waits a few seconds for loans that are in its way.
   std::unique_ptr<MemoryEntry> Borrow(uint64_t most);
   // Whether work that has a loan should give up, if it can.
   bool overdrawn() const;

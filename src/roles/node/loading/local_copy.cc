@@ -152,8 +152,7 @@ absl::Status LocalCopy::Load(LocalGeneration files) {
   // Requests keep the other half.
   const std::unique_ptr<MemoryEntry> for_threads =
       node_.ledger->Borrow(std::min(node_.ledger->Left() / 2, (CoreCount() - 1) * scratch_.each_thread));
-  most_threads_ =
-      scratch_.each_thread == 0 ? CoreCount() : 1 + (for_threads->bytes() / scratch_.each_thread);
+  most_threads_ = scratch_.each_thread == 0 ? CoreCount() : 1 + (for_threads->bytes() / scratch_.each_thread);
   Report(State::LOADING);
   files.reserve = [&](MemoryEntry& own, uint64_t total) {
     absl::Status status = ReserveItemLog(own, total);

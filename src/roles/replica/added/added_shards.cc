@@ -32,7 +32,8 @@ absl::Status ReserveConfirmed(MemoryEntry& entry, uint64_t total) {
 }
 
 AddedShards::AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
-                         std::vector<uint32_t> shards, Path data_dir, const std::vector<uint32_t>& shelved, std::shared_ptr<MemoryLedger> ledger)
+                         std::vector<uint32_t> shards, Path data_dir, const std::vector<uint32_t>& shelved,
+                         std::shared_ptr<MemoryLedger> ledger)
     : manifest_(std::move(manifest)),
       ledger_(std::move(ledger)),
       reader_(std::move(reader), index(), data_dir, shelved.empty() ? shards : shelved, ledger_),
@@ -117,8 +118,8 @@ void AddedShards::LetGo(absl::FunctionRef<bool(uint32_t, uint32_t)> assigned) {
 bool AddedShards::ShareChangesOf(AddedShards& older) {
   const auto state_of = [](AddedShards& one) {
     const absl::MutexLock lock(one.advancing_);
-    return std::pair(one.changes_, std::tuple(one.epoch_, one.changes_cursor_.last().ToString(),
-                                              one.changes_read_.load()));
+    return std::pair(one.changes_,
+                     std::tuple(one.epoch_, one.changes_cursor_.last().ToString(), one.changes_read_.load()));
   };
   auto [changes, read] = state_of(older);
   const auto [own, own_read] = state_of(*this);
@@ -184,7 +185,8 @@ absl::Status AddedShards::ReadAdditions(const pb::ItemLogHead& head, const Taked
       RETURN_IF_ERROR(reserve(entry_, held + unshown));
       RETURN_IF_ERROR(Take(batch, given, PositionOf(segment, batch)));
       // Rows are copied several times on their way into a part.
-      if (taken_.size() < kItemsAtOnce && unshown < std::max(ledger_->spare() / 16, kLeastStepBytes)) continue;
+      if (taken_.size() < kItemsAtOnce && unshown < std::max(ledger_->spare() / 16, kLeastStepBytes))
+        continue;
       unshown = 0;
       RETURN_IF_ERROR(show());
       held = growth().bytes();
@@ -264,8 +266,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserve
   AttributeChanges later(index().attributes());
   std::vector<SegmentName> read;
   const absl::Status status = reader_.Fetch(
-      stream, unread,
-      [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
+      stream, unread, [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
         advancing_.AssertHeld();
         for (const pb::ItemBatch& batch : segment.batches()) {
           ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
@@ -288,8 +289,9 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserve
   const uint64_t whole = status.ok() ? head.position() : reached.WholeThrough(unread, head.position());
   // Part of a reading counts unless it would set values back. But a pack lacks the values that later ones
   // have replaced, so it must have come as far as the segments that are never packed.
-  if (!status.ok() && (!absl::IsUnavailable(status) || whole < std::max(changes_read_.load(), changes_->through()) ||
-                       whole + 1 < RecentSegmentsOf(stream).front().position))
+  if (!status.ok() &&
+      (!absl::IsUnavailable(status) || whole < std::max(changes_read_.load(), changes_->through()) ||
+       whole + 1 < RecentSegmentsOf(stream).front().position))
     return status;
   for (const Attached& one : attached_) {
     const std::shared_ptr<const LoadedShard> shard = one.shard.lock();

@@ -105,8 +105,8 @@ class AddedShards {
   absl::Status ReadChanges(const pb::ItemLogHead& head, const Reserver& reserve)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // As far as the changes have been read.
-  absl::Status ReadAdditions(const pb::ItemLogHead& head, const Takedowns& takedowns,
-                             const Reserver& reserve) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  absl::Status ReadAdditions(const pb::ItemLogHead& head, const Takedowns& takedowns, const Reserver& reserve)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListUnread(const pb::ItemStream& stream)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::Status Take(const pb::ItemBatch& batch, const Attributes& given, uint64_t position)

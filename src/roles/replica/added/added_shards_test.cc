@@ -305,8 +305,8 @@ TEST_F(AddedShardsTest, NoMoreSegmentsAreFetchedAtOnceThanTheLedgerLendsFor) {
 
 TEST_F(AddedShardsTest, ConfirmedWritesThatWouldPassTheLimitWaitForMemory) {
   std::shared_ptr<MemoryLedger> ledger;
-  ledger = std::make_shared<MemoryLedger>(
-      100'000, MemoryLedger::Process{.measure = [&] { return ledger->listed(); }});
+  ledger = std::make_shared<MemoryLedger>(100'000,
+                                          MemoryLedger::Process{.measure = [&] { return ledger->listed(); }});
   AddedShards added(reader, manifest, own, {}, {}, ledger);
   const uint64_t fitting = Write("run", Ids(kCatalog, 100), 1);
   CHECK_OK(Advance(added));

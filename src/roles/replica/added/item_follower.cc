@@ -125,7 +125,7 @@ absl::Status ItemFollower::Blame(const absl::Status& status) const {
 }
 
 absl::StatusOr<Reserver> ItemFollower::ReserverFor(const LocalGeneration& files,
-                                                     const std::vector<uint32_t>& shards) {
+                                                   const std::vector<uint32_t>& shards) {
   const std::pair load(files.key.manifest, shards);
   absl::ReleasableMutexLock lock(mutex_);
   const uint64_t lacked = lacked_.contains(load) ? lacked_.at(load) : 0;
@@ -333,7 +333,9 @@ uint64_t ItemFollower::ChangesRead() const {
 void ItemFollower::KeepMerging(const std::stop_token& stop) {
   // A merge holds its items twice. It may take a quarter of the spare memory, and ends if a load needs that.
   std::atomic<uint64_t> allowed = 0;
-  EnterBackground({.cancelled = [&] { return stop.stop_requested() || (allowed > 0 && ledger_->overdrawn()); }, .rest = rest_});
+  EnterBackground(
+      {.cancelled = [&] { return stop.stop_requested() || (allowed > 0 && ledger_->overdrawn()); },
+       .rest = rest_});
   for (Instant cleaned = BootClock::now(); !stop.stop_requested();) {
     if (BootClock::now() >= cleaned + kCleaningInterval) {
       std::set<Path> in_use;

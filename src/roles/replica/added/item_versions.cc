@@ -32,7 +32,8 @@ bool ItemVersions::MayBeAdded(int64_t id) const {
   return Holds(id) && !(in_catalog_ && std::ranges::binary_search(*in_catalog_, id));
 }
 
-absl::Status ItemVersions::Add(const pb::ItemBatch& batch, const Attributes& given, const AttributeChanges& changes, AddedRows& rows) {
+absl::Status ItemVersions::Add(const pb::ItemBatch& batch, const Attributes& given,
+                               const AttributeChanges& changes, AddedRows& rows) {
   const size_t dim = index_.dim();
   rows.columns.resize(index_.attributes_size());
   const std::span<const int64_t> ids = batch.ids();

@@ -51,7 +51,8 @@ absl::StatusOr<std::vector<SegmentName>> LogReader::ListChanges(const pb::ItemSt
   return log().ListSegments(stream, 0, {.at_hand = changes_shelf_.Names()});
 }
 
-absl::Status LogReader::Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names, ItemLog::NamedVisitor visit) const {
+absl::Status LogReader::Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names,
+                              ItemLog::NamedVisitor visit) const {
   const std::string& run = stream.training_run();
   const SegmentShelf shelf = run.empty() ? changes_shelf_ : this->shelf();
   const auto fetch = [&](const SegmentName& name) -> absl::StatusOr<pb::ItemSegment> {
@@ -68,8 +69,8 @@ absl::Status LogReader::Fetch(const pb::ItemStream& stream, std::span<const Segm
   };
   while (!names.empty()) {
     // What is read needs memory too.
-    std::unique_ptr<MemoryEntry> loan =
-        ledger_->Borrow(std::min(ledger_->spare() / 2, kBytesToFetchOne * std::min(names.size(), ItemLog::kSegmentsAtOnce)));
+    std::unique_ptr<MemoryEntry> loan = ledger_->Borrow(
+        std::min(ledger_->spare() / 2, kBytesToFetchOne * std::min(names.size(), ItemLog::kSegmentsAtOnce)));
     const uint64_t count = std::max<uint64_t>(1, loan->bytes() / kBytesToFetchOne);
     RETURN_IF_ERROR(log().FetchSegments(stream, names.first(count), fetch, visit_and_count,
                                         [&] { return shelf.Names(); }));
@@ -91,7 +92,8 @@ absl::StatusOr<std::vector<int64_t>> LogReader::ReadCatalog(const std::vector<ui
   const std::string file = catalog.Finish();
   std::optional<pb::ItemSegment> kept = shelf().Read(file);
   if (!kept) {
-    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, ReadCatalogIdsOf(store, index_, shelf().shards(), local));
+    ASSIGN_OR_RETURN(const std::vector<int64_t> ids,
+                     ReadCatalogIdsOf(store, index_, shelf().shards(), local));
     kept.emplace().add_batches()->mutable_ids()->Assign(ids.begin(), ids.end());
     shelf().Write(file, *kept);
   }
@@ -115,11 +117,10 @@ absl::Status LogReader::PackShelvedChanges(const pb::ItemLogHead& head) const {
   ASSIGN_OR_RETURN(const std::vector<SegmentName> chain, log().ListSegments(stream, 0));
   for (const SegmentName& name : chain) {
     const std::span pack(&name, 1);
-    if (!name.is_pack() || kCopiesWhileFetching * name.bytes > ledger_->spare() || shelved.contains(name.ToString()) ||
-        changes_shelf_.PackedBytes(pack) < 2 * name.bytes)
+    if (!name.is_pack() || kCopiesWhileFetching * name.bytes > ledger_->spare() ||
+        shelved.contains(name.ToString()) || changes_shelf_.PackedBytes(pack) < 2 * name.bytes)
       continue;
-    RETURN_IF_ERROR(
-        Fetch(stream, pack, [](const auto&...) { return absl::OkStatus(); }));
+    RETURN_IF_ERROR(Fetch(stream, pack, [](const auto&...) { return absl::OkStatus(); }));
     if (changes_shelf_.Read(name.ToString())) changes_shelf_.DropPacked(pack);
   }
   return absl::OkStatus();

@@ -22,14 +22,16 @@ class LogReader {
 
   const ItemLog& log() const { return segments_->log(); }
   SegmentShelf shelf() const { return *shelf_.load(); }
-  // From now on it fetches the items of these alone, which are among those so far. The disk keeps what it has.
+  // From now on it fetches the items of these alone, which are among those so far. The disk keeps what it
+  // has.
   void FetchOnly(std::span<const uint32_t> shards);
 
   // For a reader that begins at the stream's start.
   absl::StatusOr<std::vector<SegmentName>> ListAdditions(const pb::ItemStream& stream) const;
   absl::StatusOr<std::vector<SegmentName>> ListChanges(const pb::ItemStream& stream) const;
   // No more at a time than the ledger lends the memory for.
-  absl::Status Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names, ItemLog::NamedVisitor visit) const;
+  absl::Status Fetch(const pb::ItemStream& stream, std::span<const SegmentName> names,
+                     ItemLog::NamedVisitor visit) const;
   // The ids whose home is one of `shards`, and that the catalog has on any shard. Both ascend.
   absl::StatusOr<std::vector<int64_t>> ReadCatalog(const std::vector<uint32_t>& shards) const;
 

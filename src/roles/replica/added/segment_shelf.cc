@@ -158,7 +158,8 @@ void SegmentShelf::TakeOver(const SegmentShelf& wider) const {
   if (directory_.empty() || files.empty()) return;
   std::error_code ignored;
   fs::create_directory(directory_, ignored);
-  for (const std::string& file : files) fs::create_hard_link(wider.directory_ / file, directory_ / file, ignored);
+  for (const std::string& file : files)
+    fs::create_hard_link(wider.directory_ / file, directory_ / file, ignored);
   // Last, since Find prefers this one from then on.
   WriteUnsynced(LabelFile(directory_), label_.SerializeAsString()).IgnoreError();
 }

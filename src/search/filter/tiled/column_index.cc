@@ -64,7 +64,8 @@ void WriteDigits(std::span<const uint32_t> by_place, size_t digits, size_t strid
   std::array<uint8_t, 64> bytes{};  // the one with this digit, of each place
   for (size_t word = 0; word < by_place.size() / 64; ++word) {
     for (size_t digit = 0; digit < digits; ++digit) {
-      for (size_t i = 0; digit % 8 == 0 && i < bytes.size(); ++i) bytes[i] = by_place[(64 * word) + i] >> digit;
+      for (size_t i = 0; digit % 8 == 0 && i < bytes.size(); ++i)
+        bytes[i] = by_place[(64 * word) + i] >> digit;
       uint64_t bits = 0;
       for (size_t first = 0; const uint64_t eight : std::bit_cast<std::array<uint64_t, 8>>(bytes)) {
         bits |= (((eight >> (digit % 8)) & kLowBits) * kGather >> 56) << first;
