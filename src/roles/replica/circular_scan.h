@@ -22,7 +22,7 @@ struct QueuedScan {
     ServedShard::Mask eligible;
   };
 
-  std::unique_ptr<ScanJob> job;
+  std::shared_ptr<ScanJob> job;
   std::vector<Target> targets;
   Priority priority = Priority::kOrdinary;
   Instant arrived;

@@ -10,6 +10,7 @@
 #include <random>
 #include <set>
 
+#include "absl/synchronization/notification.h"
 #include "base/threads.h"
 #include "roles/replica/scan_queue.h"
 #include "search/cpu/cpu_back_end.h"
@@ -42,8 +43,8 @@ std::shared_ptr<const ServedShard> ShardOf(size_t runs) {
       std::make_unique<Shard>(items, Tiles::Build(items, kCodebook->rotation()).value(), kCodebook));
 }
 
-QueuedScan ScanOf(const Shards& shards, Instant expires = Instant::max()) {
-  const QueryHeader header{.limit = 1};
+QueuedScan ScanOf(const Shards& shards, Instant expires = Instant::max(), uint32_t limit = 1) {
+  const QueryHeader header{.limit = limit};
   const std::array<float, kDim> vector{1};
   std::string request;
   Append(request, &header);
@@ -267,6 +268,77 @@ TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
   for (const Priority priority : {Priority::kCostly, Priority::kAudit})
     EXPECT_EQ(Add(queue, shards, priority, hours(1)).wait_for(std::chrono::minutes(1)),
               std::future_status::ready);
+}
+
+// Each run has one hit. The first Scan stands still until it is released, before or after its first hit.
+class StallingBackEnd final : public ScanBackEnd {
+ public:
+  explicit StallingBackEnd(bool after_a_hit) : after_a_hit_(after_a_hit) {}
+
+  LoadMemory MemoryToLoad(const pb::IndexDescription&, const pb::SearchSettings&, uint32_t) const override { return {}; }
+  absl::StatusOr<std::unique_ptr<LoadedShard>> Load(const pb::IndexDescription&, const pb::SearchSettings&, uint32_t, const Path&) const override {
+    return absl::UnimplementedError("");
+  }
+  std::unique_ptr<ScanWorker> NewWorker() const override { return std::make_unique<Worker>(*this); }
+  size_t worker_bytes() const override { return 1; }
+  size_t slice_runs() const override { return 2; }
+
+  absl::Notification release;
+  mutable std::atomic<int> scans = 0;
+
+ private:
+  struct Worker final : ScanWorker {
+    explicit Worker(const StallingBackEnd& own) : back_end(own) {}
+
+    ScanStats Scan(const LoadedShard& shard, size_t first_run, size_t runs, std::span<const ScanReader> readers) override {
+      const bool stalls = back_end.scans++ == 0;
+      for (size_t i = 0; i < runs; ++i) {
+        if (stalls && i == (back_end.after_a_hit_ ? 1 : 0)) back_end.release.WaitForNotification();
+        const ScanJob::Found found{.query = 0, .hit = {.id = static_cast<int64_t>(first_run + i), .score = 1}};
+        readers[0].job->Add({&found, 1}, shard.attributes().Current()->attributes(), {});
+        readers[0].job->PassOver(0, 1);
+      }
+      return {};
+    }
+
+    const StallingBackEnd& back_end;
+  };
+
+  const bool after_a_hit_;
+};
+
+TEST_F(ScanQueueTest, AThreadThatLosesItsCoreHoldsUpNoFrameAndEachHitCountsOnce) {
+  constexpr size_t kRuns = 6;
+  for (const bool after_a_hit : {false, true}) {
+    StallingBackEnd back_end(after_a_hit);
+    std::shared_ptr<ScanJob> job;
+    std::weak_ptr<const ServedShard> shard;
+    {
+      std::promise<void> done;
+      ScanQueue queue(back_end, 3, [] { return SIZE_MAX; }, metrics_);
+      QueuedScan scan = ScanOf({ShardOf(kRuns)}, Instant::max(), /*limit=*/100);
+      job = scan.job;
+      shard = scan.targets[0].shard;
+      scan.done = [&done](QueuedScan&) { done.set_value(); };
+      queue.Add(std::move(scan));
+      const std::future<void> answered = done.get_future();
+      // Hits that it has handed over cannot be taken back, so then it is waited for, unless it had lost.
+      if (after_a_hit) {
+        answered.wait_for(milliseconds(20));
+      } else {
+        EXPECT_EQ(answered.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+        EXPECT_FALSE(shard.expired());
+      }
+      back_end.release.Notify();
+      answered.wait();
+    }
+    EXPECT_TRUE(shard.expired());
+    const std::string bytes = job->Reply();
+    std::string_view reply = bytes;
+    std::vector<Hit> hits;
+    EXPECT_EQ(ConsumeHits(reply, hits).passed_over, kRuns);
+    EXPECT_EQ(hits.size(), kRuns);
+  }
 }
 
 // By CPU time, so whatever else runs on that core changes nothing.

@@ -8,22 +8,26 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/threads.h"
-#include "roles/replica/yield_credit.h"
 
 namespace genpin {
 namespace {
 
 constexpr size_t kLeastScanners = 4;
+constexpr auto kOrdinary = static_cast<size_t>(Priority::kOrdinary);
 
 Duration ThreadCpu() {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(ThreadCpuSeconds()));
 }
 
-ScanStats ScanSlice(const CircularScan::Slice& slice, ScanWorker& scanner) {
+// Also tells whether this attempt is the one that counts.
+std::pair<ScanStats, bool> ScanSlice(TakenSlice& taken, ScanWorker& scanner) {
+  const CircularScan::Slice& slice = taken.slice;
   thread_local std::vector<ScanReader> readers;
   readers.clear();
   for (const auto& reader : slice.readers) readers.push_back({reader.job, reader.eligible});
-  return scanner.Scan(slice.place.shard->data(), slice.place.run, slice.runs, readers);
+  const SliceAttempt attempt(taken.race);
+  const ScanStats stats = scanner.Scan(slice.place.shard->data(), slice.place.run, slice.runs, readers);
+  return {stats, SliceAttempt::Wins()};
 }
 
 }  // namespace
@@ -119,67 +123,89 @@ size_t ScanQueue::scanners() {
   return scanners_;
 }
 
+// Busy threads look for stalled slices after each of their own, and one idle thread does so by the clock.
+void ScanQueue::AwaitWork() {
+  if (has_watcher_ || watch_.empty()) return idle_.Wait(&mutex_);
+  has_watcher_ = true;
+  idle_.WaitWithTimeout(&mutex_, absl::FromChrono(watch_.patience()));
+  has_watcher_ = false;
+}
+
+Duration ScanQueue::Attempt(TakenSlice& taken, size_t priority, ScanWorker& scanner, YieldCredit& credit) {
+  const CircularScan::Slice& slice = taken.slice;
+  // Each thread that finds more to do wakes one other.
+  if (NextPriority() || (!has_watcher_ && !watch_.empty())) idle_.Signal();
+  mutex_.unlock();
+  const Instant began = BootClock::now();
+  const Duration cpu_before = ThreadCpu();
+  const auto [stats, won] = ScanSlice(taken, scanner);
+  const Instant now = BootClock::now();
+  credit.Scanned(now - began, ThreadCpu() - cpu_before);
+  mutex_.lock();
+  CircularScan& scan = scans_[priority];
+  CircularScan::Members ended;
+  if (won) {
+    if (priority == kOrdinary) watch_.Remove(taken, now - began);
+    scan.Finish(slice, began, now, ended);
+  }
+  if (priority == kOrdinary && !ended.empty()) {
+    queueing_ = ended.back().scan.queued;
+    turns_.NoteQueueing(queueing_);
+    turns_.NotePass(now - ended.back().scan.arrived);
+  }
+  scan.Expire(now, ended);
+  turns_.Charge(priority, now - began, Waiting());
+  ++tally_.slices;
+  tally_.queries += slice.queries;
+  tally_.stats += stats;
+  if (&scan != &scans_.back()) {
+    tally_.busy += now - began;
+    tally_.load += slice.DueToLoad(now - began);
+  }
+  Conclude(ended);
+  return now - began;
+}
+
 void ScanQueue::Work() {
   AskForOrdinaryTurns();
   std::unique_ptr<ScanWorker> scanner;
   uint64_t taken_at = 0;  // of the freeings
   Duration before_yield{};
   YieldCredit credit;
-  CircularScan::Slice slice;
-  CircularScan::Members ended;
   const absl::MutexLock lock(mutex_);
   while (!stopping_) {
     if (scanner != nullptr && (taken_at != freeings_ || scanners_ > MostScanners())) {
       scanner.reset();
       --scanners_;
     }
-    const std::optional<size_t> priority = NextPriority();
-    if (priority && scanner == nullptr) {
+    const std::optional<size_t> next = NextPriority();
+    if ((next || !watch_.empty()) && scanner == nullptr) {
       scanner = TakeScanner();
       taken_at = freeings_;
     }
-    // Those that have the scanners go on until nothing is left to do.
-    if (!priority || scanner == nullptr) {
+    std::shared_ptr<TakenSlice> taken = scanner == nullptr ? nullptr : watch_.TakeStalled(BootClock::now());
+    const size_t priority = taken ? kOrdinary : next.value_or(kOrdinary);
+    if (taken) {
+      metrics_.repeats.Increment();
+    } else if (!next || scanner == nullptr) {
+      // Those that have the scanners go on until nothing is left to do.
       if (scanner != nullptr) idle_scanners_.push_back(std::exchange(scanner, nullptr));
-      idle_.Wait(&mutex_);
+      AwaitWork();
       continue;
-    }
-    if (!unprepared_[*priority].empty()) {
-      PrepareAndJoin(*priority);
+    } else if (!unprepared_[priority].empty()) {
+      PrepareAndJoin(priority);
       continue;
+    } else {
+      taken = std::make_shared<TakenSlice>();
+      scans_[priority].Take(taken->slice);
+      if (priority == kOrdinary) watch_.Add(taken, BootClock::now());
     }
-    CircularScan& scan = scans_[*priority];
-    const Instant began = BootClock::now();
-    scan.Take(slice);
-    // Each thread that finds more to do wakes one other.
-    if (NextPriority()) idle_.Signal();
-    mutex_.unlock();
-    const Duration cpu_before = ThreadCpu();
-    const ScanStats stats = ScanSlice(slice, *scanner);
-    const Instant now = BootClock::now();
-    credit.Scanned(now - began, ThreadCpu() - cpu_before);
-    mutex_.lock();
-    scan.Finish(slice, began, now, ended);
-    if (&scan == &scans_.front() && !ended.empty()) {
-      queueing_ = ended.back().scan.queued;
-      turns_.NoteQueueing(queueing_);
-      turns_.NotePass(now - ended.back().scan.arrived);
-    }
-    scan.Expire(now, ended);
-    turns_.Charge(*priority, now - began, Waiting());
-    ++tally_.slices;
-    tally_.queries += slice.queries;
-    tally_.stats += stats;
-    if (&scan != &scans_.back()) {
-      tally_.busy += now - began;
-      tally_.load += slice.DueToLoad(now - began);
-    }
-    Conclude(ended);
+    const Duration took = Attempt(*std::exchange(taken, nullptr), priority, *scanner, credit);
     // The network and a loader get their turn now, and not while this thread holds a slice that frames wait
     // for. But each yield gives a loader a whole turn, whatever its priority, and so most of the core.
-    before_yield -= now - began;
+    before_yield -= took;
     const bool loading = AnyWorkInTheBackground();
-    if (!(loading ? YieldsAfter(now - began, before_yield) : credit.Allows()) || !NextPriority()) continue;
+    if (!(loading ? YieldsAfter(took, before_yield) : credit.Allows()) || !NextPriority()) continue;
     mutex_.unlock();
     const Instant left = BootClock::now();
     sched_yield();

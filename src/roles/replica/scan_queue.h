@@ -13,6 +13,8 @@
 #include "roles/replica/circular_scan.h"
 #include "roles/replica/metrics.h"
 #include "roles/replica/scan_turns.h"
+#include "roles/replica/slice_watch.h"
+#include "roles/replica/yield_credit.h"
 #include "search/scan/back_end.h"
 
 namespace genpin {
@@ -51,6 +53,10 @@ class ScanQueue {
   std::optional<size_t> NextPriority() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Releases the lock meanwhile.
   void PrepareAndJoin(size_t priority) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Until there may be work. Releases the lock meanwhile.
+  void AwaitWork() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Scans a slice, and concludes the frames that end with it. Returns how long it scanned. Releases the lock meanwhile.
+  Duration Attempt(TakenSlice& taken, size_t priority, ScanWorker& scanner, YieldCredit& credit) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Releases the lock while it calls them.
   void Conclude(CircularScan::Members& ended) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -66,6 +72,8 @@ class ScanQueue {
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::array<CircularScan, kPriorities> scans_ ABSL_GUARDED_BY(mutex_);
   std::array<CircularScan::Members, kPriorities> unprepared_ ABSL_GUARDED_BY(mutex_);
+  SliceWatch watch_ ABSL_GUARDED_BY(mutex_);  // of the ordinary slices
+  bool has_watcher_ ABSL_GUARDED_BY(mutex_) = false;  // among the idle threads
   ScanTurns turns_ ABSL_GUARDED_BY(mutex_);
   size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // the most that their jobs can take
   std::vector<std::unique_ptr<ScanWorker>> idle_scanners_ ABSL_GUARDED_BY(mutex_);

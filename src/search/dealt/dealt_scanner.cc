@@ -8,6 +8,7 @@
 #include "search/dealt/single_sieve.h"
 #include "search/dealt/strict_looks.h"
 #include "search/dealt/sure_tests.h"
+#include "search/scan/slice_attempt.h"
 
 namespace genpin {
 namespace {
@@ -92,7 +93,7 @@ class DealtScanner::Pass {
     }
     Fetching fetching{{tiles_->Address(first), tiles_->Address(first)}};
     Blocks ready = 0;  // in which all visitors have the window's depths
-    for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
+    for (size_t tile = first, window = SIZE_MAX; tile < end && SliceAttempt::GoesOn(); ++tile) {
       if (const size_t next = NextVisited(masks_.NextWanted(tile), end); next > tile) {
         if (next == end) break;
         tile = next;

@@ -1,4 +1,5 @@
 #include "search/dealt/prober.h"
+#include "search/scan/slice_attempt.h"
 
 namespace genpin {
 namespace {
@@ -19,7 +20,7 @@ void Prober::Scan(const DealtShard& shard, size_t first_tile, size_t end_tile,
     terms_[i] = crowds_.members[i].derived->probe;
     eligible_[i] = readers[crowds_.members[i].reader].eligible;
   }
-  for (const size_t last = strips.ListFrom(end_tile); first < last;) {
+  for (const size_t last = strips.ListFrom(end_tile); first < last && SliceAttempt::GoesOn();) {
     size_t end = std::min(last, first + ProbeBlock::kMostLists);
     while (end > first + 1 && strips.CountIn(first, end) > kBlockStrips) --end;
     const size_t count = strips.CountIn(first, end);

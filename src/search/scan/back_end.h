@@ -4,10 +4,10 @@
 // The order of calls:
 //   1. The node asks for MemoryToLoad, reserves that much, and calls Load on a loading thread.
 //   2. A frame becomes a ScanJob. The queue usually calls Prepare on one of the job's shards.
-//   3. The queue cuts the job's shards into slices of runs, and has each slice scanned exactly once, in any
+//   3. The queue cuts the job's shards into slices of runs, and has each slice scanned, in any
 //      order and on any workers, together with the other jobs that wait for it. It stops early if the job
-//      expires.
-//   4. After the last Scan has returned, the replica sends the job's reply.
+//      expires. A slice may be scanned twice, and then only one Scan counts (slice_attempt.h).
+//   4. After the last Scan that counts has returned, the replica sends the job's reply.
 //
 // A back end's obligations:
 //   1. When Scan returns, each job holds every eligible item of the slice that reaches its query's threshold,
@@ -20,6 +20,7 @@
 //   3. Scan cannot fail. A back end that loses its device must end the process, and never return too few
 //   hits.
 //   4. It keeps no pointer to a job or an Eligibility once the call has returned.
+//   5. It changes a job only by Add and PassOver, and on the thread that has called Scan.
 #pragma once
 
 #include <cstdint>

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "search/filter/tiled/rough_ranges.h"
+#include "search/scan/slice_attempt.h"
 
 namespace genpin {
 namespace {
@@ -233,6 +234,7 @@ void ScanJob::RaiseLeast(size_t query, float score) {
 
 // Hits are judged before the lock is taken, since that waits for memory.
 void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Floats rows) {
+  if (!SliceAttempt::Wins()) return;
   thread_local std::vector<Found> judged;
   if (!judges_ && !siblings_.any() && !boosts_.any() && ranged_ == 0) return Keep(found, rows);
   judged.assign(found.begin(), found.end());
@@ -242,6 +244,10 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes, Fl
   judge_.Judge(judged, attributes);
   if (sees_) DropSeen(judged);
   Keep(judged, rows);
+}
+
+void ScanJob::PassOver(size_t query, uint64_t items) {
+  if (SliceAttempt::Wins()) passed_over_[WholeOf(query)].fetch_add(items, std::memory_order_relaxed);
 }
 
 void ScanJob::Keep(std::span<const Found> found, Floats rows) {

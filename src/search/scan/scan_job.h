@@ -78,11 +78,10 @@ class ScanJob {
   float threshold(size_t i) const { return thresholds_[i].load(std::memory_order_relaxed); }
 
   using Found = FoundHit;
+  // This and PassOver do nothing for a SliceAttempt that has lost.
   void Add(std::span<const Found> found, const Attributes& attributes, Floats rows);
   // Adds to Extent::passed_over.
-  void PassOver(size_t query, uint64_t items) {
-    passed_over_[WholeOf(query)].fetch_add(items, std::memory_order_relaxed);
-  }
+  void PassOver(size_t query, uint64_t items);
 
   // For the runs that have been scanned.
   std::string Reply(HitsForm form = HitsForm::kPacked);
