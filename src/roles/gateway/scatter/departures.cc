@@ -9,8 +9,9 @@
 namespace genpin {
 namespace {
 
-// A group that takes much longer than the others has a slow request or has lost its core.
-constexpr Duration kLongestWait = std::chrono::milliseconds(1);
+// A group that takes much longer than the others has a slow request or has lost its core. If they leave
+// without it, it needs frames of its own. So they wait for as long as frames are worth, and at least this.
+constexpr Duration kLeastWait = std::chrono::milliseconds(1);
 
 bool Alike(const Round& a, const Round& b) {
   return a.key == b.key && a.takedown_version == b.takedown_version &&
@@ -74,7 +75,7 @@ void Departures::Add(Round round) {
   rounds.push_back(std::move(round));
   if (last) return Depart(std::move(rounds));
   const auto early =
-      std::make_shared<WaitingRounds>(batch, std::move(rounds), Timer(lane_.io(), kLongestWait));
+      std::make_shared<WaitingRounds>(batch, std::move(rounds), Timer(lane_.io(), std::max(kLeastWait, batch->gap)));
   waiting_.push_back(early);
   early->timer.async_wait([this, early](const boost::system::error_code&) {
     if (std::erase(waiting_, early) > 0) Depart(std::move(early->rounds));

@@ -59,6 +59,7 @@ inline bool DeadlinesAgree(Instant theirs, Instant ours, Instant now) {
 // Held by each group of a batch until its first round is on its way, so that the others can wait for it.
 struct BatchToken {
   size_t lane = 0;
+  Duration gap{};  // between batches
 };
 
 // Such a frame travels alone and needs no pass. Its reply overtakes the scans, and says nothing of their

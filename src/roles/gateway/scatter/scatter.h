@@ -23,7 +23,7 @@ class Scatter {
     for (LaneThread& thread : lanes_) thread.loop.Stop();
   }
 
-  std::shared_ptr<const BatchToken> NewBatch() { return std::make_shared<BatchToken>(turns_++); }
+  std::shared_ptr<const BatchToken> NewBatch() { return std::make_shared<BatchToken>(turns_++, BatchGap()); }
 
   // The least time between batches.
   Duration BatchGap() const { return lanes_.front().lane.BatchGap(lanes_.size()); }
