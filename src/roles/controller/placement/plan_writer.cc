@@ -73,7 +73,12 @@ absl::Status PlanWriter::Update(const ClusterState& state, Instant now,
   RankGateways(gateways, plans);
   std::vector<uint64_t> unhurried;
   for (const pb::Record* one : records) {
-    if (StagedIsRollback(*one) && AnswersWell(gateways)) unhurried.push_back(one->staged().id());
+    // It stays so, or the first requests that its own loading costs would make it take half of the cores.
+    const auto was_unhurried = [&](const auto& plan) {
+      return std::ranges::count(plan.second.unhurried_rollbacks(), one->staged().id()) > 0;
+    };
+    if (StagedIsRollback(*one) && (AnswersWell(gateways) || std::ranges::any_of(state.plans, was_unhurried)))
+      unhurried.push_back(one->staged().id());
   }
   for (auto& [name, plan] : plans)
     plan.mutable_unhurried_rollbacks()->Assign(unhurried.begin(), unhurried.end());

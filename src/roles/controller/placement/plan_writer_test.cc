@@ -62,6 +62,26 @@ TEST_F(PlanWriterTest, ATakedownHoldsUpNoPlan) {
   EXPECT_EQ(Read().plans.size(), nodes.size());
 }
 
+TEST_F(PlanWriterTest, ARollbackThatLoadsInTheBackgroundStaysThere) {
+  const auto unhurried = [&](uint64_t id, double refused) {
+    *record.mutable_staged() = Generation(id);
+    pb::HistoryEntry& entry = *record.add_history();
+    *entry.mutable_claim()->mutable_generation() = Generation(id);
+    entry.mutable_claim()->set_rollback_of(1);
+    PutRecord();
+    pb::NodeStatus& gateway = AddGateway("busy");
+    gateway.set_requests_per_second(100);
+    gateway.add_refusals()->set_per_second(refused);
+    Put({keys::Status("busy"), gateway.SerializeAsString()});
+    EXPECT_TRUE(Plan(Read()).ok());
+    return std::ranges::count(Read().plans.at("busy").unhurried_rollbacks(), id) > 0;
+  };
+  EXPECT_FALSE(unhurried(2, /*refused=*/50));
+  EXPECT_TRUE(unhurried(2, 0));
+  EXPECT_TRUE(unhurried(2, 50));
+  EXPECT_FALSE(unhurried(3, 50));
+}
+
 TEST_F(PlanWriterTest, WritesNothingAfterItsTerm) {
   const ClusterState state = Read();
   Put({keys::kLeader, "another"});

@@ -33,14 +33,12 @@ pb::Traffic TrafficOf(const Group& gateways) {
 
 bool AnswersWell(const Group& gateways) {
   constexpr double kMostFailing = 0.01;
-  constexpr double kLateMs = 40;
   double failing = 0;
   for (const pb::NodeStatus* gateway : gateways) {
     failing += gateway->partial_per_second();
     for (const pb::Refusals& refusals : gateway->refusals()) failing += refusals.per_second();
   }
-  const pb::Traffic answered = TrafficOf(gateways);
-  return failing < kMostFailing * answered.requests_per_second() && answered.p99_ms() <= kLateMs;
+  return failing < kMostFailing * TrafficOf(gateways).requests_per_second();
 }
 
 pb::Traffic RecentTraffic::Sustained(const pb::Traffic& traffic, Instant now) {

@@ -14,7 +14,7 @@ namespace genpin {
 // Refused requests do not count: the serving generation did not carry them either.
 pb::Traffic TrafficOf(const Group& gateways);
 
-// Whether there is traffic, and nearly all of it is answered whole and in time.
+// Whether there is traffic, and nearly all of it is answered whole, however late.
 bool AnswersWell(const Group& gateways);
 
 // Tells lasting traffic from a burst.

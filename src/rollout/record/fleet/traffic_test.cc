@@ -40,7 +40,7 @@ TEST(Traffic, RefusedRequestsDoNotCount) {
   EXPECT_EQ(TrafficOf({&gateway, &gateway}).requests_per_second(), 120);
 }
 
-TEST(Traffic, AClusterAnswersWellUnlessItRefusesOrIsLateOrHasNothingToAnswer) {
+TEST(Traffic, AClusterAnswersWellUnlessItRefusesOrHasNothingToAnswer) {
   pb::NodeStatus well;
   EXPECT_FALSE(AnswersWell({&well}));
   well.set_requests_per_second(1000);
@@ -53,7 +53,8 @@ TEST(Traffic, AClusterAnswersWellUnlessItRefusesOrIsLateOrHasNothingToAnswer) {
   partial.set_partial_per_second(50);
   pb::NodeStatus late = well;
   late.set_p99_ms(100);
-  for (const pb::NodeStatus* other : {&refusing, &partial, &late}) EXPECT_FALSE(AnswersWell({&well, other}));
+  EXPECT_TRUE(AnswersWell({&well, &late}));
+  for (const pb::NodeStatus* other : {&refusing, &partial}) EXPECT_FALSE(AnswersWell({&well, other}));
 }
 
 TEST(Traffic, ABurstIsNotSustainedAndAMinuteIs) {
