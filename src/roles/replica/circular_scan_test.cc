@@ -275,8 +275,11 @@ class StallingBackEnd final : public ScanBackEnd {
  public:
   explicit StallingBackEnd(bool after_a_hit) : after_a_hit_(after_a_hit) {}
 
-  LoadMemory MemoryToLoad(const pb::IndexDescription&, const pb::SearchSettings&, uint32_t) const override { return {}; }
-  absl::StatusOr<std::unique_ptr<LoadedShard>> Load(const pb::IndexDescription&, const pb::SearchSettings&, uint32_t, const Path&) const override {
+  LoadMemory MemoryToLoad(const pb::IndexDescription&, const pb::SearchSettings&, uint32_t) const override {
+    return {};
+  }
+  absl::StatusOr<std::unique_ptr<LoadedShard>> Load(const pb::IndexDescription&, const pb::SearchSettings&,
+                                                    uint32_t, const Path&) const override {
     return absl::UnimplementedError("");
   }
   std::unique_ptr<ScanWorker> NewWorker() const override { return std::make_unique<Worker>(*this); }
@@ -290,11 +293,13 @@ class StallingBackEnd final : public ScanBackEnd {
   struct Worker final : ScanWorker {
     explicit Worker(const StallingBackEnd& own) : back_end(own) {}
 
-    ScanStats Scan(const LoadedShard& shard, size_t first_run, size_t runs, std::span<const ScanReader> readers) override {
+    ScanStats Scan(const LoadedShard& shard, size_t first_run, size_t runs,
+                   std::span<const ScanReader> readers) override {
       const bool stalls = back_end.scans++ == 0;
       for (size_t i = 0; i < runs; ++i) {
         if (stalls && i == (back_end.after_a_hit_ ? 1 : 0)) back_end.release.WaitForNotification();
-        const ScanJob::Found found{.query = 0, .hit = {.id = static_cast<int64_t>(first_run + i), .score = 1}};
+        const ScanJob::Found found{.query = 0,
+                                   .hit = {.id = static_cast<int64_t>(first_run + i), .score = 1}};
         readers[0].job->Add({&found, 1}, shard.attributes().Current()->attributes(), {});
         readers[0].job->PassOver(0, 1);
       }

@@ -10,7 +10,8 @@ struct ReplicaMetrics {
   explicit ReplicaMetrics(prometheus::Registry& registry)
       : latency(registry, "genpin_frame_seconds", "Time from reading a search frame to its reply."),
         scans(Counter(registry, "genpin_scans_total", "Scans of a slice of a shard.")),
-        repeats(Counter(registry, "genpin_repeated_scans_total", "Those that took over from a thread without a core.")),
+        repeats(Counter(registry, "genpin_repeated_scans_total",
+                        "Those that took over from a thread without a core.")),
         queries(Counter(registry, "genpin_scanned_queries_total", "Queries in those scans.")),
         items(Counter(registry, "genpin_scanned_items_total", "Items looked at for those queries.")),
         rows(Counter(registry, "genpin_rescored_rows_total", "Items scored again in float32.")),

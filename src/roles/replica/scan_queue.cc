@@ -200,7 +200,13 @@ void ScanQueue::Work() {
       scans_[priority].Take(taken->slice);
       if (priority == kOrdinary) watch_.Add(taken, BootClock::now());
     }
-    const Duration took = Attempt(*std::exchange(taken, nullptr), priority, *scanner, credit);
+    const Duration took = Attempt(*taken, priority, *scanner, credit);
+    // It may be the last to hold a part of the added items, which takes long to free.
+    if (!taken->kept.empty()) {
+      mutex_.unlock();
+      taken = nullptr;
+      mutex_.lock();
+    }
     // The network and a loader get their turn now, and not while this thread holds a slice that frames wait
     // for. But each yield gives a loader a whole turn, whatever its priority, and so most of the core.
     before_yield -= took;

@@ -55,8 +55,10 @@ class ScanQueue {
   void PrepareAndJoin(size_t priority) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Until there may be work. Releases the lock meanwhile.
   void AwaitWork() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Scans a slice, and concludes the frames that end with it. Returns how long it scanned. Releases the lock meanwhile.
-  Duration Attempt(TakenSlice& taken, size_t priority, ScanWorker& scanner, YieldCredit& credit) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Scans a slice, and concludes the frames that end with it. Returns how long it scanned. Releases the lock
+  // meanwhile.
+  Duration Attempt(TakenSlice& taken, size_t priority, ScanWorker& scanner, YieldCredit& credit)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Releases the lock while it calls them.
   void Conclude(CircularScan::Members& ended) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -72,7 +74,7 @@ class ScanQueue {
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::array<CircularScan, kPriorities> scans_ ABSL_GUARDED_BY(mutex_);
   std::array<CircularScan::Members, kPriorities> unprepared_ ABSL_GUARDED_BY(mutex_);
-  SliceWatch watch_ ABSL_GUARDED_BY(mutex_);  // of the ordinary slices
+  SliceWatch watch_ ABSL_GUARDED_BY(mutex_);          // of the ordinary slices
   bool has_watcher_ ABSL_GUARDED_BY(mutex_) = false;  // among the idle threads
   ScanTurns turns_ ABSL_GUARDED_BY(mutex_);
   size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // the most that their jobs can take

@@ -44,7 +44,7 @@ class SliceWatch {
 
   std::vector<Watched> watched_;
   int credit_ = kMostCredit;  // one for each slice
-  Duration usual_{};  // a running median of the slices' times
+  Duration usual_{};          // a running median of the slices' times
 };
 
 }  // namespace genpin

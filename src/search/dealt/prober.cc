@@ -1,4 +1,5 @@
 #include "search/dealt/prober.h"
+
 #include "search/scan/slice_attempt.h"
 
 namespace genpin {

@@ -74,8 +74,8 @@ void Departures::Add(Round round) {
   Rounds rounds;
   rounds.push_back(std::move(round));
   if (last) return Depart(std::move(rounds));
-  const auto early =
-      std::make_shared<WaitingRounds>(batch, std::move(rounds), Timer(lane_.io(), std::max(kLeastWait, batch->gap)));
+  const auto early = std::make_shared<WaitingRounds>(batch, std::move(rounds),
+                                                     Timer(lane_.io(), std::max(kLeastWait, batch->gap)));
   waiting_.push_back(early);
   early->timer.async_wait([this, early](const boost::system::error_code&) {
     if (std::erase(waiting_, early) > 0) Depart(std::move(early->rounds));
