@@ -141,6 +141,7 @@ class Sources : public testing::TestWithParam<Dealing> {
     ScanStats stats;
     const std::string reply = index().search.Scan(request, stats, batch.sections());
     std::ranges::move(out_of_reach, std::back_inserter(loaded));
+    reply_bytes_ += reply.size();
     size_t answers = 0;
     const auto judge = [&](size_t query, const Answer& answer) {
       EXPECT_EQ(answer.missing_shards.size(), kShards - shards);
@@ -168,6 +169,7 @@ class Sources : public testing::TestWithParam<Dealing> {
   }
 
   mutable std::map<const float*, std::vector<int64_t>> rankings_;
+  size_t reply_bytes_ = 0;
   size_t too_deep_ = 0;  // setbacks
   std::vector<Query> queries_;
   std::deque<std::vector<Source>> sources_;
@@ -196,6 +198,16 @@ TEST_P(Sources, SeldomTakeASecondRoundForWantingTheSameItems) {
   for (Eigen::Index user = 0; user < kUsers; ++user) Ask({{user, 400}, {user, 200, 50}, {user, 200}});
   SearchBatch batch(*index().search.searcher, queries_, nullptr);
   EXPECT_GE(Round(batch), kUsers - 1);
+}
+
+TEST_P(Sources, EachNeedsAtMostOneFurtherRoundWhereEarlierOnesFillTheCap) {
+  for (Eigen::Index user = 0; user < kUsers; ++user)
+    Ask({{user, 200}, {user, 200}, {user, 100}, {user, 100}, {user, 100}, {user, 200}}, Cap{kLanguage, 60});
+  SearchBatch batch(*index().search.searcher, queries_, nullptr);
+  int rounds = 0;
+  for (; !batch.finished(); ++rounds) Round(batch);
+  EXPECT_LE(rounds, 6);
+  std::cout << rounds << " rounds, " << reply_bytes_ << " bytes\n";
 }
 
 TEST_P(Sources, OnlyTheOneThatFellShortIsScannedAgain) {

@@ -2,6 +2,7 @@
 // and nothing else. See journal/boosts.md.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -36,10 +37,13 @@ class BoostModel {
 
   struct Bands {
     std::vector<double> levels;  // as BandsOf takes them
+    std::vector<double> hits;    // by band: at most about so many of its items reach the threshold
     double seconds = 0;          // of all replicas, beyond what the scan would take without boosts
   };
-  // The cheapest ones for that threshold.
-  Bands BandsFor(double threshold) const;
+  // The cheapest ones for that threshold. Products may fade faster down there than the survey has shown, and
+  // `nearby` then tells.
+  Bands BandsFor(double threshold, const std::optional<ProductTail>& nearby = {}) const;
+  double eligible() const { return tail_.eligible; }
 
  private:
   // Where a band may end.
@@ -47,14 +51,16 @@ class BoostModel {
     std::vector<double> levels;  // by boost
     double bound = 0;            // their sum
     double share_above = 0;      // of the eligible items, which the next band's mask would pass
+    double tiles_above = 0;      // the share that its scan would visit
   };
 
-  // Of a band whose mask passes that share of the eligible items, if so many of all reach its threshold.
-  double SecondsFor(double share, double reaching) const;
+  // Of a band that visits that share of the tiles, and in which so many items reach its threshold.
+  double SecondsFor(double tiles, double hits) const;
 
   ProductTail tail_;
   double dim_;
   double items_;  // of the catalog
+  double groups_;
   double highest_sampled_ = 0;
   std::vector<Step> steps_;  // ascending; nothing can be above the last
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cfloat>
+#include <numbers>
 #include <utility>
 
 #include "search/filter/scan_boosts.h"
@@ -9,6 +10,19 @@
 
 namespace genpin {
 namespace {
+
+// The survey finds so many at most. They are enough to show how products fade.
+constexpr double kSurveyedItems = 600;
+constexpr double kThinShare = 0.5;
+// A band with under this share of a goal's items is not searched in the sample.
+constexpr double kNegligibleShare = 0.03;
+// The lower half of a cut's finds shows how products fade there. Just below, they do so in this share of that.
+constexpr size_t kLeastFindsToFit = 16;
+constexpr double kFadeBelow = 0.8;
+
+double BoostOfSampled(std::span<const Boost> boosts, const Sample& sample, uint32_t item) {
+  return BoostOf(boosts, sample.attributes().attributes(), item).value_or(0);
+}
 
 // The eligible items that pass a filter, and their number.
 std::pair<Eligibility, size_t> Passing(const Filter& filter, const Sample& sample,
@@ -27,35 +41,34 @@ class BandSearch {
              const Sample& sample, const BoostPlan::Vector& vector)
       : boosts_(boosts), bands_(bands), band_(band), bound_(bound), sample_(sample), vector_(vector) {}
 
-  // Returns a score that the new finds reach, if they meet the goal.
-  float AddFinds(Sample::Goal goal, Sample::IdCheck check, const Eligibility& eligible,
+  // Adds to the `finds` of earlier bands, which meet the goal at `known` unless that is kNoThreshold. Returns
+  // the score at which all do, and leaves those that reach it, best first.
+  float AddFinds(Sample::Goal goal, float known, Sample::IdCheck check, const Eligibility& eligible,
                  std::vector<Sample::Find>& finds) const {
     const auto handicap = [this](uint32_t item) {
-      const double boost = BoostOfItem(item);
+      const double boost = BoostOfSampled(boosts_, sample_, item);
       return BandWith(bands_, boost) == band_ ? HandicapOf(boost) : HUGE_VALF;
     };
     goal.handicap = handicap;
     goal.thinned |= band_ > 0;
+    if (known != kNoThreshold && vector_.length > 0) goal.known = ProductNeeded(known, vector_.length, bound_);
     const Sample::Cut cut = sample_.CutAt(goal, 1, vector_.unit, *vector_.prepared, check, &eligible);
-    float least = HUGE_VALF;
     for (Sample::Find find : cut.best) {
-      const double boost = BoostOfItem(find.item);
+      const double boost = BoostOfSampled(boosts_, sample_, find.item);
       const float product = find.score + (HandicapOf(boost) * (1 - (4 * FLT_EPSILON)));
       find.score = BoostedScore(product, vector_.length, boost);
       find.given = BoostedScore(find.given, vector_.length, boost);
       find.reach = BoostedScore(find.reach, vector_.length, 0);
       find.slack = BoostedScore(find.slack, vector_.length, 0);
-      finds.push_back(find);
-      least = std::min(least, find.score);
+      if (find.score >= known) finds.push_back(find);
     }
-    return cut.threshold == kNoThreshold || cut.best.empty() ? kNoThreshold : least;
+    std::ranges::sort(finds, std::greater(), &Sample::Find::score);
+    const std::optional<size_t> enough = FindsFor(goal, finds);
+    if (enough) finds.resize(*enough);
+    return (enough || (known == kNoThreshold && cut.threshold != kNoThreshold)) && !finds.empty() ? finds.back().score : known;
   }
 
  private:
-  double BoostOfItem(uint32_t item) const {
-    return BoostOf(boosts_, sample_.attributes().attributes(), item).value_or(0);
-  }
-
   // The product of a vector of zeros only breaks ties.
   float HandicapOf(double boost) const {
     constexpr double kHighest = 1e30;
@@ -73,24 +86,22 @@ class BandSearch {
 
 }  // namespace
 
-void BoostPlan::Survey(const Vector& longest, const Eligibility* eligible) {
+void BoostPlan::Survey(const Vector& longest, const Filtered& filtered) {
   if (std::exchange(surveyed_, true)) return;
   const Sample& sample = searcher_.sample();
-  if (eligible == nullptr) eligible = &sample.tiles().every_item();
-  const auto all = static_cast<double>(Passing({}, sample, *eligible).second);
+  Sample::Goal goal = searcher_.GoalFor(std::min(kSurveyedItems, static_cast<double>(wanted_)));
+  goal.thinned = filtered.share < kThinShare;
+  goal.mask = filtered.mask;
+  const Sample::Cut cut = sample.CutAt(goal, 1, longest.unit, *longest.prepared, std::nullopt, filtered.eligible);
+  if (cut.threshold == kNoThreshold || cut.best.empty()) return;
+  const auto sampled = static_cast<double>(sample.size());
+  const ProductTail tail = ProductTail::Of(cut, longest.length, filtered.share * sampled * sample.mean_weight());
   std::vector<double> passing;
   for (const Boost& boost : boosts_) {
-    const auto share = [&] {
-      return static_cast<double>(Passing(boost.when, sample, *eligible).second) / all;
-    };
-    passing.push_back(boost.when.empty() || all == 0 ? 1 : share());
+    const auto count = [&] { return Passing(boost.when, sample, sample.tiles().every_item()).second; };
+    passing.push_back(boost.when.empty() ? 1 : static_cast<double>(count()) / sampled);
   }
-  Sample::Goal goal = searcher_.GoalFor(static_cast<double>(wanted_));
-  goal.thinned = 2 * all < static_cast<double>(sample.size());
-  const Sample::Cut cut = sample.CutAt(goal, 1, longest.unit, *longest.prepared, std::nullopt, eligible);
-  if (cut.threshold == kNoThreshold) return;
-  model_.emplace(boosts_, passing, searcher_,
-                 ProductTail::Of(cut, longest.length, all * sample.mean_weight()));
+  model_.emplace(boosts_, passing, searcher_, tail);
 }
 
 Sample::Cut BoostPlan::CutAt(Sample::Goal goal, const Vector& vector, Sample::IdCheck check,
@@ -98,31 +109,50 @@ Sample::Cut BoostPlan::CutAt(Sample::Goal goal, const Vector& vector, Sample::Id
   if (!model_) return {};
   const Sample& sample = searcher_.sample();
   if (eligible == nullptr) eligible = &sample.tiles().every_item();
-  const std::vector<BoostBand> bands =
-      BandsOf(boosts_, model_->BandsFor(model_->ScoreOfRank(goal.items)).levels);
+  const BoostModel::Bands likely = model_->BandsFor(model_->ScoreOfRank(goal.items));
+  const std::vector<BoostBand> bands = BandsOf(boosts_, likely.levels);
   thread_local std::vector<Sample::Find> finds;
   finds.clear();
   float threshold = kNoThreshold;
   for (size_t band = 0; band < bands.size(); ++band) {
+    if (threshold != kNoThreshold && likely.hits[band] < kNegligibleShare * goal.items) continue;
     const double bound = std::min(bands[band].bound, model_->highest_sampled());
     const Filter& mask = bands[band].mask;
     const Eligibility own = mask.empty() ? Eligibility() : Passing(mask, sample, *eligible).first;
     const BandSearch search(boosts_, bands, band, bound, sample, vector);
-    threshold = std::max(threshold, search.AddFinds(goal, check, mask.empty() ? *eligible : own, finds));
+    threshold = search.AddFinds(goal, threshold, check, mask.empty() ? *eligible : own, finds);
     if (bound == model_->highest_sampled()) break;
   }
-  std::erase_if(finds, [&](const Sample::Find& find) { return find.score < threshold; });
-  std::ranges::sort(finds, std::greater(), &Sample::Find::score);
-  if (const std::optional<size_t> enough = FindsFor(goal, finds)) {
-    finds.resize(*enough);
-    threshold = finds.back().score;
-  }
+  if (threshold != kNoThreshold) NoteSpares(threshold, finds);
   return {.threshold = threshold, .best = finds};
 }
 
-std::string BoostPlan::ForReplicas(float threshold, std::span<const double> lengths) {
-  const BoostModel::Bands bands =
-      model_ && threshold != kNoThreshold ? model_->BandsFor(threshold) : BoostModel::Bands();
+BoostModel::Bands BoostPlan::BandsFor(const Sample::Cut& cut) const {
+  if (!model_ || cut.threshold == kNoThreshold) return {};
+  ProductTail nearby{.eligible = model_->eligible()};
+  double boosts = 0;
+  for (const Sample::Find& find : cut.best) {
+    nearby.found += find.weight;
+    boosts += find.weight * BoostOfSampled(boosts_, searcher_.sample(), find.item);
+  }
+  if (cut.best.size() < kLeastFindsToFit) return model_->BandsFor(cut.threshold);
+  nearby.threshold = cut.best.back().score - (boosts / nearby.found);
+  size_t middle = 0;
+  for (double above = 0; 2 * (above += cut.best[middle].weight) < nearby.found;) ++middle;
+  nearby.fade = kFadeBelow * (double{cut.best[middle].score} - cut.best.back().score) / std::numbers::ln2;
+  return model_->BandsFor(cut.threshold, nearby);
+}
+
+void BoostPlan::NoteSpares(float threshold, std::span<Sample::Find> finds) const {
+  const std::vector<BoostBand> bands = BandsOf(boosts_, BandsFor({.threshold = threshold, .best = finds}).levels);
+  for (Sample::Find& find : finds) {
+    const double boost = BoostOfSampled(boosts_, searcher_.sample(), find.item);
+    find.spare = BoostedScore(0, 0, bands[BandWith(bands, boost)].bound - boost);
+  }
+}
+
+std::string BoostPlan::ForReplicas(const Sample::Cut& cut, std::span<const double> lengths) {
+  const BoostModel::Bands bands = BandsFor(cut);
   seconds_ = bands.seconds;
   return ScanBoosts::Encode(boosts_, lengths, bands.levels);
 }

@@ -23,20 +23,27 @@ class BoostPlan {
   BoostPlan(std::span<const Boost> boosts, const Searcher& searcher, size_t wanted)
       : boosts_(boosts), searcher_(searcher), wanted_(wanted) {}
 
-  // Call it before the first cut, with the query's longest vector and the items that its filter leaves. Only
-  // the first call counts. The bands go by nothing else but a round's threshold, so they know nothing of
-  // exclusions.
-  void Survey(const Vector& longest, const Eligibility* eligible);
+  // The items of the sample that the query's filter leaves.
+  struct Filtered {
+    const Eligibility* eligible = nullptr;
+    const LazyMask* mask = nullptr;
+    double share = 1;
+  };
+  // Call it before the first cut, with the query's longest vector. Only the first call counts. The bands go by nothing else but a round's cut, so they know no more of exclusions than that does.
+  void Survey(const Vector& longest, const Filtered& filtered);
   // As Sample::CutAt.
   Sample::Cut CutAt(Sample::Goal goal, const Vector& vector, Sample::IdCheck check,
                     const Eligibility* eligible) const;
 
-  // The query's entry in SectionId::kBoosts, for a round with that threshold and vectors of these lengths.
-  std::string ForReplicas(float threshold, std::span<const double> lengths);
+  // The query's entry in SectionId::kBoosts, for a round with that cut and vectors of these lengths.
+  std::string ForReplicas(const Sample::Cut& cut, std::span<const double> lengths);
   // What the boosts add to the replicas' CPU time in that round, for each vector.
   double seconds() const { return seconds_; }
 
  private:
+  BoostModel::Bands BandsFor(const Sample::Cut& cut) const;
+  void NoteSpares(float threshold, std::span<Sample::Find> finds) const;
+
   std::span<const Boost> boosts_;
   const Searcher& searcher_;
   size_t wanted_;

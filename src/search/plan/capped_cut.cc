@@ -1,6 +1,7 @@
 #include "search/plan/capped_cut.h"
 
 #include <algorithm>
+#include <cfloat>
 #include <utility>
 #include <vector>
 
@@ -27,15 +28,17 @@ constexpr double kLeastAboveAFloor = 100;
 class CappedCount {
  public:
   // A thread has one at a time.
-  CappedCount(uint32_t most, size_t finds) : most_(most) { groups_.Reset(finds); }
+  CappedCount(uint32_t most, Earlier earlier, size_t finds) : most_(most), earlier_(earlier) { groups_.Reset(finds); }
 
   void Add(std::span<const Value> values, double weight) {
     if (values.empty()) return uncapped_.Add(weight);
+    const double room = most_ - earlier_.WithValue(values[0]);
+    if (room <= 0) return;
     Group& group = groups_[values[0]];
-    Count(group, -1);
+    Count(group, room, -1);
     ++group.finds;
     group.weight += weight;
-    Count(group, 1);
+    Count(group, room, 1);
   }
 
   double AtLeast(double deviations) const {
@@ -53,12 +56,12 @@ class CappedCount {
     double weight = 0;
   };
 
-  void Count(const Group& group, int sign) {
+  void Count(const Group& group, double room, int sign) {
     if (group.finds == 0) return;
     if (group.finds == 1) once_ += sign;
     if (group.finds == 2) twice_ += sign * group.weight / 2;
-    if (group.finds > 1 && group.weight >= most_) {
-      full_ += sign * most_;
+    if (group.finds > 1 && group.weight >= room) {
+      full_ += sign * room;
     } else if (sign > 0) {
       open_.Add(group.weight);
     } else {
@@ -72,6 +75,7 @@ class CappedCount {
   }
 
   const double most_;
+  const Earlier earlier_;
   ByValue<Group>& groups_ = Groups();
   double once_ = 0;   // values with one find
   double twice_ = 0;  // those with two, each times the weight of a find
@@ -136,7 +140,7 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, const
 }  // namespace
 
 std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCount::Goal goal, Cap cap,
-                                    const Attributes& attributes, std::span<const uint8_t> excluded) {
+                                    const Attributes& attributes, std::span<const uint8_t> excluded, Earlier earlier) {
   const Column& column = attributes.columns[cap.attribute];
   thread_local std::vector<uint32_t> room;
   room.resize(finds.size());
@@ -148,7 +152,7 @@ std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCou
   const std::span eligible = std::span(room).first(size);
   for (const uint32_t i : eligible) __builtin_prefetch(column.AddressOf(finds[i].item));
   for (const uint32_t i : eligible) __builtin_prefetch(column[finds[i].item].data());
-  CappedCount count(cap.most, eligible.size());
+  CappedCount count(cap.most, earlier, eligible.size());
   double uncapped = 0;
   for (const uint32_t i : eligible) {
     count.Add(column[finds[i].item], finds[i].weight);
@@ -159,7 +163,7 @@ std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCou
 }
 
 CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, CutSearch cut_at) {
-  const auto& [cap, goal, margin, tier_items, exclusions] = wanted;
+  const auto& [cap, goal, margin, tier_items, exclusions, earlier] = wanted;
   const Column& column = attributes.columns[cap.attribute];
   thread_local std::vector<Sample::Find> finds;
   thread_local Ranking ranking;
@@ -171,21 +175,23 @@ CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, 
     finds.clear();
     for (const uint32_t i : ranking.Of(deep.best, &Sample::Find::score)) finds.push_back(deep.best[i]);
     if (const auto size =
-            FindsUnderCap(finds, {goal.items - in_tiers, goal.deviations}, cap, attributes, {})) {
+            FindsUnderCap(finds, {goal.items - in_tiers, goal.deviations}, cap, attributes, {}, earlier)) {
       found.cut = {.threshold = finds[*size - 1].score, .best = std::span(finds).first(*size)};
       // A gateway drops every hit under the threshold.
       for (const Tier& tier : found.tiers) found.cut.threshold = std::min(found.cut.threshold, tier.floor);
       return found;
     }
-    if (deep.threshold == kNoThreshold) return found;
-    Tier tier;
-    if (items >= tier_items && found.tiers.size() < kMostTiers)
+    // The values that earlier sources have filled need no hits at all.
+    const bool is_deep = items >= tier_items || deep.threshold == kNoThreshold;
+    Tier tier{FLT_MAX, is_deep && found.tiers.empty() ? earlier.FullValues(cap.most) : std::vector<Value>()};
+    if (tier.values.empty() && deep.threshold == kNoThreshold) return found;
+    if (tier.values.empty() && is_deep && found.tiers.size() < kMostTiers)
       tier = FullValues(finds, column, wanted, found.tier_hits);
     if (tier.values.empty()) {
       items *= kGrowth;
       continue;
     }
-    in_tiers += static_cast<double>(tier.values.size()) * cap.most;
+    for (const Value value : tier.values) in_tiers += cap.most - earlier.WithValue(value);
     full = found.tiers.emplace_back(std::move(tier)).values;
     items *= kGrowthAfterTier;
   }

@@ -9,6 +9,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "search/filter/scan_selection.h"
+#include "search/plan/earlier_items.h"
 #include "search/plan/sample.h"
 
 namespace genpin {
@@ -20,6 +21,7 @@ struct CappedGoal {
   // A tier takes the replicas about as long as scoring so many items.
   double tier_items;
   bool exclusions;  // whether the gateway may drop a find
+  Earlier earlier;  // A first round knows none of their values.
 };
 
 struct CappedCut {
@@ -35,7 +37,7 @@ using CutSearch = absl::FunctionRef<Sample::Cut(Sample::Goal goal, std::span<con
 // How many of the finds, best first, it takes for the cap to leave the goal, without those that are
 // `excluded`, which is empty or by find. Nothing if all do not.
 std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCount::Goal goal, Cap cap,
-                                    const Attributes& attributes, std::span<const uint8_t> excluded);
+                                    const Attributes& attributes, std::span<const uint8_t> excluded, Earlier earlier = {});
 
 // The highest cut that meets the goal. `attributes` are the sample's.
 CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, CutSearch cut_at);

@@ -66,25 +66,25 @@ void Directions::AddBoosts(std::span<const Boost> boosts, const Searcher& search
   for (Direction& direction : all_) direction.scale = 1;
 }
 
-void Directions::SurveyBoosts(const Sample& sample) {
+void Directions::SurveyBoosts(const Sample& sample, const BoostPlan::Filtered& filtered) {
+  if (boosts_ == nullptr) return;
   const Direction& longest = *std::ranges::max_element(all_, {}, &Direction::length);
-  const SampleQueries prepared = sample.Prepare(ViewOf(longest.unit, sample.dim()));
-  boosts_->Survey({longest.unit, &prepared[0], longest.length}, nullptr);
+  const SampleQueries own =
+      longest.prepared == nullptr ? sample.Prepare(ViewOf(longest.unit, sample.dim())) : SampleQueries();
+  boosts_->Survey({longest.unit, longest.prepared == nullptr ? &own[0] : longest.prepared, longest.length}, filtered);
 }
 
-std::string Directions::BoostsForReplicas(const QueryHeader& header) {
+std::string Directions::BoostsForReplicas(const Sample::Cut& cut) {
   if (boosts_ == nullptr) return "";
   std::vector<double> lengths;
   for (const Direction& direction : sent()) lengths.push_back(direction.length);
-  return boosts_->ForReplicas(header.threshold, lengths);
+  return boosts_->ForReplicas(cut, lengths);
 }
 
 Sample::Cut Directions::OwnCut(const Direction& direction, const Sample& sample, Sample::Goal goal,
                                float share, Sample::IdCheck check, const Eligibility* eligible) {
   if (boosts_ == nullptr)
     return sample.CutAt(goal, share, direction.unit, *direction.prepared, check, eligible);
-  const Direction& longest = *std::ranges::max_element(all_, {}, &Direction::length);
-  boosts_->Survey({longest.unit, longest.prepared, longest.length}, eligible);
   return boosts_->CutAt(goal, {direction.unit, direction.prepared, direction.length}, check, eligible);
 }
 

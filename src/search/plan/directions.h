@@ -50,14 +50,14 @@ class Directions {
   // From now on all scores are whole ones with these boosts, and so length() and every scale are 1. Call it
   // first. The arguments are BoostPlan's.
   void AddBoosts(std::span<const Boost> boosts, const Searcher& searcher, size_t wanted);
-  // In place of a cut, for a round whose threshold is known.
-  void SurveyBoosts(const Sample& sample);
+  // As BoostPlan::Survey, if there are boosts.
+  void SurveyBoosts(const Sample& sample, const BoostPlan::Filtered& filtered = {});
   // After Append, the first one's entry in SectionId::kBoosts, if it needs one.
-  std::string BoostsForReplicas(const QueryHeader& header);
+  std::string BoostsForReplicas(const Sample::Cut& cut);
   // What the boosts add to the replicas' CPU time in that round.
   double boost_seconds() const { return boosts_ ? boosts_->seconds() * static_cast<double>(sent_) : 0; }
 
-  // As Sample::CutAt. With boosts, `eligible` of the first call must know nothing of exclusions.
+  // As Sample::CutAt.
   Sample::Cut CutAt(const Sample& sample, Sample::Goal goal, float share, Sample::IdCheck check,
                     const Eligibility* eligible) {
     return all_.size() == 1 ? OwnCut(all_[0], sample, goal, share, check, eligible)

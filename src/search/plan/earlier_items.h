@@ -2,8 +2,10 @@
 // used up. See "Sources" in docs/search-proof.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
@@ -20,6 +22,16 @@ class EarlierItems {
   uint32_t WithValue(Value value) const {
     const auto found = by_value_.find(value);
     return found == by_value_.end() ? 0 : found->second;
+  }
+
+  // Those that have `most`, ascending.
+  std::vector<Value> FullValues(uint32_t most) const {
+    std::vector<Value> full;
+    for (const auto& [value, count] : by_value_) {
+      if (count >= most) full.push_back(value);
+    }
+    std::ranges::sort(full);
+    return full;
   }
 
   void Expect(std::span<const Sample::Find> finds) {
@@ -45,6 +57,7 @@ class EarlierItems {
 struct Earlier {
   bool contains(int64_t id) const { return items != nullptr && items->contains(id); }
   uint32_t WithValue(Value value) const { return items == nullptr ? 0 : items->WithValue(value); }
+  std::vector<Value> FullValues(uint32_t most) const { return items == nullptr ? std::vector<Value>() : items->FullValues(most); }
 
   const EarlierItems* items = nullptr;
   uint32_t most = 0;  // that there will be

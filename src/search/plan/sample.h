@@ -69,6 +69,7 @@ class Sample {
     // What to take off the score of an item that has been found. It is not negative, and may be infinite.
     std::optional<absl::FunctionRef<float(uint32_t item)>> handicap;
     const LazyMask* mask = nullptr;  // hides more items
+    float known = kNoThreshold;      // Items that score no more than this are of no use.
   };
   struct Find {
     int64_t id;
@@ -78,6 +79,7 @@ class Sample {
     float given;    // the part of that which its list in the shards gives
     float reach;    // the most that its residual could add: its cosine is (score - given) / reach
     float weight;
+    float spare = 0;  // a scan's threshold for it is so much lower than the query's
   };
   struct Cut {
     // The highest score that meets the goal with eligible items, if any does. The search is a hasty one, and

@@ -41,7 +41,7 @@ class Sample::Search {
     order_.Start(sample.order_tiles_, query.run_scores,
                  kUsualLead * sample.cosine_spread_ / query.inverse_length,
                  eligible == &tiles().every_item() ? nullptr : eligible);
-    leaders_.Reset(goal);
+    leaders_.Reset(goal, goal.known);
     const size_t usual = std::max(kLeastPatience, sample.patience_ / (share < 1 ? kCheaperScan : 1)) +
                          (goal.thinned ? kLeastPatience : 0);
     const double worth = std::min(1., kUsualGoal / goal.items);

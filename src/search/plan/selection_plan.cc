@@ -64,11 +64,13 @@ SelectionPlan::SelectionPlan(const Selection& selection, const UploadStandIns& s
       duties_{.cap_room = static_cast<uint32_t>(excluded + (any_taken_down ? kRoomForTakedowns : 0)),
               .counts_capped = selection.cap && (excluded > 0 || !selection.seen.empty())} {}
 
-const Eligibility& SelectionPlan::Filtered(const Sample& sample, const Eligibility* eligible) {
+const Eligibility& SelectionPlan::Filtered(const Sample& sample, Directions& directions, const Eligibility* eligible) {
   if (eligible == nullptr) eligible = &sample.tiles().every_item();
   if (!selection_.filter.empty() && !filtered_ && !lazy_) ApplyFilter(sample, *eligible);
   unmasked_share_ = filtered_share_;
-  return filtered_ ? *filtered_ : *eligible;
+  if (filtered_) eligible = &*filtered_;
+  directions.SurveyBoosts(sample, {eligible, lazy_.get(), filtered_share_ / late_factor_});
+  return *eligible;
 }
 
 bool SelectionPlan::AddConditions(auto& mask, const Filter& filter, const Sample& sample, size_t least) {
@@ -104,8 +106,8 @@ void SelectionPlan::ApplyFilter(const Sample& sample, const Eligibility& eligibl
       filterings_++ < kRoundsWithStandIns ? stand_ins_.For(selection_.filter) : std::nullopt;
   const Filter& filter = wider ? *wider : selection_.filter;
   const size_t tiles = sample.attributes().tiles();
-  // Boosts need whole masks. And a filter for the newest items rules most tiles out at no cost.
-  if (selection_.boosts.empty() && tiles >= kLeastLazyTiles &&
+  // A filter for the newest items rules most tiles out at no cost.
+  if (tiles >= kLeastLazyTiles &&
       sample.attributes().NextPossible(filter, 0, tiles) < tiles / 2) {
     lazy_ = std::make_unique<LazyMask>(sample.attributes(), eligible);
     if (AddConditions(*lazy_, filter, sample, sample.size() / kMostItemsForEachShown)) return;
@@ -130,7 +132,7 @@ Eligibility SelectionPlan::Without(std::span<const Value> full, const Sample& sa
 Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Directions& directions,
                                  Sample::IdCheck check, const Eligibility* eligible, bool after_seen) {
   FetchSeen();
-  eligible = &Filtered(sample, eligible);
+  eligible = &Filtered(sample, directions, eligible);
   Eligibility without_tiers;
   size_t seen = 0;
   const auto unseen = [&](int64_t id) {
@@ -157,7 +159,8 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
                                                       .goal = goal,
                                                       .margin = goal.items / static_cast<double>(wanted_),
                                                       .tier_items = tier_items,
-                                                      .exclusions = duties_.counts_capped},
+                                                      .exclusions = duties_.counts_capped,
+ .earlier = earlier_},
                                                      sample.attributes().attributes(), cut_at)
                                      : CappedCut{cut_at(goal, {})};
   duties_.tiers = std::move(tiers);
@@ -169,7 +172,7 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
 Sample::Cut SelectionPlan::UncappedCutAt(const Sample& sample, Sample::Goal goal, Directions& directions,
                                          Sample::IdCheck check, const Eligibility* eligible) {
   FetchSeen();
-  eligible = &Filtered(sample, eligible);
+  eligible = &Filtered(sample, directions, eligible);
   goal.thinned = IsThin();
   goal.mask = lazy_.get();
   return directions.CutAt(sample, goal, 1, check, eligible);

@@ -98,8 +98,8 @@ class SelectionPlan {
   };
 
  private:
-  // Of the result, `lazy_` may hide more.
-  const Eligibility& Filtered(const Sample& sample, const Eligibility* eligible);
+  // Of the result, `lazy_` may hide more. Any boosts are surveyed among those items.
+  const Eligibility& Filtered(const Sample& sample, Directions& directions, const Eligibility* eligible);
   void ApplyFilter(const Sample& sample, const Eligibility& eligible);
   // Gives a SampleFiltering or a LazyMask all conditions, and decides which ones replicas test late. It gives
   // up, and returns false, once fewer than `least` items are left.

@@ -48,7 +48,37 @@ ValueSpread::ValueSpread(const Sample& sample) {
   for (const pb::Attribute& attribute : attributes.schema) {
     const Column& column = attributes.columns[bins_.size()];
     bins_.push_back(TakesRanges(attribute) ? BinsOf(column, sample) : std::vector<Bin>());
+    peaks_.push_back(TakesRanges(attribute) ? PeaksOf(column, sample) : std::vector<Peak>());
+    peaks_.back().push_back({INT64_MIN, 1});
   }
+}
+
+// The sample keeps the same items apart as the shards do, so its tiles stand for theirs.
+std::vector<ValueSpread::Peak> ValueSpread::PeaksOf(const Column& column, const Sample& sample) {
+  const Tiles& tiles = sample.tiles();
+  std::vector<Peak> peaks(tiles.all().size(), {INT64_MIN, 0});
+  double all = 0;
+  for (size_t place = 0; place < tiles.items().size(); ++place) {
+    if (!tiles.every_item().Admits(place / kTileItems, place % kTileItems)) continue;
+    const uint32_t item = tiles.items()[place];
+    Peak& peak = peaks[place / kTileItems];
+    if (column[item].size() == 1) peak.value = std::max(peak.value, column[item][0]);
+    peak.share += sample.weight(item);
+    all += sample.weight(item);
+  }
+  std::ranges::sort(peaks, std::greater(), &Peak::value);
+  for (double before = 0; Peak& peak : peaks) peak.share = before += peak.share / all;
+  return peaks;
+}
+
+double ValueSpread::TilesReaching(uint32_t attribute, Value min) const {
+  const std::vector<Peak>& peaks = peaks_[attribute];
+  const auto end = std::ranges::upper_bound(peaks, min, std::greater(), &Peak::value);
+  return end == peaks.begin() ? 0 : std::prev(end)->share;
+}
+
+Value ValueSpread::PeakOfShare(uint32_t attribute, double share) const {
+  return std::ranges::lower_bound(peaks_[attribute], share, {}, &Peak::share)->value;
 }
 
 }  // namespace genpin
