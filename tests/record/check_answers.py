@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import attributes
 import numpy as np
 import wire
 from check_items import DELAY, LEAD, Findings, Listing, fenced
@@ -86,6 +87,19 @@ def _check_demands(request: Message, response: Message, shards: int) -> Findings
         yield "explanations", "it is not as asked"
 
 
+def _check_values(history: History, row: Row, request: Message, response: Message) -> Findings:
+    if [column.name for column in response.attributes] != request.return_attributes[:]:
+        yield "values", "the attributes are not those asked for"
+        return
+    rows = history.world.rows(response.item_ids).clip(max=history.world.size - 1)
+    for column in response.attributes:
+        states = history.values(fenced(row), row.received, response.position)
+        allowed = zip(*(attributes.values(column.name, columns[column.name][rows]) for columns in states))
+        shown = attributes.returned(column)
+        if len(shown) != len(rows) or any(one not in own for one, own in zip(shown, allowed)):
+            yield "values", f"a value of {column.name} is old or wrong"
+
+
 def _check_service(history: History, trouble: Trouble, row: Row, response: Message) -> Findings:
     """Whether an answer that is right in itself is as whole, fresh and prompt as the faults allowed."""
     sent, received, gateway = row.sent, row.received, row.gateway
@@ -136,6 +150,7 @@ def check_answer(
     generation = history.generation(response.generation)
     yield from _check_origin(history, row, request, response)
     yield from _check_demands(request, response, generation.export["shards"])
+    yield from _check_values(history, row, request, response)
     yield from _check_service(history, trouble, row, response)
     if response.position > history.position_before(row.received):
         yield "positions", f"position {response.position} had not been written yet"

@@ -52,13 +52,28 @@ class Listing:
         self._places = generation.place[history.world.rows(response.item_ids)]
         self._earlier = history.world.rows(earlier)
         self._sizes = np.linalg.norm(queries.astype(float), axis=1)
-        self._exact, self._best = exact, exact.max(axis=0) if len(exact) > 1 else exact[0]
         self._count = request.count or 200
         self._values = history.values(fenced(row), row.received, response.position)
+        # By item: whether its boost is the same in every state, and how far that lets its score be off.
+        self._steady, self._leeway = np.broadcast_to(True, exact.shape[1]), np.broadcast_to(0.0, exact.shape[1])
+        if request.boosts:
+            exact = exact + self._boosts(exact.max(axis=0))
+        self._exact, self._best = exact, exact.max(axis=0) if len(exact) > 1 else exact[0]
         self._conditions = list(map(attributes.judge_of, request.filter))
         self._excluded = np.zeros(history.world.size + 1, bool)
         self._excluded[history.world.rows([*request.exclude_item_ids, *request.like_item_ids])] = True
         self._down, self._up = history.taken_down(row.sent, row.received, fenced(row))
+
+    def _boosts(self, products: Array) -> Array:
+        """One that is changing has the amount that its score in the answer comes nearest to."""
+        rows, places = self._generation.rows, self._places
+        each = np.array([attributes.amounts_of(boost, self._values, rows) for boost in self._request.boosts])
+        sums = each.sum(axis=0)
+        self._steady, self._leeway = (sums == sums[0]).all(axis=0), 1e-5 * np.abs(each).sum(axis=0).max(axis=0)
+        if len(places) == len(self._response.scores):
+            errors = np.abs(products[places] + sums[:, places] - self._response.scores[:])
+            sums[0, places] = sums[errors.argmin(axis=0), places]
+        return np.asarray(sums[0])
 
     def findings(self, numbers: list[int], tally: Counter[str]) -> Findings:
         """`numbers` are those by which `vector_index` knows the queries."""
@@ -79,7 +94,7 @@ class Listing:
     def _check_scores(self, scores: Array, numbers: list[int]) -> Findings:
         response, places = self._response, self._places
         lengths = self._generation.lengths[places]
-        slack = 0.005 * self._sizes.max() * lengths
+        slack = 0.005 * self._sizes.max() * lengths + self._leeway[places]
         if not (np.abs(self._best[places] - scores) <= slack).all():
             yield "scores", "a score is not this generation's"
         if (np.diff(scores) > 0).any():
@@ -143,7 +158,7 @@ class Listing:
         generation, history = self._generation, self._history
         rows = generation.rows[places]
         owed = (generation.owed_from[places] <= self._response.position) & ~self._excluded[rows]
-        owed &= self._up[history.takedown_group[rows]] & self._passes(rows).all(axis=0)
+        owed &= self._up[history.takedown_group[rows]] & self._passes(rows).all(axis=0) & self._steady[places]
         if self._response.missing_shards:
             owed &= ~np.isin(generation.shard[places], self._response.missing_shards[:])
         if self._row.seen is not None:
@@ -184,7 +199,7 @@ class Listing:
                 scores, before + self._count, np.where(certain, values[0], MISSING), request.cap.most
             )
             return np.asarray(field[listed[listed >= before][: self._count] - before])
-        reserving = np.flatnonzero(self._sizes * request.min_per_vector)
+        reserving = np.flatnonzero((self._sizes + len(request.boosts)) * request.min_per_vector)
         reserved = favoured(self._exact[reserving][:, field])
         return np.asarray(field[reserved_list(scores, self._count, reserved, request.min_per_vector)])
 
@@ -209,7 +224,7 @@ class Listing:
         yield Explanation.FILTERED_OUT, not passes.all(), not (passes.any() or hidden)
         yield Explanation.MISSING_SHARD, hidden, False
         lead = self._best[place] - (response.scores[-1] if len(self._places) == self._count else -np.inf)
-        slack = 0.005 * self._sizes.max() * generation.lengths[place]
+        slack = 0.005 * self._sizes.max() * generation.lengths[place] + 2 * self._leeway[place]
         # Reserved items may score lower than one that has no place.
         yield Explanation.OUTSCORED, lead <= slack or request.min_per_vector, False
         yield Explanation.CAPPED, request.HasField("cap") and lead >= -slack, False
@@ -222,12 +237,13 @@ class Listing:
         """It ignores caps and reserved places, and counts the items that the search missed."""
         told, generation, history = self._response.explanation, self._generation, self._history
         lead, slack = self._best - self._best[place], 1e-4 * self._sizes.max() * generation.lengths.max()
-        rivals = np.flatnonzero(lead >= -slack)
+        slack += 2 * self._leeway[place]
+        rivals = np.flatnonzero((lead >= -slack) | ~self._steady)
         rows = generation.rows[rivals]
         possible = (generation.allowed_since[rivals] <= self._row.received) & ~self._excluded[rows]
         if self._row.seen is not None:
             possible &= ~history.seen(self._row.seen)[rows]
-        groups, certain = history.takedown_group[rows], np.isin(rivals, self._places)
+        groups, certain = history.takedown_group[rows], np.isin(rivals, self._places) & self._steady[rivals]
         if told.rank_is == Explanation.ABOUT:
             # A replica may have had any version of the takedown list, and been behind the answer's position.
             passes = self._passes(rows, history.values(fenced(self._row), self._row.received, 0))
@@ -247,6 +263,8 @@ class Listing:
         told, generation = self._response.explanation, self._generation
         place = generation.place[self._history.world.rows([self._request.explain_item_id])[0]]
         name, true = Explanation.Reason.Name(told.reason), []
+        if place >= 0 and not self._steady[place]:
+            return
         tally[f"explained as {name}"] += 1
         for reason, may, must in self._reasons(place):
             true += [Explanation.Reason.Name(reason)] * bool(may)
@@ -267,7 +285,7 @@ class Listing:
                 yield "explanations", f"failed_conditions {told.failed_conditions} in place of {failing}"
         if place >= 0 and told.HasField("shard") and told.shard != generation.shard[place]:
             yield "explanations", f"shard {told.shard} in place of {generation.shard[place]}"
-        slack = 0.005 * self._sizes.max() * generation.lengths[place]
+        slack = 0.005 * self._sizes.max() * generation.lengths[place] + 2 * self._leeway[place]
         if told.HasField("score") and (place < 0 or abs(told.score - self._best[place]) > slack):
             yield "explanations", "the score is not this generation's"
 

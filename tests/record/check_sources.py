@@ -40,6 +40,7 @@ def _alone(request: Message, source: Message, earlier: list[int]) -> Message:
     alone.CopyFrom(request)
     alone.count = source.count
     alone.filter.extend(source.filter)
+    alone.boosts.extend(source.boosts)
     alone.exclude_item_ids.extend(
         [*earlier, *(item for one in request.sources for item in one.like_item_ids)]
     )
