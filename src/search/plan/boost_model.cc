@@ -1,7 +1,9 @@
 #include "search/plan/boost_model.h"
 
 #include <algorithm>
+#include <boost/math/distributions/normal.hpp>
 #include <cmath>
+#include <numbers>
 
 #include "search/filter/scan_boosts.h"
 
@@ -94,20 +96,28 @@ class Amounts {
 
 }  // namespace
 
+ProductTail::ProductTail(const Fit& fit) : fit_(fit) {
+  constexpr double kLargestShare = 0.4;
+  fit_.eligible = std::max(fit.eligible, fit.found / kLargestShare);
+  const double share = fit.found / fit_.eligible;
+  const double lead = -quantile(boost::math::normal(), share);
+  deviation_ = fit.fade * pdf(boost::math::normal(), lead) / share;
+  mean_ = fit.threshold - (lead * deviation_);
+}
+
 ProductTail ProductTail::Of(const Sample::Cut& cut, double length, double eligible) {
-  ProductTail tail{.eligible = eligible, .threshold = cut.threshold * length};
+  double found = 0;
   double excess = 0;
   for (const Sample::Find& find : cut.best) {
-    tail.found += find.weight;
+    found += find.weight;
     excess += double{find.weight} * (find.score - cut.threshold);
   }
-  if (tail.found > 0) tail.fade = length * excess / tail.found;
-  return tail;
+  return ProductTail({eligible, found, cut.threshold * length, length * excess / found});
 }
 
 double ProductTail::Reaching(double product) const {
-  if (fade == 0) return product > threshold ? 0 : eligible;
-  return std::min(eligible, found * std::exp((threshold - product) / fade));
+  if (deviation_ <= 0) return product > fit_.threshold ? 0 : fit_.eligible;
+  return fit_.eligible / 2 * std::erfc((product - mean_) / deviation_ / std::numbers::sqrt2);
 }
 
 BoostModel::BoostModel(std::span<const Boost> boosts, std::span<const double> passing,
@@ -121,7 +131,7 @@ BoostModel::BoostModel(std::span<const Boost> boosts, std::span<const double> pa
     amounts.emplace_back(boost, passing[amounts.size()], searcher.value_spread());
     highest_sampled_ += amounts.back().highest();
   }
-  const double fade = tail.fade / static_cast<double>(boosts.size());
+  const double fade = tail.fit().fade / static_cast<double>(boosts.size());
   const auto add_step = [&](const auto& level_of) {
     Step& step = steps_.emplace_back();
     for (size_t i = 0; i < boosts.size(); ++i) {
@@ -158,11 +168,11 @@ double BoostModel::ScoreOfRank(double items) const {
   };
   constexpr double kDeepest = 20;  // in fades
   constexpr int kBisections = 12;
-  double low = tail_.threshold + steps_.front().bound - (kDeepest * tail_.fade);
+  double low = tail_.fit().threshold + steps_.front().bound - (kDeepest * tail_.fit().fade);
   // The bounds may be of any size, so the search goes by step first.
   double high = low;
   for (const Step& step : steps_) {
-    high = tail_.threshold + std::min(step.bound, highest_sampled_) + tail_.fade;
+    high = tail_.fit().threshold + std::min(step.bound, highest_sampled_) + tail_.fit().fade;
     if (reaching(high) < items) break;
     low = high;
   }
@@ -174,7 +184,7 @@ double BoostModel::ScoreOfRank(double items) const {
 }
 
 double BoostModel::SecondsFor(double tiles, double hits) const {
-  const double looks = tiles == 0 ? 0 : kLookTime * std::pow(hits / tiles / tail_.found, kLookGrowth);
+  const double looks = tiles == 0 ? 0 : kLookTime * std::pow(hits / tiles / tail_.fit().found, kLookGrowth);
   return dim_ * ((kGroupTime * groups_) + (tiles * items_ * (kVisitTime + looks)) + (kHitTime * hits));
 }
 
@@ -199,7 +209,7 @@ BoostModel::Bands BoostModel::BandsFor(double threshold, const std::optional<Pro
     ways.push_back(best);
   }
   Bands bands{.hits = {ways.back().hits},
-              .seconds = std::max(0., ways.back().seconds - SecondsFor(1, tail_.found))};
+              .seconds = std::max(0., ways.back().seconds - SecondsFor(1, tail_.fit().found))};
   for (std::optional<size_t> step = ways.back().start; step; step = ways[*step].start) {
     bands.levels.insert(bands.levels.begin(), steps_[*step].levels.begin(), steps_[*step].levels.end());
     bands.hits.insert(bands.hits.begin(), ways[*step].hits);

@@ -11,17 +11,27 @@
 
 namespace genpin {
 
-// How many eligible items reach a product, in the unit of scores. It is taken to fall exponentially.
-struct ProductTail {
+// How many eligible items reach a product, in the unit of scores. It is the tail of a normal distribution.
+class ProductTail {
+ public:
+  // Of all `eligible` items, `found` reach `threshold`, and e times as many reach `fade` less.
+  struct Fit {
+    double eligible;
+    double found;
+    double threshold;
+    double fade;
+  };
+  explicit ProductTail(const Fit& fit);
   // From a search without the boosts, for a vector of that length.
   static ProductTail Of(const Sample::Cut& cut, double length, double eligible);
 
+  const Fit& fit() const { return fit_; }
   double Reaching(double product) const;
 
-  double eligible = 0;  // all of them
-  double found = 0;     // so many reach `threshold`
-  double threshold = 0;
-  double fade = 0;  // e times as many reach so much less
+ private:
+  Fit fit_;
+  double mean_;
+  double deviation_;
 };
 
 class BoostModel {
@@ -43,7 +53,7 @@ class BoostModel {
   // The cheapest ones for that threshold. Products may fade faster down there than the survey has shown, and
   // `nearby` then tells.
   Bands BandsFor(double threshold, const std::optional<ProductTail>& nearby = {}) const;
-  double eligible() const { return tail_.eligible; }
+  double eligible() const { return tail_.fit().eligible; }
 
  private:
   // Where a band may end.

@@ -129,7 +129,7 @@ Sample::Cut BoostPlan::CutAt(Sample::Goal goal, const Vector& vector, Sample::Id
 
 BoostModel::Bands BoostPlan::BandsFor(const Sample::Cut& cut) const {
   if (!model_ || cut.threshold == kNoThreshold) return {};
-  ProductTail nearby{.eligible = model_->eligible()};
+  ProductTail::Fit nearby{.eligible = model_->eligible()};
   double boosts = 0;
   for (const Sample::Find& find : cut.best) {
     nearby.found += find.weight;
@@ -140,7 +140,7 @@ BoostModel::Bands BoostPlan::BandsFor(const Sample::Cut& cut) const {
   size_t middle = 0;
   for (double above = 0; 2 * (above += cut.best[middle].weight) < nearby.found;) ++middle;
   nearby.fade = kFadeBelow * (double{cut.best[middle].score} - cut.best.back().score) / std::numbers::ln2;
-  return model_->BandsFor(cut.threshold, nearby);
+  return model_->BandsFor(cut.threshold, ProductTail(nearby));
 }
 
 void BoostPlan::NoteSpares(float threshold, std::span<Sample::Find> finds) const {

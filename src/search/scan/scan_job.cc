@@ -85,6 +85,12 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
   }
   siblings->Spread(selections);
   std::vector<Part> parts = Split(selections, *boosts);
+  for (const Part& part : parts) {
+    if (part.band == 0) continue;
+    ForEachTest(boosts->BandsOf(part.query)[part.band].mask, [&](const Condition& test) {
+      selection_bytes += sizeof test + ((test.any_of.size() + test.none_of.size()) * sizeof(Value));
+    });
+  }
   std::unique_ptr<ScanJob> job(new ScanJob(std::move(selections), std::move(parts), dim));
   static_assert(kMostAttributes <= 64);
   for (size_t i = 0; i < job->size(); ++i) {
