@@ -55,7 +55,10 @@ class Listing:
         self._count = request.count or 200
         self._values = history.values(fenced(row), row.received, response.position)
         # By item: whether its boost is the same in every state, and how far that lets its score be off.
-        self._steady, self._leeway = np.broadcast_to(True, exact.shape[1]), np.broadcast_to(0.0, exact.shape[1])
+        self._steady, self._leeway = (
+            np.broadcast_to(True, exact.shape[1]),
+            np.broadcast_to(0.0, exact.shape[1]),
+        )
         if request.boosts:
             exact = exact + self._boosts(exact.max(axis=0))
         self._exact, self._best = exact, exact.max(axis=0) if len(exact) > 1 else exact[0]
@@ -69,7 +72,10 @@ class Listing:
         rows, places = self._generation.rows, self._places
         each = np.array([attributes.amounts_of(boost, self._values, rows) for boost in self._request.boosts])
         sums = each.sum(axis=0)
-        self._steady, self._leeway = (sums == sums[0]).all(axis=0), 1e-5 * np.abs(each).sum(axis=0).max(axis=0)
+        self._steady, self._leeway = (
+            (sums == sums[0]).all(axis=0),
+            1e-5 * np.abs(each).sum(axis=0).max(axis=0),
+        )
         if len(places) == len(self._response.scores):
             errors = np.abs(products[places] + sums[:, places] - self._response.scores[:])
             sums[0, places] = sums[errors.argmin(axis=0), places]

@@ -141,7 +141,8 @@ class Sources : public testing::TestWithParam<Dealing> {
     ScanStats stats;
     const std::string reply = index().search.Scan(request, stats, batch.sections());
     std::ranges::move(out_of_reach, std::back_inserter(loaded));
-    reply_bytes_ += reply.size();
+    last_hits_.clear();
+    for (std::string_view rest = reply; !rest.empty();) ConsumeHits(rest, last_hits_);
     size_t answers = 0;
     const auto judge = [&](size_t query, const Answer& answer) {
       EXPECT_EQ(answer.missing_shards.size(), kShards - shards);
@@ -169,8 +170,8 @@ class Sources : public testing::TestWithParam<Dealing> {
   }
 
   mutable std::map<const float*, std::vector<int64_t>> rankings_;
-  size_t reply_bytes_ = 0;
-  size_t too_deep_ = 0;  // setbacks
+  std::vector<Hit> last_hits_;  // of a round
+  size_t too_deep_ = 0;         // setbacks
   std::vector<Query> queries_;
   std::deque<std::vector<Source>> sources_;
   std::deque<Selection> selections_;
@@ -200,14 +201,15 @@ TEST_P(Sources, SeldomTakeASecondRoundForWantingTheSameItems) {
   EXPECT_GE(Round(batch), kUsers - 1);
 }
 
-TEST_P(Sources, EachNeedsAtMostOneFurtherRoundWhereEarlierOnesFillTheCap) {
-  for (Eigen::Index user = 0; user < kUsers; ++user)
-    Ask({{user, 200}, {user, 200}, {user, 100}, {user, 100}, {user, 100}, {user, 200}}, Cap{kLanguage, 60});
+TEST_P(Sources, AFurtherRoundBringsNoHitsOfValuesThatEarlierOnesHaveFilled) {
+  // The first takes 40 of the commonest language, which has a quarter of the items.
+  Ask({{0, 300}, {1, 200}, {2, 200}}, Cap{kLanguage, 40});
   SearchBatch batch(*index().search.searcher, queries_, nullptr);
-  int rounds = 0;
-  for (; !batch.finished(); ++rounds) Round(batch);
-  EXPECT_LE(rounds, 6);
-  std::cout << rounds << " rounds, " << reply_bytes_ << " bytes\n";
+  EXPECT_EQ(Round(batch), 0);
+  while (!batch.finished()) {
+    Round(batch);
+    EXPECT_THAT(last_hits_, testing::Each(testing::Field(&Hit::value, testing::Ne(0))));
+  }
 }
 
 TEST_P(Sources, OnlyTheOneThatFellShortIsScannedAgain) {

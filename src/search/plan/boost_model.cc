@@ -35,7 +35,8 @@ constexpr double kLookGrowth = 0.35;
 class Amounts {
  public:
   Amounts(const Boost& boost, double passing, const ValueSpread& spread)
-      : spread_(spread), bare_{boost.weight, {}, boost.attribute, boost.of_floats, boost.origin, boost.half_life},
+      : spread_(spread),
+        bare_{boost.weight, {}, boost.attribute, boost.of_floats, boost.origin, boost.half_life},
         least_(boost.LeastLevel()) {
     double without = 1;
     const auto add = [&](double amount, double share) {
@@ -146,7 +147,9 @@ BoostModel::BoostModel(std::span<const Boost> boosts, std::span<const double> pa
     }
   };
   for (int halvings = 1; halvings <= kHalvings + 1; ++halvings)
-    add_step([&](const Amounts& own) { return own.LevelFor(halvings > kHalvings ? 0 : std::ldexp(1., -halvings)); });
+    add_step([&](const Amounts& own) {
+      return own.LevelFor(halvings > kHalvings ? 0 : std::ldexp(1., -halvings));
+    });
   add_step([](const Amounts& own) { return own.LevelOfFewTiles(); });
   Step& last = steps_.emplace_back();
   for (const Boost& boost : boosts) last.bound += last.levels.emplace_back(boost.Highest());

@@ -16,7 +16,8 @@ constexpr double kSurveyedItems = 600;
 constexpr double kThinShare = 0.5;
 // A band with under this share of a goal's items is not searched in the sample.
 constexpr double kNegligibleShare = 0.03;
-// The lower half of a cut's finds shows how products fade there. Just below, they do so in this share of that.
+// The lower half of a cut's finds shows how products fade there. Just below, they do so in this share of
+// that.
 constexpr size_t kLeastFindsToFit = 16;
 constexpr double kFadeBelow = 0.8;
 
@@ -51,7 +52,8 @@ class BandSearch {
     };
     goal.handicap = handicap;
     goal.thinned |= band_ > 0;
-    if (known != kNoThreshold && vector_.length > 0) goal.known = ProductNeeded(known, vector_.length, bound_);
+    if (known != kNoThreshold && vector_.length > 0)
+      goal.known = ProductNeeded(known, vector_.length, bound_);
     const Sample::Cut cut = sample_.CutAt(goal, 1, vector_.unit, *vector_.prepared, check, &eligible);
     for (Sample::Find find : cut.best) {
       const double boost = BoostOfSampled(boosts_, sample_, find.item);
@@ -65,7 +67,9 @@ class BandSearch {
     std::ranges::sort(finds, std::greater(), &Sample::Find::score);
     const std::optional<size_t> enough = FindsFor(goal, finds);
     if (enough) finds.resize(*enough);
-    return (enough || (known == kNoThreshold && cut.threshold != kNoThreshold)) && !finds.empty() ? finds.back().score : known;
+    return (enough || (known == kNoThreshold && cut.threshold != kNoThreshold)) && !finds.empty()
+               ? finds.back().score
+               : known;
   }
 
  private:
@@ -92,10 +96,12 @@ void BoostPlan::Survey(const Vector& longest, const Filtered& filtered) {
   Sample::Goal goal = searcher_.GoalFor(std::min(kSurveyedItems, static_cast<double>(wanted_)));
   goal.thinned = filtered.share < kThinShare;
   goal.mask = filtered.mask;
-  const Sample::Cut cut = sample.CutAt(goal, 1, longest.unit, *longest.prepared, std::nullopt, filtered.eligible);
+  const Sample::Cut cut =
+      sample.CutAt(goal, 1, longest.unit, *longest.prepared, std::nullopt, filtered.eligible);
   if (cut.threshold == kNoThreshold || cut.best.empty()) return;
   const auto sampled = static_cast<double>(sample.size());
-  const ProductTail tail = ProductTail::Of(cut, longest.length, filtered.share * sampled * sample.mean_weight());
+  const ProductTail tail =
+      ProductTail::Of(cut, longest.length, filtered.share * sampled * sample.mean_weight());
   std::vector<double> passing;
   for (const Boost& boost : boosts_) {
     const auto count = [&] { return Passing(boost.when, sample, sample.tiles().every_item()).second; };
@@ -144,7 +150,8 @@ BoostModel::Bands BoostPlan::BandsFor(const Sample::Cut& cut) const {
 }
 
 void BoostPlan::NoteSpares(float threshold, std::span<Sample::Find> finds) const {
-  const std::vector<BoostBand> bands = BandsOf(boosts_, BandsFor({.threshold = threshold, .best = finds}).levels);
+  const std::vector<BoostBand> bands =
+      BandsOf(boosts_, BandsFor({.threshold = threshold, .best = finds}).levels);
   for (Sample::Find& find : finds) {
     const double boost = BoostOfSampled(boosts_, searcher_.sample(), find.item);
     find.spare = BoostedScore(0, 0, bands[BandWith(bands, boost)].bound - boost);

@@ -29,7 +29,8 @@ class BoostPlan {
     const LazyMask* mask = nullptr;
     double share = 1;
   };
-  // Call it before the first cut, with the query's longest vector. Only the first call counts. The bands go by nothing else but a round's cut, so they know no more of exclusions than that does.
+  // Call it before the first cut, with the query's longest vector. Only the first call counts. The bands go
+  // by nothing else but a round's cut, so they know no more of exclusions than that does.
   void Survey(const Vector& longest, const Filtered& filtered);
   // As Sample::CutAt.
   Sample::Cut CutAt(Sample::Goal goal, const Vector& vector, Sample::IdCheck check,

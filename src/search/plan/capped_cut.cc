@@ -28,7 +28,9 @@ constexpr double kLeastAboveAFloor = 100;
 class CappedCount {
  public:
   // A thread has one at a time.
-  CappedCount(uint32_t most, Earlier earlier, size_t finds) : most_(most), earlier_(earlier) { groups_.Reset(finds); }
+  CappedCount(uint32_t most, Earlier earlier, size_t finds) : most_(most), earlier_(earlier) {
+    groups_.Reset(finds);
+  }
 
   void Add(std::span<const Value> values, double weight) {
     if (values.empty()) return uncapped_.Add(weight);
@@ -140,7 +142,8 @@ Tier FullValues(std::span<const Sample::Find> finds, const Column& column, const
 }  // namespace
 
 std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCount::Goal goal, Cap cap,
-                                    const Attributes& attributes, std::span<const uint8_t> excluded, Earlier earlier) {
+                                    const Attributes& attributes, std::span<const uint8_t> excluded,
+                                    Earlier earlier) {
   const Column& column = attributes.columns[cap.attribute];
   thread_local std::vector<uint32_t> room;
   room.resize(finds.size());

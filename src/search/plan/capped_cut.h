@@ -37,7 +37,8 @@ using CutSearch = absl::FunctionRef<Sample::Cut(Sample::Goal goal, std::span<con
 // How many of the finds, best first, it takes for the cap to leave the goal, without those that are
 // `excluded`, which is empty or by find. Nothing if all do not.
 std::optional<size_t> FindsUnderCap(std::span<const Sample::Find> finds, HeadCount::Goal goal, Cap cap,
-                                    const Attributes& attributes, std::span<const uint8_t> excluded, Earlier earlier = {});
+                                    const Attributes& attributes, std::span<const uint8_t> excluded,
+                                    Earlier earlier = {});
 
 // The highest cut that meets the goal. `attributes` are the sample's.
 CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, CutSearch cut_at);

@@ -71,7 +71,8 @@ void Directions::SurveyBoosts(const Sample& sample, const BoostPlan::Filtered& f
   const Direction& longest = *std::ranges::max_element(all_, {}, &Direction::length);
   const SampleQueries own =
       longest.prepared == nullptr ? sample.Prepare(ViewOf(longest.unit, sample.dim())) : SampleQueries();
-  boosts_->Survey({longest.unit, longest.prepared == nullptr ? &own[0] : longest.prepared, longest.length}, filtered);
+  boosts_->Survey({longest.unit, longest.prepared == nullptr ? &own[0] : longest.prepared, longest.length},
+                  filtered);
 }
 
 std::string Directions::BoostsForReplicas(const Sample::Cut& cut) {

@@ -57,7 +57,9 @@ class EarlierItems {
 struct Earlier {
   bool contains(int64_t id) const { return items != nullptr && items->contains(id); }
   uint32_t WithValue(Value value) const { return items == nullptr ? 0 : items->WithValue(value); }
-  std::vector<Value> FullValues(uint32_t most) const { return items == nullptr ? std::vector<Value>() : items->FullValues(most); }
+  std::vector<Value> FullValues(uint32_t most) const {
+    return items == nullptr ? std::vector<Value>() : items->FullValues(most);
+  }
 
   const EarlierItems* items = nullptr;
   uint32_t most = 0;  // that there will be

@@ -134,7 +134,8 @@ std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& 
     const double in = (kSurelyOut - ((above + (find.weight / 2)) / length)) / (kSurelyOut - kSurelyIn);
     if (in <= 0 && !finds.empty()) break;
     const double own = find.weight * std::clamp(in, 0.01, 1.);
-    finds.push_back({DepthOf(find, cut.threshold - find.spare), DepthOf(find, find.score), static_cast<float>(own)});
+    finds.push_back(
+        {DepthOf(find, cut.threshold - find.spare), DepthOf(find, find.score), static_cast<float>(own)});
     above += find.weight;
     hits += own;
     variance += own * (find.weight - 1);

@@ -35,7 +35,8 @@ CountRequest PlanCount(const Searcher& searcher, const Query& query, int64_t id,
   const QueryHeader header{.threshold = item.score, .limit = 1, .caution = Caution::kExact};
   if (const std::string siblings = directions.Append(header, searcher, request.bytes); !siblings.empty())
     sections.AddEntry(SectionId::kSiblings, {0, siblings});
-  if (boosted) sections.AddEntry(SectionId::kBoosts, {0, directions.BoostsForReplicas({.threshold = header.threshold})});
+  if (boosted)
+    sections.AddEntry(SectionId::kBoosts, {0, directions.BoostsForReplicas({.threshold = header.threshold})});
   if (query.selection != nullptr) {
     const Selection uncapped{.filter = query.selection->filter, .seen = query.selection->seen};
     if (!uncapped.empty())

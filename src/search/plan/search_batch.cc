@@ -114,7 +114,9 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
         sections.AddEntry(SectionId::kSiblings, {planned_, own});
       if (const std::string own = search.ForReplicas(); !own.empty())
         sections.AddEntry(SectionId::kSelection, {planned_, own});
-      if (const std::string own = directions.BoostsForReplicas({.threshold = header.threshold, .best = search.finds()}); !own.empty())
+      if (const std::string own =
+              directions.BoostsForReplicas({.threshold = header.threshold, .best = search.finds()});
+          !own.empty())
         sections.AddEntry(SectionId::kBoosts, {planned_, own});
       if (search.selects() && catalog_.searcher.stand_ins().ClaimAsking(now))
         sections.AddEntry(SectionId::kAddedCounts, {planned_, ""});

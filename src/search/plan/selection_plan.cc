@@ -64,7 +64,8 @@ SelectionPlan::SelectionPlan(const Selection& selection, const UploadStandIns& s
       duties_{.cap_room = static_cast<uint32_t>(excluded + (any_taken_down ? kRoomForTakedowns : 0)),
               .counts_capped = selection.cap && (excluded > 0 || !selection.seen.empty())} {}
 
-const Eligibility& SelectionPlan::Filtered(const Sample& sample, Directions& directions, const Eligibility* eligible) {
+const Eligibility& SelectionPlan::Filtered(const Sample& sample, Directions& directions,
+                                           const Eligibility* eligible) {
   if (eligible == nullptr) eligible = &sample.tiles().every_item();
   if (!selection_.filter.empty() && !filtered_ && !lazy_) ApplyFilter(sample, *eligible);
   unmasked_share_ = filtered_share_;
@@ -107,8 +108,7 @@ void SelectionPlan::ApplyFilter(const Sample& sample, const Eligibility& eligibl
   const Filter& filter = wider ? *wider : selection_.filter;
   const size_t tiles = sample.attributes().tiles();
   // A filter for the newest items rules most tiles out at no cost.
-  if (tiles >= kLeastLazyTiles &&
-      sample.attributes().NextPossible(filter, 0, tiles) < tiles / 2) {
+  if (tiles >= kLeastLazyTiles && sample.attributes().NextPossible(filter, 0, tiles) < tiles / 2) {
     lazy_ = std::make_unique<LazyMask>(sample.attributes(), eligible);
     if (AddConditions(*lazy_, filter, sample, sample.size() / kMostItemsForEachShown)) return;
     lazy_.reset();
@@ -160,7 +160,7 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, Direct
                                                       .margin = goal.items / static_cast<double>(wanted_),
                                                       .tier_items = tier_items,
                                                       .exclusions = duties_.counts_capped,
- .earlier = earlier_},
+                                                      .earlier = earlier_},
                                                      sample.attributes().attributes(), cut_at)
                                      : CappedCut{cut_at(goal, {})};
   duties_.tiers = std::move(tiers);
