@@ -20,9 +20,20 @@ constexpr int kShapeLag = 12;
 // Of a pair that passes a look, in lines.
 constexpr double kUsualPairPrice = 6;
 
-// Any chances keep the guarantee. These were cheapest with few second rounds: see journal/tally-scan.md. Most
-// of a scan's looks are at items that need a high cosine, and few of its hits are.
-double AllowedChance(size_t test, double cosine) {
+// A long answer bears more losses than one of 200. So the bars that suit that one lie so many depths further
+// down the table, and it asks for extra depth to get them. Above, an item is lost with at most these chances,
+// since the tally must imagine some that are. See journal/bolder-bars.md.
+constexpr int kBolderLooks = 6;
+constexpr int kBolderSieve = 3;
+constexpr double kMostLookChance = 0.15;
+constexpr double kMostSieveChance = 0.03;
+// A short answer's mean recall allows each item this chance, 0.034.
+constexpr ChanceCode kUsualWorst = 39;
+
+// Any chances keep the guarantee. These were cheapest for answers of 200, with few second rounds: see
+// journal/tally-scan.md. Most of a scan's looks are at items that need a high cosine, and few of its hits
+// are.
+double UsualChance(size_t test, double cosine) {
   return test == kSieve ? std::min(0.004, 0.01 * std::exp(6 * (cosine - 0.5)))
                         : std::min(0.03, 0.04 * std::exp(22 * (cosine - 0.5)));
 }
@@ -33,11 +44,21 @@ auto& StartsOf(auto& table, size_t test) { return test == kSieve ? table.cuts : 
 // Bars never fall with the depth, so each holds for all higher cosines.
 void SetStarts(const LossDraws& draws, size_t test, LossTable::ByDepth& starts) {
   int bar = 0;
-  for (int depth = 0; depth < kDepths - 1; ++depth) {
-    const double allowed = std::max(AllowedChance(test, CosineAtDepth(depth)), draws.UpperChance(4));
+  const auto raise_until = [&](int depth, double allowed) {
+    allowed = std::max(allowed, draws.UpperChance(4));
     while (bar < Highest(test) && draws.UpperChance(draws.lost[test][depth][bar]) > allowed) ++bar;
+  };
+  for (int depth = 0; depth < kDepths - 1; ++depth) {
+    const int usual = depth - (test == kSieve ? kBolderSieve : kBolderLooks);
+    if (usual >= 0) raise_until(usual, UsualChance(test, CosineAtDepth(usual)));
+    raise_until(depth, test == kSieve ? kMostSieveChance : kMostLookChance);
     starts[depth] = Highest(test) - bar;
   }
+}
+
+void SetUsualExtraDepth(LossTable& table) {
+  while (table.Worst(table.usual_extra_depth) < kUsualWorst && table.usual_extra_depth < kDepths - 1)
+    ++table.usual_extra_depth;
 }
 
 LossTable Make(size_t dim) {
@@ -86,6 +107,7 @@ LossTable LossTable::From(const LossDraws& draws) {
                 tested ? CodeOfChance(draws.UpperChance(most)) : kNoChance);
     }
   }
+  SetUsualExtraDepth(table);
   return table;
 }
 
@@ -108,13 +130,14 @@ absl::StatusOr<LossTable> LossTable::Parse(std::string_view bytes) {
   }
   if (!whole || !bytes.empty() || std::ranges::max(table.least_shapes) >= kShapes.size())
     return absl::DataLossError("the index's loss_table is damaged; build the index again");
+  SetUsualExtraDepth(table);
   return table;
 }
 
 ChanceCode LossTable::Worst(int extra_depth) const {
   ChanceCode worst = kNoChance;
-  for (int need = std::min(extra_depth, kDepths - 1); need < kDepths; ++need)
-    worst = std::min(worst, Code(need, need));
+  for (int has = 0; has < kDepths; ++has)
+    worst = std::min(worst, Code(std::min(has + extra_depth, kDepths - 1), has));
   return worst;
 }
 

@@ -37,7 +37,7 @@ struct alignas(64) LossTable {
 
   // For an item that needs one depth and is at another.
   ChanceCode Code(int need, int has) const { return codes[need][has]; }
-  // The greatest chance of any item, in a request with so much extra depth.
+  // The greatest chance of any item that reaches the threshold, in a request with so much extra depth.
   ChanceCode Worst(int extra_depth) const;
 
   // For each depth, the cheapest shape that is allowed there, if a pair that passes costs so many lines and
@@ -49,6 +49,9 @@ struct alignas(64) LossTable {
   ByDepth cuts{};          // of the sieve
   ByDepth least_shapes{};  // ascending
   std::array<std::array<ChanceCode, kDepths>, kDepths> codes{};
+  // The least extra depth that answers of up to 200 can take. Longer ones may bear less. It follows from
+  // `codes`, and is 0 in an index from before 0.8.
+  uint8_t usual_extra_depth = 0;
 };
 
 }  // namespace genpin

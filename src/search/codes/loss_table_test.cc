@@ -78,10 +78,14 @@ TEST(LossTable, GreaterDepthsOnlyForgiveMore) {
   EXPECT_TRUE(std::ranges::is_sorted(table.cuts, std::greater()));
   EXPECT_TRUE(std::ranges::is_sorted(table.least_shapes));
   EXPECT_EQ(table.Code(kDepths - 1, kDepths - 1), kNoChance);
-  for (int need = 0; need < kDepths; ++need)
-    EXPECT_LE(table.Worst(need), std::ranges::min(table.codes[need]));
+  for (int extra = 0; extra < kDepths; ++extra) {
+    for (int need = extra; need < kDepths; ++need)
+      ASSERT_LE(table.Worst(extra), std::ranges::min(std::span(table.codes[need]).first(need - extra + 1)));
+  }
   // Which keeps the mean recall of the shortest answers.
-  EXPECT_LT(ChanceOf(table.Worst(0)), 0.04);
+  EXPECT_LT(ChanceOf(table.Worst(table.usual_extra_depth)), 0.035);
+  EXPECT_GT(ChanceOf(table.Worst(table.usual_extra_depth - 1)), 0.035);
+  EXPECT_LT(ChanceOf(table.Worst(0)), 0.2);
 
   const LossTable::ByDepth cheapest = table.CheapestShapes(128, 0.3, 1);
   for (int depth = 0; depth < kDepths; ++depth) EXPECT_GE(cheapest[depth], table.least_shapes[depth]);
@@ -90,6 +94,7 @@ TEST(LossTable, GreaterDepthsOnlyForgiveMore) {
 TEST(LossTable, IsStoredWhole) {
   const std::string bytes = LossTable::For(128).Bytes();
   EXPECT_EQ(LossTable::Parse(bytes)->codes, LossTable::For(128).codes);
+  EXPECT_EQ(LossTable::Parse(bytes)->usual_extra_depth, 6);
   EXPECT_FALSE(LossTable::Parse(bytes.substr(1)).ok());
   EXPECT_FALSE(LossTable::Parse(bytes + "x").ok());
   EXPECT_FALSE(LossTable::Parse(std::string(bytes.size(), '\xff')).ok());

@@ -31,7 +31,8 @@ LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread, do
   constexpr uint8_t kLast = kShapeCount - 1;
   LookRules rules{.table = table,
                   .shapes = table.CheapestShapes(dim, cosine_spread, pair_price),
-                  .sweep_depth = static_cast<uint8_t>(-kLevelsPerE * std::log(kSweptCosine))};
+                  .sweep_depth = static_cast<uint8_t>(std::min<double>(
+                      kDepths - 1, table.usual_extra_depth - (kLevelsPerE * std::log(kSweptCosine))))};
   for (uint8_t& shape : rules.shapes) shape = std::min(shape, kLast);
   for (size_t shape = 0; shape <= kLast; ++shape)
     rules.most_blind[shape] = static_cast<uint8_t>(std::lround(WorkOf(kShapes[shape]) / pair_price / 4));
@@ -90,7 +91,8 @@ double Rulebook::ProbeMarginOf(const QueryHeader& header) const {
 
 int Rulebook::ExtraDepthOf(const QueryHeader& header) const {
   if (header.caution == Caution::kLoose) return header.extra_depth;
-  return header.caution == Caution::kFirstRound ? -spared_depth_ : 0;
+  if (!lossy_) return 0;
+  return loose_.table.usual_extra_depth - (header.caution == Caution::kFirstRound ? spared_depth_ : 0);
 }
 
 }  // namespace genpin

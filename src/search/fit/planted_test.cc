@@ -48,13 +48,14 @@ struct Findings {
   int answers_under_floor = 0;
 };
 
-// With no extra depth, and the threshold that the planting aims at.
+// With the usual extra depth, and the threshold that the planting aims at.
 void TakeALooseRound(const TestIndex& index, const Matrix& queries, Findings& findings) {
   const Searcher& searcher = *index.search.searcher;
+  const uint8_t extra_depth = searcher.loss_table().usual_extra_depth;
   for (int query = 0; query < kQueries; ++query) {
     // Alone, since a crowd would sweep some tiles.
     std::string request;
-    const QueryHeader header{kThreshold, kEach, kLevels, Caution::kLoose};
+    const QueryHeader header{kThreshold, kEach, kLevels, Caution::kLoose, extra_depth};
     Append(request, &header);
     Append(request, RowOf(queries, query).data(), kDim);
     ScanStats ignored;
@@ -67,7 +68,7 @@ void TakeALooseRound(const TestIndex& index, const Matrix& queries, Findings& fi
 
     Certificate certificate({.caution = Caution::kLoose,
                              .groups = searcher.GroupsIn(searcher.shards()),
-                             .worst = searcher.loss_table().Worst(0)},
+                             .worst = searcher.loss_table().Worst(extra_depth)},
                             200);
     int lost = 200;
     for (const Hit& hit : hits) {

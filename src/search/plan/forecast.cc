@@ -10,7 +10,7 @@
 namespace genpin {
 namespace {
 
-// Beyond this a loose round costs as much as a strict one.
+// So far beyond the usual extra depth, a loose round costs as much as a strict one.
 constexpr int kMostExtraDepth = 32;
 // With fewer groups than this, even the table's least chances fail the tally.
 constexpr uint32_t kLeastGroups = 48;
@@ -28,13 +28,15 @@ constexpr double kErrors = 1.4;
 constexpr double kWithoutErrors = 0.7;
 
 // A rung's forecast takes this share of its finds, each so many times. Both were fitted, in
-// journal/ladder.md.
-constexpr double kHeadOfRung = 0.77;
-constexpr double kMarginOfRung = 1.25;
-// The search for its extra depth begins here, and takes each depth to lower the tally's logarithm by that
-// much.
-constexpr int kUsualExtraDepth = 2;
+// journal/bolder-bars.md.
+constexpr double kHeadOfRung = 0.92;
+constexpr double kMarginOfRung = 1.03;
+// The search for its extra depth takes each depth to lower the tally's logarithm by this much.
 constexpr double kFallOfADepth = 1;
+
+int MostExtraDepth(const LossTable& table) {
+  return std::min(kDepths - 1, table.usual_extra_depth + kMostExtraDepth);
+}
 
 struct Forecast {
   int need;
@@ -140,13 +142,13 @@ std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& 
     hits += own;
     variance += own * (find.weight - 1);
   }
-  if (finds.empty()) return 0;
+  if (finds.empty()) return table.usual_extra_depth;
 
   const double margin = std::max(1., kWithoutErrors + (kErrors * std::sqrt(variance / hits / length)));
   const double fatal = FatalFor(count);
   const double room = std::pow(groups / 64., 0.85) * std::pow(fatal / FatalFor(kLeastAnswer), 1.5);
   const double most = room / margin * hits / (count - fatal) / crowding;
-  for (int extra = 0; extra <= kMostExtraDepth; ++extra) {
+  for (int extra = table.usual_extra_depth; extra <= MostExtraDepth(table); ++extra) {
     if (Load(table, finds, extra) <= most) return extra;
   }
   return std::nullopt;
@@ -166,8 +168,8 @@ std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cu
                             kMarginOfRung);
   // The tally falls about evenly with the depth, so each try tells where to make the next.
   int failing = -1;
-  int passing = kMostExtraDepth + 1;
-  for (int extra = kUsualExtraDepth; passing - failing > 1;) {
+  int passing = MostExtraDepth(table) + 1;
+  for (int extra = table.usual_extra_depth; passing - failing > 1;) {
     const double excess =
         std::log(RoughLossBound(tally.At(extra), FatalFor(scope.count), scope.groups) / kRungChance);
     (excess > 0 ? failing : passing) = extra;
@@ -176,7 +178,7 @@ std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cu
     const double next = extra + std::max(steps, excess > 0 ? extra / 3. : -kMostExtraDepth);
     if (passing - failing > 1) extra = static_cast<int>(std::clamp<double>(next, failing + 1, passing - 1));
   }
-  return passing > kMostExtraDepth ? std::nullopt : std::optional<uint8_t>(passing);
+  return passing > MostExtraDepth(table) ? std::nullopt : std::optional<uint8_t>(passing);
 }
 
 bool LikelyTallies(const LossTable& table, const Sample::Cut& head, const AnswerScope& scope,
