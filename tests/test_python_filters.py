@@ -80,6 +80,7 @@ def test_what_would_arrive_as_something_else_is_refused(fields):
         {"cap": Cap("a", 3)},
         {"exclude_bloom": SeenFilter(0)},
         {"min_position": 1},
+        {"generation": 1},
         {"sources": [Source(1)]},
         {"boosts": [Boost(1)]},
         {"return_attributes": ["a"]},

@@ -42,7 +42,7 @@ ATTEMPTS_AT_REST = 5
 PASSING_REFUSALS = {"UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "NOT_FOUND"}
 CODE_NAMES = {code.value[0]: code.name for code in grpc.StatusCode}
 UNDRAWN_FIELDS = {"features"}  # The reference tower has none.
-UNDRAWN_FIELDS |= {"generation", "return_timing"}  # These are refused.
+UNDRAWN_FIELDS |= {"generation", "return_timing"}  # These change no answer, and have tests of their own.
 
 
 @dataclass(frozen=True)

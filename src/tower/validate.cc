@@ -101,7 +101,6 @@ absl::Status ValidateImplemented(const v1::CandidatesRequest& request) {
     return absl::UnimplementedError(absl::StrFormat("this release does not have `%s`", field));
   };
 
-  if (request.generation() > 0) return lacks("generation");
   if (request.return_timing()) return lacks("return_timing");
   return absl::OkStatus();
 }
@@ -134,6 +133,8 @@ absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
                   kMaxRequestVectors);
   if (!request.like_item_ids().empty() && !request.query_vectors().empty())
     return Refuse("like_item_ids and query_vectors both take the tower's place; give one of them");
+  if (request.generation() > 0 && request.generation() < request.min_generation())
+    return Refuse("generation is below min_generation, so no answer can meet both");
   if (!request.routing_id().empty() && !request.routing_key().empty())
     return Refuse("routing_id and routing_key are two forms of one key; give one of them");
   if (!request.query_vectors().empty()) RETURN_IF_ERROR(ValidateQueryVectors(request));

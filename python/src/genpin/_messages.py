@@ -69,11 +69,12 @@ class Request:
     return_item_vectors: bool = False
     explain_item_id: int | None = None
     routing_key: str | bytes = b""  # stands for the user
-    cluster_id: str = ""  # whose numbers min_generation and min_position are
+    cluster_id: str = ""  # whose numbers generation, min_generation and min_position are
     routing_id: str = ""  # the routing key as text, such as the user's id; not both
     sources: Collection[Source] = ()  # in place of `count`; they are filled in order
     boosts: Collection[Boost] = ()  # added to each item's inner product
     return_attributes: Collection[str] = ()  # their names
+    generation: int = 0  # refuse rather than answer from any other
 
     def __post_init__(self) -> None:
         own, copies = vars(self), dict[Any, list[Any]]()
@@ -223,6 +224,7 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
         "a datetime with a zone, and whose half_life is a number or a duration, and not 0",
     ),
     "return_attributes": (_encode_names, "a list of names"),
+    "generation": (plain_value, "a whole number"),
 }
 _UNSET = {each.name: each.default for each in fields(Request) if not each.default}
 # An older gateway would ignore these, and not say so.
@@ -242,6 +244,7 @@ _TO_CONFIRM = {
         "sources",
         "boosts",
         "return_attributes",
+        "generation",
     )
 }
 

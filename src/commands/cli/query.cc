@@ -41,6 +41,7 @@ struct QueryFlags {
   std::vector<std::string> return_attributes;
   uint32_t min_per_vector = 0;
   uint32_t count = 0;
+  uint64_t generation = 0;
   uint64_t min_generation = 0;
   uint64_t min_position = 0;
   std::string routing_key;
@@ -104,6 +105,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   request.mutable_return_attributes()->Assign(flags.return_attributes.begin(), flags.return_attributes.end());
   request.set_count(flags.count);
   request.set_min_per_vector(flags.min_per_vector);
+  request.set_generation(flags.generation);
   request.set_min_generation(flags.min_generation);
   request.set_min_position(flags.min_position);
   request.set_model(flags.model);
@@ -193,6 +195,7 @@ void AddQuery(CLI::App& app) {
   command.add_option(
       "--sources", flags->sources,
       absl::StrCat("In place of --count, parts that are filled in order, as ", kSourcesExample));
+  command.add_option("--generation", flags->generation, "Fail rather than answer from any other");
   command.add_option("--min-generation", flags->min_generation, "Fail rather than answer from an older one");
   command.add_option("--min-position", flags->min_position,
                      "Wait for this position of the item log, or fail");

@@ -18,13 +18,14 @@ bool IsDrawn(const Pin& pin, const Ticket& ticket) {
   return !RoutingKeyOf(*ticket.request).empty() && pin.canary_percent > 0 && ticket.canary_refusal.ok();
 }
 
-// One that lacks the vectors of either side's training run would count for one side alone.
+// One that names a generation, or lacks the vectors of either side's run, would count for one side alone.
 bool SuitsBothSides(const Pin& pin, const v1::CandidatesRequest& request) {
   const auto suits = [&](const std::shared_ptr<const Resident>& side) {
     return side == nullptr || std::ranges::count(request.query_vectors(),
                                                  static_cast<const GatewayGeneration&>(*side).training_run,
                                                  &v1::Vector::training_run) > 0;
   };
+  if (request.generation() > 0) return false;
   return request.query_vectors().empty() || (suits(pin.generation) && suits(pin.canary));
 }
 

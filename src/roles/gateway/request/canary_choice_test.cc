@@ -69,6 +69,8 @@ TEST(TakeForCanary, CountsACallersVectorsOnlyIfBothSidesCanUseThem) {
     };
     EXPECT_FALSE(counts_with("old"));
     EXPECT_TRUE(counts_with("new"));
+    request.set_generation(1);
+    EXPECT_FALSE(counts_with("new"));
   }
 }
 

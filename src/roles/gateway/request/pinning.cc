@@ -51,6 +51,19 @@ absl::Status WhyNotServe(const Ticket& ticket, const absl::StatusOr<Pin>& pin, I
   return WhyTooLate(ticket.deadline, now);
 }
 
+// `generation` never chooses between the floor and a canary. It only checks what has been chosen.
+absl::Status WhyNotItsGeneration(const Ticket& ticket, const Pin& pin) {
+  const uint64_t wanted = ticket.request->generation();
+  if (wanted == 0) return absl::OkStatus();
+  if (ticket.foreign) return absl::FailedPreconditionError("`generation` is of another cluster");
+  if (wanted == pin.generation->key.id) return absl::OkStatus();
+  const bool wants_canary = wanted == pin.canary_id;
+  if (wants_canary && !ticket.canary_refusal.ok()) return ticket.canary_refusal;
+  return absl::FailedPreconditionError(
+      absl::StrCat("generation ", pin.generation->key.id, " would answer this request, and not generation ",
+                   wanted, wants_canary ? "; to ask a canary, give its id as min_generation too" : ""));
+}
+
 // Each step leaves the tickets that go on together. The others are refused, or start again by themselves.
 class Pinning {
  public:
@@ -68,6 +81,7 @@ class Pinning {
     if (tickets_.empty()) return;
     if (pin->generation->key.id < floor_) return StartSoon(path_, std::move(tickets_), floor_);
     KeepOneGeneration(*pin);
+    Refuse(path_, tickets_, [&](const Ticket& ticket) { return WhyNotItsGeneration(ticket, *pin); });
     AwaitNamedItems(*pin);
     if (tickets_.empty()) return;
     KeepOneRound(*GatewayGeneration::Of(*pin).tower);

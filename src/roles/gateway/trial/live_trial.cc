@@ -234,6 +234,7 @@ TrialSample::Window LiveTrial::Sample(Duration window, const std::stop_token& st
   TrialSample::Window taken = sample_.Take();
   for (v1::CandidatesRequest& request : taken.uniform) {
     request.clear_timeout_ms();
+    request.clear_generation();
     request.clear_min_generation();
     request.clear_min_position();
     request.clear_explain_item_id();
