@@ -20,7 +20,8 @@ TEST(ValidateRequest, RefusesMalformedRequests) {
   for (const char* json :
        {R"({"item_ids": [1, 2], "weights": [1]})", R"({"weights": [1]})",
         R"({"item_ids": [1], "weights": ["NaN"]})", R"({"item_ids": [1], "weights": ["-Infinity"]})",
-        R"({"count": 2001})", R"({"generation": 1, "min_generation": 2})", R"({"routing_id": "a", "routing_key": "YQ=="})",
+        R"({"count": 2001})", R"({"generation": 1, "min_generation": 2})",
+        R"({"routing_id": "a", "routing_key": "YQ=="})",
         R"({"features": {"a": {"floats": ["NaN"], "doubles": [1]}}})",
         R"({"features": {"a": {"ints": [1], "floats": [1]}}})",
         R"({"features": {"a": {"floats": [1], "doubles": ["NaN"]}}})",

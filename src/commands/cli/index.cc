@@ -1,3 +1,5 @@
+#include "commands/cli/index.h"
+
 #include <map>
 #include <optional>
 #include <thread>
@@ -24,22 +26,7 @@
 namespace genpin {
 namespace {
 
-struct Arguments {
-  ItemFiles files;
-  Path attributes;
-  Flags<Schema> read_schema;
-  AttributeFile::Options types;  // of the attributes
-  BuildOptions build;
-  std::optional<std::string> partition_by;
-  std::optional<std::string> recent_by;  // empty for none
-  std::vector<std::string> positions;
-  std::optional<std::string> as_of;
-  Path out;
-  std::string store;            // empty if `publish` is to store the index
-  uint64_t expected_items = 0;  // 0 if not stated
-};
-
-absl::StatusOr<Attributes> AttributesOf(const Arguments& arguments, const ItemFiles& files,
+absl::StatusOr<Attributes> AttributesOf(const IndexArguments& arguments, const ItemFiles& files,
                                         std::span<const int64_t> ids, const S3Copies& copies,
                                         ProgressBar& bar) {
   const bool holds_vectors =
@@ -70,7 +57,7 @@ absl::StatusOr<Attributes> AttributesOf(const Arguments& arguments, const ItemFi
   return std::move(aligned.attributes);
 }
 
-absl::StatusOr<PartitionRules> RulesOf(const Arguments& arguments, const Attributes& attributes) {
+absl::StatusOr<PartitionRules> RulesOf(const IndexArguments& arguments, const Attributes& attributes) {
   PartitionRules rules;
   if (arguments.partition_by) {
     const absl::StatusOr<uint32_t> found = AttributeToPartitionBy(attributes.schema, *arguments.partition_by);
@@ -87,7 +74,7 @@ absl::StatusOr<PartitionRules> RulesOf(const Arguments& arguments, const Attribu
   return rules;
 }
 
-void Report(const Partition& partition, const Arguments& arguments, const BuildOptions& options,
+void Report(const Partition& partition, const IndexArguments& arguments, const BuildOptions& options,
             ProgressBar& bar) {
   if (arguments.partition_by && partition.first_recent > 1) {
     bar.Print(
@@ -110,7 +97,8 @@ void Report(const Partition& partition, const Arguments& arguments, const BuildO
   }
 }
 
-absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments, const S3Copies& copies) {
+absl::Status BuildIn(const IndexDirectory& directory, const IndexArguments& arguments,
+                     const S3Copies& copies) {
   ProgressBar bar;
   ASSIGN_OR_RETURN(const ItemFiles files, FetchItemFiles(arguments.files, copies, bar.AsProgress()));
   bar.Show("Reading the catalog", 0);
@@ -158,12 +146,17 @@ absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments
   return absl::OkStatus();
 }
 
-absl::Status Build(Arguments arguments) {
+absl::Status ParseTexts(IndexArguments& arguments) {
   RETURN_IF_ERROR(ParsePositions(arguments.positions, arguments.build));
   if (arguments.as_of) {
     ASSIGN_OR_RETURN(arguments.build.as_of, ParseAsOf(*arguments.as_of, absl::Now()));
   }
   ASSIGN_OR_RETURN(arguments.types.declared, arguments.read_schema());
+  return absl::OkStatus();
+}
+
+absl::Status Build(IndexArguments arguments) {
+  RETURN_IF_ERROR(ParseTexts(arguments));
   const StopSignal stop;
   std::unique_ptr<Store> store;
   if (!arguments.store.empty()) {
@@ -190,7 +183,7 @@ absl::Status Build(Arguments arguments) {
 const Command kIndex(20, [](CLI::App& app) {
   CLI::App& index = *app.add_subcommand("index", "Make an item index")->require_subcommand(1);
   CLI::App& build = *index.add_subcommand("build", "Build an index from item vectors and their ids");
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<IndexArguments>();
   const auto filled = [](const std::string& value) { return value.empty() ? "must not be empty" : ""; };
   const auto input = [](const std::string& value) { return IsS3Url(value) ? "" : CLI::ExistingPath(value); };
   const auto local = [](const std::string& value) { return IsS3Url(value) ? "must be local" : ""; };
@@ -275,4 +268,13 @@ const Command kIndex(20, [](CLI::App& app) {
 });
 
 }  // namespace
+
+absl::Status BuildIndexDirectory(IndexArguments arguments) {
+  RETURN_IF_ERROR(ParseTexts(arguments));
+  ASSIGN_OR_RETURN(const IndexDirectory directory, IndexDirectory::Begin(arguments.out));
+  const S3Copies copies(directory.workplace() / "s3");
+  const absl::Status status = BuildIn(directory, arguments, copies);
+  return {status.code(), copies.WithUrls(status.message())};
+}
+
 }  // namespace genpin

@@ -9,8 +9,10 @@
 #include "base/status.h"
 #include "base/threads.h"
 #include "commands/cli/command.h"
+#include "commands/cli/export_directory.h"
 #include "commands/cli/follow_rollout.h"
 #include "commands/cli/progress_bar.h"
+#include "commands/publish/scratch_directory.h"
 #include "roles/controller/cutover/attribute_hold.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/node/loading/memory.h"
@@ -25,6 +27,7 @@ namespace {
 
 struct Arguments {
   PublishOptions publish;
+  ExportArguments exported;
   bool dry_run = false;
 };
 
@@ -98,10 +101,15 @@ void YieldToOthers() {
 }
 
 // Not left to the parser, whose errors --json does not print.
-absl::Status CheckExists(const PublishOptions& options) {
-  for (const auto& [flag, why] : {std::pair("--tower", CLI::ExistingFile(options.tower.string())),
-                                  std::pair("--index", CLI::ExistingDirectory(options.index.string())),
-                                  std::pair("--histories", CLI::ExistingPath(options.histories.string()))}) {
+absl::Status CheckExists(const Arguments& arguments) {
+  const PublishOptions& options = arguments.publish;
+  const bool builds = !arguments.exported.directory.empty();
+  if (!builds && (options.tower.empty() || options.index.empty() || options.histories.empty()))
+    return absl::InvalidArgumentError("give an export's directory, or else --tower, --index and --histories");
+  const std::string no_index = builds ? "" : CLI::ExistingDirectory(options.index.string());
+  for (const auto& [flag, why] :
+       {std::pair("--tower", CLI::ExistingFile(options.tower.string())), std::pair("--index", no_index),
+        std::pair("--histories", CLI::ExistingPath(options.histories.string()))}) {
     if (!why.empty()) return absl::NotFoundError(absl::StrCat(flag, ": ", why));
   }
   return absl::OkStatus();
@@ -120,7 +128,7 @@ absl::StatusOr<CheckedPair> Check(Operator& cluster, const pb::ClusterConfig& co
   if (const uint32_t shards = pair.manifest.index().shards_size(); shards != status.shards()) {
     rollout.report().set_reshards_from(status.shards());
     bar.Print(absl::StrFormat(
-        "This reshards the cluster from %d shards to %d. To keep them, give `index build` --shards %d.",
+        "This reshards the cluster from %d shards to %d. To keep them, build the index with --shards %d.",
         status.shards(), shards, status.shards()));
   }
   AddFigures(pair, rollout.report());
@@ -141,22 +149,9 @@ absl::StatusOr<bool> MustCheckAgain(Operator& cluster, const CheckedPair& pair, 
   return serving.manifest != pair.manifest.judgement().baseline().manifest();
 }
 
-absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
-  const CrashNotice notice(
-      "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
-      "them");
-  RETURN_IF_ERROR(CheckExists(arguments.publish));
-  YieldToOthers();
+absl::Status CheckAndStage(Operator& cluster, const pb::ClusterConfig& config, const Arguments& arguments,
+                           RolloutCommand& rollout) {
   ProgressBar bar;
-  ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
-  RETURN_IF_ERROR(CheckNoCanary(cluster));
-  if (absl::Status expected = cluster.CheckServing(rollout.stage_options()); !expected.ok()) {
-    ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(arguments.publish.index));
-    const auto same_run = [&](const auto&, const pb::Manifest& serving) {
-      return serving.training_run() == index.training_run();
-    };
-    if (arguments.dry_run || !rollout.EarlierRun(cluster, same_run)) return expected;
-  }
   ASSIGN_OR_RETURN(CheckedPair pair, Check(cluster, config, arguments, bar, rollout));
   if (arguments.dry_run) RETURN_IF_ERROR(CheckMayStage(cluster, pair.manifest, rollout.stage_options()));
   if (arguments.dry_run && !rollout.report().holds().empty()) {
@@ -183,6 +178,37 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
   };
   return rollout.StageAndFollow(cluster, stage, [&](const auto&, const pb::Manifest& serving) {
     return HaveSameChoices(serving, pair.manifest);
+  });
+}
+
+absl::StatusOr<std::string> TrainingRunOf(const Arguments& arguments) {
+  if (!arguments.exported.directory.empty()) return arguments.exported.index.build.training_run;
+  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(arguments.publish.index));
+  return index.training_run();
+}
+
+absl::Status Publish(Operator& cluster, Arguments arguments, RolloutCommand& rollout) {
+  const CrashNotice notice(
+      "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
+      "them");
+  const bool builds = !arguments.exported.directory.empty();
+  if (builds) RETURN_IF_ERROR(FindExportFiles(arguments.exported, arguments.publish));
+  RETURN_IF_ERROR(CheckExists(arguments));
+  YieldToOthers();
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
+  RETURN_IF_ERROR(CheckNoCanary(cluster));
+  if (absl::Status expected = cluster.CheckServing(rollout.stage_options()); !expected.ok()) {
+    ASSIGN_OR_RETURN(const std::string run, TrainingRunOf(arguments));
+    const auto same_run = [&](const auto&, const pb::Manifest& serving) {
+      return serving.training_run() == run;
+    };
+    if (arguments.dry_run || !rollout.EarlierRun(cluster, same_run)) return expected;
+  }
+  if (!builds) return CheckAndStage(cluster, config, arguments, rollout);
+  return WithScratchDirectory([&](const Path& scratch) {
+    arguments.publish.index = scratch / "index";
+    RETURN_IF_ERROR(BuildExportIndex(cluster, arguments.exported, arguments.publish.index));
+    return CheckAndStage(cluster, config, arguments, rollout);
   });
 }
 
@@ -216,15 +242,16 @@ void AddPortFlags(CLI::App& command, pb::TowerPorts& ports) {
 }
 
 const Command kPublish(21, [](CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("publish", "Check a tower and its index, and roll them out as a new generation");
+  CLI::App& command = *app.add_subcommand("publish", "Check an export, and roll it out as a new generation");
   const auto arguments = std::make_shared<Arguments>();
   PublishOptions& options = arguments->publish;
-  command.add_option("--tower", options.tower, "The user tower, as ONNX")->required();
-  command.add_option("--index", options.index, "What `genpin index build` wrote")->required();
-  command
-      .add_option("--histories", options.histories, "About 10,000 sample requests, as JSON Lines or Parquet")
-      ->required();
+  CLI::Option* const directory = AddExportFlags(command, arguments->exported);
+  command.add_option("--index", options.index, "In place of an export: what `genpin index build` wrote")
+      ->excludes(directory);
+  command.add_option("--tower", options.tower, "The user tower, as ONNX; by default the export's tower.onnx");
+  command.add_option(
+      "--histories", options.histories,
+      "About 10,000 sample requests, as JSON Lines or Parquet; by default the export's histories.jsonl");
   command.add_option(
       "--holdout", options.holdout,
       "Requests that training has not seen, on which to compare quality in place of --histories");

@@ -1,4 +1,4 @@
-// Room in TMPDIR for files of an earlier generation.
+// Room in TMPDIR for files of an earlier generation, or for an index that is built only to be published.
 #pragma once
 
 #include "absl/functional/function_ref.h"
