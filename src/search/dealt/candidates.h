@@ -36,8 +36,8 @@ FineQuery RoundFinely(std::span<const float> query, const float* scores, int16_t
 class Candidates {
  public:
   static constexpr size_t kMost = 512;
-  // Rows on their way from memory.
-  static constexpr size_t kAhead = 48;
+  // Rows on their way from memory. Zen 3 would drop the fetches of more.
+  static constexpr size_t kAhead = 24;
 
   // `rows` are by place, as LaneTiles has them. All three must last until the next call.
   void Start(size_t dim, const uint8_t* rows, const TileRows* tiles, const FineQuery* queries);

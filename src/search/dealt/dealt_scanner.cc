@@ -4,6 +4,7 @@
 #include <bit>
 #include <vector>
 
+#include "search/codes/touch.h"
 #include "search/dealt/prober.h"
 #include "search/dealt/single_sieve.h"
 #include "search/dealt/strict_looks.h"
@@ -14,10 +15,8 @@ namespace genpin {
 namespace {
 
 constexpr size_t kLine = 64;
-// Fewer pairs are sieved singly, if the kernel would have to wait for the whole tile.
-constexpr size_t kLeastSievedUnfetched = 48;
-// Likewise for the strict sieve, which turns the tile first.
-constexpr size_t kLeastSifted = 32;
+// Fewer pairs skip the strict sieve, which turns the tile first.
+constexpr size_t kLeastSifted = 128;
 // A pair that is sieved singly waits for memory as long as so many scattered lines of codes do.
 constexpr size_t kLinesForAPair = 2;
 // For each query and tile. A pass begins with this guess.
@@ -25,6 +24,25 @@ constexpr size_t kUsualWork = 36;
 constexpr size_t kPage = 4096;
 // The pages of so many tiles are touched at once, for the reason that sure_tests.h gives.
 constexpr size_t kTouchedTiles = 8;
+
+// Brings in the lines that a tile's looks will read. The looks would wait for them a few at a time.
+void TouchPicks(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan) {
+  const uint64_t* const highs = tile.codes()->high.words.data();
+  const uint64_t* const lows = tile.codes()->low.words.data();
+  for (size_t shape = 0; shape < kShapeCount; ++shape) {
+    const Look& look = kShapes[shape].look;
+    for (size_t i = plan.firsts[shape]; i < plan.firsts[shape + 1]; ++i) {
+      const Pick* picks = crowd.picks[plan.order[i]].data();
+      for (int rank = 0; rank < look.ranks[0]; ++rank, picks += 2) {
+        Touch(highs + picks[0]);
+        Touch(highs + picks[1]);
+        if (rank >= look.ranks[1]) continue;
+        Touch(lows + picks[0]);
+        Touch(lows + picks[1]);
+      }
+    }
+  }
+}
 
 }  // namespace
 
@@ -54,7 +72,7 @@ class DealtScanner::Pass {
     const DealtShard& shard = *shard_;
     of_narrow_ = of_narrow;
     crowds_.Gather(shard, readers_, {&narrow_, of_narrow}, skipped);
-    usual_lines_ = std::min(tile_lines(), 32 * crowds_.in_crowds());
+    usual_lines_ = std::min(most_lines(), 32 * crowds_.in_crowds());
     usual_work_ = kUsualWork * crowds_.in_crowds();
     plans_.resize(crowds_.all().size());
     singles_.Start(*tiles_);
@@ -108,21 +126,32 @@ class DealtScanner::Pass {
       }
       const uint64_t before = lines_wanted();
       Visit(tile, fetching);
-      const size_t lines = std::min(lines_wanted() - before, tile_lines());
+      const size_t lines = std::min(lines_wanted() - before, most_lines());
       usual_lines_ = (lines + (3 * usual_lines_)) / 4;
     }
     singles_.Finish();
   }
 
   size_t tile_lines() const { return tiles_->stride() / kLine; }
+  // What one tile can add to the usual lines.
+  size_t most_lines() const { return 4 * tile_lines(); }
   // Under a narrow filter, items skip the look, and it is the sieve that reads the tile.
   uint64_t lines_wanted() const { return stats_.lines + (kLinesForAPair * stats_.sieved); }
-  // Where looks read few lines of each tile, it is cheaper to wait for those than to fetch all.
-  bool Streams() const { return usual_lines_ * 4 >= tile_lines(); }
+  // Looks that read fewer lines than these leave a third of the tile unread, and had better wait for their
+  // own.
+  bool AreMany(size_t lines) const { return 8 * lines >= 9 * tile_lines(); }
+  bool Streams() const { return AreMany(usual_lines_); }
+  // Shorter visits are over before memory can bring the next tile, and some of their fetches are dropped.
+  bool StreamKeepsUp() const { return 2 * usual_lines_ >= 7 * tile_lines(); }
+
+  void TouchTile(size_t tile) {
+    if (!std::exchange(in_cache_, true)) Touch(tiles_->Address(tile), tiles_->stride());
+  }
 
   // Fetches what is left of this tile, and leaves the next to the kernels that visit this.
-  void FetchAhead(size_t tile, size_t end, Ahead::Stream& stream) const {
+  void FetchAhead(size_t tile, size_t end, Ahead::Stream& stream) {
     const char* const next = tiles_->Address(tile + 1);
+    in_cache_ = stream.end >= next && StreamKeepsUp();
     if (tile % kTouchedTiles == 0) {
       const size_t last = std::min(end, tile + 2 + kTouchedTiles);
       for (size_t later = tile + 2; later < last; ++later) {
@@ -185,6 +214,8 @@ class DealtScanner::Pass {
   void LookLoosely(size_t number, const Bits& hidden, const Crowds::Placed& crowd, const TilePlan& plan,
                    Fetching& fetching) {
     const LaneTile& tile = tiles_->At(number);
+    if (AreMany(plan.lines)) TouchTile(number);
+    if (!in_cache_) TouchPicks(tile, crowd, plan);
     kernels_->look(tile, hidden, crowd, plan, *room_, fetching);
     Burst(fetching.stream);
     size_t pairs = kernels_->list(plan.lookers(), *room_);
@@ -192,8 +223,12 @@ class DealtScanner::Pass {
     stats_.lines += plan.lines;
     if (!shard_->rules().lossy()) {
       stats_.sieved += pairs;
-      if (pairs < std::max(kernels_->least_sieved, Streams() ? 0 : kLeastSievedUnfetched))
+      // About so many lines are still in memory. Two of those cost what a pair does if it is sieved singly.
+      const size_t unread =
+          in_cache_ ? 0 : tile_lines() * tile_lines() / (tile_lines() + (2 * size_t{plan.lines}));
+      if (pairs < kernels_->least_sieved + (unread / kLinesForAPair))
         return singles_.Add(number, crowd, plan, std::span(room_->pairs).first(pairs));
+      TouchTile(number);
       pairs = kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching);
     }
     sure_.Test(number, pairs, [&, all = room_->pairs.data(), first = crowd.first](size_t i) {
@@ -212,14 +247,16 @@ class DealtScanner::Pass {
     }
     const size_t unseen = pair_count_;
     if (plan.firsts[kBlind] == 0) return;
+    if (plan.firsts[kBlind] > 1) TouchTile(number);
     pair_count_ +=
         strict_.Take(tiles_->At(number), masks_.HiddenFromAll(number), shard_->rules().strict(), crowd,
                      std::span(plan.order).first(plan.firsts[kBlind]), fetching, &pairs_[unseen], swept_);
     // A sweep brings the rows into the cache, where testing one is as cheap as sieving it.
     if (!swept_.empty()) return Sweep(number);
     const std::span passed(&pairs_[unseen], pair_count_ - unseen);
-    if (passed.size() >= (Streams() ? kLeastSifted : 3 * kLeastSifted))
-      pair_count_ = unseen + strict_.Sift(*tiles_, number, passed);
+    if (passed.size() < kLeastSifted) return;
+    TouchTile(number);
+    pair_count_ = unseen + strict_.Sift(*tiles_, number, passed);
   }
 
   // What the looks are too few to fetch comes in four parts, between the kernels.
@@ -236,6 +273,7 @@ class DealtScanner::Pass {
   std::span<const ScanReader> readers_;
   const DealtKernels* kernels_ = nullptr;
   ScanStats stats_;
+  bool in_cache_ = false;  // whether all of the present tile is
   size_t burst_ = 0;
   size_t usual_work_ = 0;
   size_t usual_lines_ = 0;  // that the last few tiles have had read

@@ -1,5 +1,7 @@
 #include "search/dealt/single_sieve.h"
 
+#include "search/codes/touch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/dealt/single_sieve.cc"
 #include "hwy/foreach_target.h"
@@ -13,16 +15,12 @@ namespace {
 
 template <class Axes>
 HWY_INLINE size_t KeepOfAxes(const uint8_t* codes, Axes axes, std::span<SingleSieve::Waiting> pairs) {
-  constexpr size_t kAtOnce = 32;
   const size_t bytes = CodeBytes(axes);
+  for (const SingleSieve::Waiting& pair : pairs) Touch(codes + (pair.place * bytes), bytes);
   size_t kept = 0;
-  for (size_t first = 0, fetched = 0; first < pairs.size(); first += kAtOnce) {
-    for (; fetched < std::min(pairs.size(), first + (2 * kAtOnce)); ++fetched)
-      FetchSoon(codes + (pairs[fetched].place * bytes), static_cast<ptrdiff_t>(bytes));
-    for (const SingleSieve::Waiting pair : pairs.subspan(first, std::min(kAtOnce, pairs.size() - first))) {
-      pairs[kept] = pair;
-      kept += WeighOwnCodes(codes + (pair.place * bytes), pair.weights, axes) >= pair.bar ? 1 : 0;
-    }
+  for (const SingleSieve::Waiting pair : pairs) {
+    pairs[kept] = pair;
+    kept += WeighOwnCodes(codes + (pair.place * bytes), pair.weights, axes) >= pair.bar ? 1 : 0;
   }
   return kept;
 }

@@ -16,7 +16,7 @@ using Pairs = std::span<const ScoringBurst::Waiting>;
 template <class T, class Dim>
 HWY_INLINE size_t ScoreRows(const T* rows, Dim dim, const int64_t* ids, Pairs pairs,
                             ScoringBurst::Reached* reached) {
-  constexpr uint32_t kAhead = 12;
+  constexpr uint32_t kAhead = 6;
   // A sweep gives an item's pairs one after another.
   std::array<const T*, ScoringBurst::kMost> distinct;
   size_t count = 0;
@@ -29,8 +29,9 @@ HWY_INLINE size_t ScoreRows(const T* rows, Dim dim, const int64_t* ids, Pairs pa
   size_t kept = 0;
   for (uint32_t i = 0; i < pairs.size() + kAhead; ++i) {
     if (i < count) {
+      // The first line again, since that fetch may have been dropped (codes/touch.h).
 #pragma GCC unroll 8
-      for (size_t at = 64 / sizeof(T); at < dim; at += 64 / sizeof(T)) __builtin_prefetch(distinct[i] + at);
+      for (size_t at = 0; at < dim; at += 64 / sizeof(T)) __builtin_prefetch(distinct[i] + at);
     }
     if (i < kAhead) continue;
     const ScoringBurst::Waiting& pair = pairs[i - kAhead];
