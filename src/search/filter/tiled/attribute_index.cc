@@ -95,7 +95,8 @@ Blocks AttributeIndex::CompileRoughly(const Filter& filter, MaskProgram& program
   Blocks possible = kAllBlocks;
   // Where the index keeps an attribute's values apart, a list of them leaves nothing of most tiles.
   for (const Condition& condition : filter) {
-    if (!condition.any_of.empty() && (possible &= Compile(condition, program)) == 0) return 0;
+    if (!condition.any_of.empty()) possible &= Compile(condition, program);
+    if (possible == 0) return 0;
   }
   for (const Condition& condition : filter) {
     if (!condition.any_of.empty()) continue;

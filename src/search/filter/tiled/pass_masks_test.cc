@@ -40,8 +40,8 @@ class MasksByLanguage : public testing::Test {
   MasksByLanguage() {
     std::iota(items_.begin(), items_.end(), 0);
     const auto add = [&](const char* name, auto value_of) {
-      std::vector<std::vector<Value>> by_item;
-      for (const uint32_t item : items_) by_item.push_back({static_cast<Value>(value_of(item))});
+      std::vector<std::vector<Value>> by_item(kItems);
+      for (const uint32_t item : items_) by_item[item] = {static_cast<Value>(value_of(item))};
       AddColumn(attributes_, name, pb::Attribute::INT64, by_item);
     };
     add("language", [](size_t item) { return item / kTileItems / kTilesEach; });
