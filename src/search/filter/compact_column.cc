@@ -93,6 +93,19 @@ Column Column::Compacted(std::span<const uint32_t> order) const {
   Column compacted = DistinctRows(*this, rows);
   std::vector<uint32_t> in_order(order.size());
   std::ranges::transform(order, in_order.begin(), [&](uint32_t item) { return rows[item]; });
+  if (!compacted.starts().empty()) {
+    // Rare lists then lie in the order of their items, which is how they are read.
+    std::vector<uint32_t> numbers(compacted.size(), Attributes::kNoItem);
+    rows.clear();
+    for (uint32_t& row : in_order) {
+      if (numbers[row] == Attributes::kNoItem) {
+        numbers[row] = rows.size();
+        rows.push_back(row);
+      }
+      row = numbers[row];
+    }
+    compacted = compacted.Select(rows);
+  }
   compacted.rows_ = PackedNumbers(in_order);
   return compacted;
 }

@@ -110,8 +110,8 @@ void AddedShards::LetGo(absl::FunctionRef<bool(uint32_t, uint32_t)> assigned) {
   if (std::erase_if(kept, [&](uint32_t shard) { return !stays[shard]; }) == 0 || kept.empty()) return;
   versions_.HoldOnly(kept);
   reader_.FetchOnly(kept);
-  const absl::MutexLock showing(mutex_);
   changes_->Share(texts_, kept.size());
+  const absl::MutexLock showing(mutex_);
   shards_ = std::move(kept);
 }
 
@@ -126,11 +126,11 @@ bool AddedShards::ShareChangesOf(AddedShards& older) {
   if (own == changes || own_read != read) return own == changes;
   {
     const absl::MutexLock lock(advancing_);
+    changes->Share(texts_, shards().size());
     const absl::MutexLock showing(mutex_);
-    own->Share(texts_, 0);
-    changes->Share(texts_, shards_.size());
     changes_ = std::move(changes);
   }
+  own->Share(texts_, 0);  // Scans need `mutex_`, and this may wait for a load.
   for (AddedShards* const one : {this, &older}) one->entry_.Settle(one->growth().bytes());
   return true;
 }

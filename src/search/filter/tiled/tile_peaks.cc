@@ -7,7 +7,9 @@
 namespace genpin {
 
 void TilePeaks::Raise(const Column& values, std::span<const uint32_t> places) {
+  constexpr size_t kAhead = 24;
   for (size_t item = 0; item < places.size(); ++item) {
+    __builtin_prefetch(values[std::min(item + kAhead, places.size() - 1)].data());
     const size_t tile = places[item] / kTileItems;
     for (const Value value : values[item]) tiles_[tile] = std::max(tiles_[tile], value);
   }
