@@ -67,7 +67,7 @@ The core stalls on the page walk and not on the line, and in a virtual machine w
   The rows are then put in the order of the tiles, where they lie, and the rest of the file is freed.
 - **Build.** Products at 8 bits, with their worst rounding added, bound each centroid's score. Only those that can still beat the best are scored in float32, so the lists are those of before. Where the bounds leave over a sixteenth, as with one dominant dimension, the point takes the full product.
 - **Publish** verifies, sketches and appraises each shard while the page cache has it. The build cannot record all that this pass finds: which items would top most answers depends on the tower's users.
-- **A file is still hashed twice on a replica,** as it arrives and as it is loaded. The second hash is what finds damage on the node's disk, and costs about 0.15 µs an item.
+- **A file was still hashed twice on a replica,** as it arrived and as it was loaded. [It no longer is](rollout-cost.md).
 
 ## Format 5
 

@@ -109,11 +109,12 @@ class DealtSizes {
   }
 
   // The file but for its rows, and beside that each item's codes and a few numbers while it waits for its
-  // place, or later one column's distinct lists, in a table and a copy. The file is freed before the columns are
-  // sorted. A thread makes a rotation.
+  // place, or later one column's distinct lists, in a table and a copy. The file is freed before the columns
+  // are sorted. A thread makes a rotation.
   LoadScratch Scratch() const {
     const uint64_t rest = file_ - std::min(file_, items_ * RowBytes(index_));
-    const uint64_t compacting = index_.attributes().empty() ? 0 : (84 * items_) + (SortingBytes(index_, items_) / 3);
+    const uint64_t compacting =
+        index_.attributes().empty() ? 0 : (84 * items_) + (SortingBytes(index_, items_) / 3);
     return {.once = std::max(rest + std::max(((axes_ / 4) + 48) * places_, compacting),
                              SortingBytes(index_, items_)),
             .each_thread = 6 * RotationBytes(index_)};
