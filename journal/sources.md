@@ -36,9 +36,23 @@ When a source does go round again, the later ones' replies are kept, and only th
 **A mistake.** At first a source's allowance for strict rounds halved only when its replies were judged. A second reading of the proof found two gaps: dropped replies had used their share too, and the seed decides how many rounds an earlier source takes, and so which
 shards and copies a later one meets. The allowance now halves with every round of the request.
 
-**Still open.** Planning ignores the values that settled sources have filled. With a cap on few values, such as 40 of each language, a later source finds most of them full and asks for four times more in each round, and the sources do so one after another.
-That is the likely reason why one of 40,000 drawn requests, with six sources under such a cap, ran out of time in all six attempts on three crowded cores (`tools/all_fields.py --seed 114 --rate 300`). Its rounds were not counted.
-The mend would be to mask the full values in a further round, as a filter does.
+## A cap on few values
+
+With a cap such as 40 of each language, the first sources fill most values. Planning first ignored that. A later source found its hits full, asked for four times more in each round, and the sources did so one after another.
+One of 40,000 drawn requests, with six sources under such a cap, ran out of time in all six attempts on three crowded cores.
+
+A further round now plans by the room that the settled sources have left. The values that they filled form a tier with an endless floor, so replicas mask them as a filter would.
+
+Six sources on 100,000 items, as the mean of 30 users. The later build also had other gains, so the rounds say more than the CPU.
+
+| Cap | Rounds before | After | CPU before, ms | After |
+|---|---|---|---|---|
+| 40 of each language | 5.4 | 4.0 | 58 | 39 |
+| 150 of each rating | 3.2 | 3.6 | 42 | 32 |
+| 25 of each topic | 3.7 | 2.5 | 58 | 34 |
+
+A further round's replies in the unit test fell from 1.86 to 1.08 MB. These users did not reproduce the timeout, and the draws have changed since, so that very request was not sent again.
+The first round still cannot know which values will fill, so such a page may take a round for each source.
 
 ## What a page costs
 
@@ -61,8 +75,7 @@ The guess that sharing a frame would by itself save a fifth was wrong. What is l
 
 - Each source counts the vectors that it searches with towards the 16, since each is a scan.
 - A request whose sources know none of their liked items still searches once, for nothing. Its answer must name the covered shards, and the case is rare.
-- The audit takes only the first source. An exact search of a later one would start from other earlier items.
-- `return_attributes` was left out. Shards keep only a hash of each string, so returning text needs a dictionary in the index and in the item log.
+- The audit draws one source, and searches for it exactly with the items that the answer gave the earlier ones. An exact search of the whole page would start from other earlier items after any miss.
 
 ## The test of all fields
 

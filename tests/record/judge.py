@@ -41,6 +41,8 @@ _FIELDS = {
     "min_position",
     "sources",
     "routing_id",
+    "boosts",
+    "return_attributes",
 }
 _record: tuple[History, Trouble]  # which the workers inherit
 
