@@ -82,6 +82,7 @@ The guess that sharing a frame would by itself save a fifth was wrong. What is l
 Earlier features broke mostly where they met others. So `tools/all_fields.py` came first: it draws each field apart from the rest, and takes seen lists from earlier answers.
 Its runs found a false alarm in the checker. While the capped attribute of a returned item is being changed, that item counted for no value, so the checker thought that its place was owed to another.
 A first mend only excused a short answer, and later sources then seemed to lose recall. Now nothing is owed of a value that such items may have filled.
+Another false alarm was a request that was never answered. It liked an upload that had been taken down before a rollback. Such an item is no gap, so the earlier run never got it, and NOT_FOUND was right.
 
 ## The gateway's CPU outside the search
 

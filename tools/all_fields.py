@@ -89,13 +89,17 @@ class Traffic:
         self._send([self._draws.draw(self._drawn + number) for number in range(count)])
         self._drawn += count
 
-    def finish(self) -> None:
-        """A cluster at rest owes an answer to each request that it has refused."""
+    def finish(self, lacking: set[int]) -> None:
+        """A cluster at rest owes an answer to each refused request that likes none of the lacking items."""
+        self._refused = [request for request in self._refused if lacking.isdisjoint(request.like_item_ids)]
         for _ in range(ATTEMPTS_AT_REST):
             again, self._refused = self._refused, []
             for request in again:
                 self._send([request])
-        self.faults += [f"never answered: {json.dumps(as_json(request))}" for request in self._refused[:3]]
+        unanswered = self.record.with_name("unanswered.jsonl")
+        unanswered.write_text("".join(json.dumps(as_json(request)) + "\n" for request in self._refused))
+        if self._refused:
+            self.faults.append(f"{len(self._refused)} requests were never answered; see {unanswered}")
         np.array(self._events, EVENT).tofile(f"{self.record}.events")
         for channel in self._channels:
             channel.close()
@@ -170,8 +174,14 @@ class Story:
             for job in jobs:
                 job.result()
             self._writer.fill_gaps(self._writer.embed)
-        traffic.finish()
+        traffic.finish(self._never_filled())
         return traffic
+
+    def _never_filled(self) -> set[int]:
+        """An upload that was taken down is no gap, so the first run may have never got it."""
+        timeline, run = self._cluster.timeline, self._catalogs[0].training_run
+        added = {item for one in timeline.additions if one.training_run == run for item in one.ids}
+        return {item for one in timeline.takedowns for item in one.ids} & set(self._known.uploaded) - added
 
     def _operate(self, traffic: Traffic, traffic_failed: Callable[[], bool]) -> None:
         cluster, first = self._cluster, self._known.generation

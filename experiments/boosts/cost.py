@@ -1,7 +1,7 @@
 """Print what boosts cost in scan_lab, over the same requests without them. See journal/boosts.md.
 
-INDEX and REQUESTS are what `bench/scan/run` leaves for the feed's kind `main`. Other flags go to scan_lab, such
-as `--avx2 --shards 4 --shards-each 4`.
+INDEX and REQUESTS are what `bench/scan/run` leaves for the feed's kind `main`. Other flags go to
+scan_lab, such as `--avx2 --shards 4 --shards-each 4`.
 """
 
 import argparse
@@ -11,13 +11,14 @@ import tempfile
 from itertools import islice
 from pathlib import Path
 from statistics import median
+from typing import Any
 
 import numpy as np
 
 NOW, DAY, DIM, QUERIES, TURNS = 1_800_000_000, 86_400, 128, 128, 3
 QUALITY = {"weight": 0.1, "attribute": "quality"}
 FRESH = {"weight": 0.1, "attribute": "uploaded", "origin": NOW, "half_life": DAY}
-KINDS = {
+KINDS: dict[str, list[dict[str, Any]]] = {
     "none": [],
     "quality": [QUALITY],
     "a day": [FRESH],
@@ -29,7 +30,7 @@ KINDS = {
 }
 
 
-def write_requests(source: Path, out: Path, boosts: list[dict], plain: bool) -> None:
+def write_requests(source: Path, out: Path, boosts: list[dict[str, Any]], plain: bool) -> None:
     out.mkdir()
     np.fromfile(source / "requests.f32", np.float32, QUERIES * DIM).tofile(out / "requests.f32")
     (out / "histories.f32").symlink_to(source / "histories.f32")
@@ -56,8 +57,9 @@ def main() -> None:
             write_requests(args.requests.resolve(), folder, KINDS[kind], args.plain)
         command = ["build/bin/scan_lab", args.index, folders["none"], "--threads", "1", *flags]
         command += ["--count", "200" if args.plain else "1000"]
-        costs = {kind: [] for kind in KINDS}
+        costs: dict[str, list[float]] = {kind: [] for kind in KINDS}
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as lab:
+            assert lab.stdout is not None
             for _ in range(TURNS):
                 for kind, folder in folders.items():
                     print(f"use {folder}\ntime 32 {QUERIES}", file=lab.stdin, flush=True)
