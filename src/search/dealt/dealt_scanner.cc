@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kLine = 64;
 // Fewer pairs skip the strict sieve, which turns the tile first.
-constexpr size_t kLeastSifted = 128;
+constexpr size_t kLeastSifted = 32;
 // A pair that is sieved singly waits for memory as long as so many scattered lines of codes do.
 constexpr size_t kLinesForAPair = 2;
 // For each query and tile. A pass begins with this guess.
@@ -254,7 +254,7 @@ class DealtScanner::Pass {
     // A sweep brings the rows into the cache, where testing one is as cheap as sieving it.
     if (!swept_.empty()) return Sweep(number);
     const std::span passed(&pairs_[unseen], pair_count_ - unseen);
-    if (passed.size() < kLeastSifted) return;
+    if (passed.size() < (in_cache_ ? kLeastSifted : 3 * kLeastSifted)) return;
     TouchTile(number);
     pair_count_ = unseen + strict_.Sift(*tiles_, number, passed);
   }
