@@ -29,6 +29,8 @@ Transformers and recurrent towers gain nothing. Their time is arithmetic.
 Two gateways took turns on the same replicas, on seven crowded Zen 5 cores, with 2M items at 6,000/s. The towers' processes took 19.3 µs a request (19.0 to 20.1 in three runs) in place of 34.7 (30.9 to 39.1).
 Asking for the table's rows with `prefetcht0`, not `prefetcht1`, then cut the look-ups from 5.9 µs to 2.1 in single profiles. What is left is 4.5 µs of dense layers, whose weights come from memory for each group, and 6 in the kernel.
 
+Long histories later made the copy of the rows the dearest part, and [it is now spared](gateway-costs.md#what-changed).
+
 ## A wrong guess
 
 The first version gained nothing. We had taken the reference table for float16, and it is int8, so the whole graph went to the runtime.
