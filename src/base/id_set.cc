@@ -10,13 +10,15 @@ constexpr size_t kIdsForEachFlipped = 64;
 
 }  // namespace
 
+bool IdSet::Holds(int64_t id) const { return base_->ids.contains(id) != flipped_.contains(id); }
+
 template <typename Visit>
 void IdSet::ForEach(Visit visit) const {
-  for (const int64_t id : *base_) {
+  for (const int64_t id : base_->ids) {
     if (!flipped_.contains(id)) visit(id);
   }
   for (const int64_t id : flipped_) {
-    if (!base_->contains(id)) visit(id);
+    if (!base_->ids.contains(id)) visit(id);
   }
 }
 
@@ -35,28 +37,25 @@ IdSet IdSet::WithEach(std::span<const IdChanges* const> changes) const {
     added += change->added.size();
     removed += change->removed.size();
   }
-  if (flipped_.size() + added + removed > base_->size() / kIdsForEachFlipped) {
-    auto ids = std::make_shared<Ids>();
+  if (flipped_.size() + added + removed > base_->ids.size() / kIdsForEachFlipped) {
+    Ids ids;
     // Changes may repeat ids, of the set and of one another, and a table never shrinks.
     size_t fresh = 0;
     for (const IdChanges* change : changes) {
       fresh = std::max<size_t>(
           fresh, std::ranges::count_if(change->added, [&](int64_t id) { return !contains(id); }));
     }
-    ids->reserve(size_ + (fresh > removed ? fresh - removed : 0));
-    ForEach([&](int64_t id) { ids->insert(id); });
+    ids.reserve(size_ + (fresh > removed ? fresh - removed : 0));
+    ForEach([&](int64_t id) { ids.insert(id); });
     for (const IdChanges* change : changes) {
-      ids->insert(change->added.begin(), change->added.end());
-      for (const int64_t id : change->removed) ids->erase(id);
+      ids.insert(change->added.begin(), change->added.end());
+      for (const int64_t id : change->removed) ids.erase(id);
     }
-    IdSet next;
-    next.size_ = ids->size();
-    next.base_ = std::move(ids);
-    return next;
+    return IdSet(std::move(ids));
   }
   IdSet next = *this;
   const auto set = [&](int64_t id, bool member) {
-    if (next.contains(id) == member) return;
+    if (next.Holds(id) == member) return;
     if (next.flipped_.erase(id) == 0) next.flipped_.insert(id);
     member ? ++next.size_ : --next.size_;
   };
@@ -64,6 +63,7 @@ IdSet IdSet::WithEach(std::span<const IdChanges* const> changes) const {
     for (const int64_t id : change->added) set(id, true);
     for (const int64_t id : change->removed) set(id, false);
   }
+  next.flipped_marks_ = IdMarks(next.flipped_);
   return next;
 }
 
@@ -84,11 +84,11 @@ IdChanges IdSet::Since(const IdSet& earlier) const {
 
 std::vector<int64_t> IdSet::Cursor::Take(size_t most) {
   std::vector<int64_t> ids;
-  for (; ids.size() < most && in_base_ != set_.base_->end(); ++in_base_) {
+  for (; ids.size() < most && in_base_ != set_.base_->ids.end(); ++in_base_) {
     if (!set_.flipped_.contains(*in_base_)) ids.push_back(*in_base_);
   }
   for (; ids.size() < most && in_flipped_ != set_.flipped_.end(); ++in_flipped_) {
-    if (!set_.base_->contains(*in_flipped_)) ids.push_back(*in_flipped_);
+    if (!set_.base_->ids.contains(*in_flipped_)) ids.push_back(*in_flipped_);
   }
   return ids;
 }

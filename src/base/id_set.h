@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "base/id_marks.h"
 
 namespace genpin {
 
@@ -21,12 +22,13 @@ class IdSet {
  public:
   class Cursor;
 
-  explicit IdSet(std::span<const int64_t> ids = {}) : base_(std::make_shared<Ids>(ids.begin(), ids.end())) {}
+  explicit IdSet(std::span<const int64_t> ids = {}) : IdSet(Ids(ids.begin(), ids.end())) {}
 
+  // It is quickest for an id that is not there.
   bool contains(int64_t id) const {
-    return base_->contains(id) != (!flipped_.empty() && flipped_.contains(id));
+    return (base_->marks.MayHold(id) || (!flipped_.empty() && flipped_marks_.MayHold(id))) && Holds(id);
   }
-  void Prefetch(int64_t id) const { base_->prefetch(id); }
+  void Prefetch(int64_t id) const { base_->marks.Prefetch(id); }
   size_t size() const { return size_; }
   std::vector<int64_t> Sorted() const;
 
@@ -39,20 +41,28 @@ class IdSet {
 
  private:
   using Ids = absl::flat_hash_set<int64_t>;
+  struct Base {
+    Ids ids;
+    IdMarks marks{ids};
+  };
 
+  explicit IdSet(Ids ids) : base_(std::make_shared<Base>(std::move(ids))) {}
+
+  bool Holds(int64_t id) const;
   template <typename Visit>
   void ForEach(Visit visit) const;
 
-  std::shared_ptr<const Ids> base_;
+  std::shared_ptr<const Base> base_;
   Ids flipped_;  // the ids about which `base_` is wrong
-  size_t size_ = base_->size();
+  IdMarks flipped_marks_;
+  size_t size_ = base_->ids.size();
 };
 
 // Goes through a set a part at a time, in no order. The set must outlive it.
 class IdSet::Cursor {
  public:
   explicit Cursor(const IdSet& set)
-      : set_(set), in_base_(set.base_->begin()), in_flipped_(set.flipped_.begin()) {}
+      : set_(set), in_base_(set.base_->ids.begin()), in_flipped_(set.flipped_.begin()) {}
 
   // Fewer than `most` only at the end.
   std::vector<int64_t> Take(size_t most);

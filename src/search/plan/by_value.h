@@ -17,7 +17,7 @@ class ByValue {
  public:
   // Forgets all. At most so many values will be asked for.
   void Reset(size_t most) {
-    slots_.assign(std::bit_ceil((4 * most) + 1), 0);
+    slots_.assign(std::bit_ceil((2 * most) + 1), 0);
     entries_.resize(std::max(entries_.size(), most + 2));
     size_ = 0;
   }

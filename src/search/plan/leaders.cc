@@ -18,6 +18,8 @@ void Leaders::Reset(HeadCount::Goal goal, float known) {
   goal_ = goal;
   least_ = known;
   all_ = lately_ = 0;
+  lowest_ = INFINITY;
+  highest_ = -INFINITY;
   entries_.clear();
 }
 
@@ -39,31 +41,27 @@ void Leaders::DropMost() {
   constexpr uint32_t kBins = 128;
   constexpr uint32_t kDroppedBits = 20;  // which leaves 8 bins for each doubling
   lately_ = 0;
-  float lowest = INFINITY;
-  float highest = -INFINITY;
-  for (const Entry& entry : entries_) {
-    lowest = std::min(lowest, entry.score);
-    highest = std::max(highest, entry.score);
-  }
-  const auto step_of = [lowest](float score) {
+  const auto step_of = [lowest = lowest_](float score) {
     return std::bit_cast<uint32_t>(score - lowest) >> kDroppedBits;
   };
-  const auto bin_of = [&, top = step_of(highest)](float score) {
+  const auto bin_of = [&, top = step_of(highest_)](float score) {
     return std::min(kBins - 1, top - step_of(score));
   };
   std::array<HeadCount, kBins> bins;
-  for (const Entry& entry : entries_) bins[bin_of(entry.score)].Add(entry.weight);
+  bins_.resize(std::max(bins_.size(), entries_.size()));
+  for (uint8_t* bin = bins_.data(); const Entry entry : entries_)
+    bins[*bin++ = bin_of(entry.score)].Add(entry.weight);
   uint32_t last = 0;
   for (HeadCount count = bins[0]; count.estimate() == 0 || !count.Meets(goal_); count.Add(bins[last], 1)) {
     if (++last == kBins) return;
   }
   Entry* kept = entries_.data();
-  for (const Entry entry : entries_) {
+  for (const uint8_t* bin = bins_.data(); const Entry& entry : entries_) {
     *kept = entry;
-    kept += bin_of(entry.score) <= last ? 1 : 0;
+    kept += *bin++ <= last ? 1 : 0;
   }
   entries_.resize(kept - entries_.data());
-  least_ = std::ranges::min(entries_, {}, &Entry::score).score;
+  least_ = lowest_ = std::ranges::min(entries_, {}, &Entry::score).score;
 }
 
 void Leaders::Sort() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -27,6 +29,8 @@ class Leaders {
   float least() const { return least_; }
   void Add(const Entry& entry) {
     entries_.push_back(entry);
+    lowest_ = std::min(lowest_, entry.score);
+    highest_ = std::max(highest_, entry.score);
     all_ += entry.weight;
     lately_ += entry.weight;
   }
@@ -45,10 +49,13 @@ class Leaders {
 
   HeadCount::Goal goal_;
   float least_ = kNoThreshold;
+  float lowest_ = INFINITY;  // of the entries
+  float highest_ = -INFINITY;
   double all_ = 0;     // the weight of all that have come
   double lately_ = 0;  // the weight of the entries that have come since any were dropped
   std::vector<Entry> entries_;
   std::vector<Entry> sorted_;
+  std::vector<uint8_t> bins_;  // by entry
   Ranking ranking_;
 };
 

@@ -290,6 +290,9 @@ bool QuerySearch::Choose(std::vector<Hit>& hits, const Extent& extent, Certifica
   std::optional<SelectionPlan::Capping> capping;
   if (capped()) capping.emplace(*selection_, sorting.ranked.size());
   const IdSet* const taken_down = catalog_.takedowns() > 0 ? catalog_.taken_down.get() : nullptr;
+  if (taken_down != nullptr) {
+    for (const uint32_t place : sorting.ranked) taken_down->Prefetch(hits[place].id);
+  }
   const bool passes_over = exclusions_.any();
   const uint8_t* const excluded = sorting.excluded.data();
   thread_local std::vector<Hit> room;
