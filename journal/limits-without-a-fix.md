@@ -27,11 +27,11 @@ could record or declare, which would tell the two apart. The reader was a model 
 ## What the redesigns left
 
 These remainders were argued by their fixers, in the entries named. A second reader then put them to the same test, and three failed it.
-Those are open bugs whose fixes are not built. Only the first row was tried, and the others rest on reading.
+The table says which of those are still open. Only the first row was tried, and the others rest on reading.
 
 | Bug | What is left | The attempt to refute it | Verdict |
 |---|---|---|---|
-| B933 ([entry](seals-from-files.md)) | Code that opens another file by its own path | The new process can record what it opens. A vocabulary outside the checkpoint was changed for the 300 of 400 items that the sample lacked, and all 300 wrong rows were sealed. An audit hook on `open`, like the one that finds pickles, saw that file. | **Open.** List such files with their digests in the checkpoint, or refuse them. Files that compiled code opens need the kernel's help, as from Landlock. |
+| B933 ([entry](seals-from-files.md)) | Code that opens another file by its own path | The new process can record what it opens. A vocabulary outside the checkpoint was changed for the 300 of 400 items that the sample lacked, and all 300 wrong rows were sealed. An audit hook on `open`, like the one that finds pickles, saw that file. | **Refuted, and [since fixed](bugs/B933-stale-graph-sealed.md).** Files that compiled code opens would need the kernel's help, as from Landlock. |
 | B2512 (the same) | A stale table that the trainer itself saves and uses | Its files and its vectors are those of a model with a fixed table. | It stands. |
 | B2460 ([entry](store-identity.md)) | A long pending takedown whose only copy is lost | A second copy, as the inventory has, would make it rarer. Nothing brings back ids that have no copy, and the command never confirmed them. | It stands. |
 | B2015 (the same) | Changes that a restored 0.6.0 ignored can only be named | Those writes are still in the log, and only the position of the restore is unknown. An operator can declare that, but is told to repeat writes that no command lists. | **Open.** Let `items repair` take the positions, and append them again as the leader does when it knows them. |

@@ -53,7 +53,7 @@ The first three were foreseen. The first version that passed its tests still had
 `strict=False` with a wrapper's prefix, and a pruned layer whose `weight` is read, were refused from the start. Scripted, exported, mapped and bfloat16 checkpoints were sealed with the right vectors.
 In PySpark 4.3 with two local workers, twelve tasks loaded the model twice, gave the right rows, and left no process. The manual's example ran in a Jupyter kernel.
 
-**What remains.** The trainer's model is the reference, so a stale table that it saves and uses itself is sealed. So is a change to an outside file or imported module that moves no sampled vector by 3%.
+**What remains.** The trainer's model is the reference, so a stale table that it saves and uses itself is sealed. So is a change to an imported module that moves no sampled vector by 3%. Outside files are [now checked](bugs/B933-stale-graph-sealed.md).
 A job that needs only the item tower still reads the whole checkpoint, where `item_model` let it do without the rest.
 
 ## Cost

@@ -26,4 +26,16 @@ plain arrays or compiled code of another model in `embed`, or another mean in a 
 The proof that works for `export` cannot be made for `embed`. A sound item job may look up fixed content vectors, which are data and no part of the model.
 It then ignores its model, and reads a plain array, call for call as the stale one does. The two differ only in where that array once came from.
 
-**In 0.8.0.** Fixed by [seals made from files](../seals-from-files.md). The process that embeds holds no other model, and `test_plain_arrays_of_another_model_are_refused` passes. Code that opens another model's file by a path of its own remains a documented limit. The altered export stays. It now comes second, from a second load that is altered in place, so a model need not allow a copy.
+**In 0.8.0.** Fixed by [seals made from files](../seals-from-files.md). The process that embeds holds no other model, and `test_plain_arrays_of_another_model_are_refused` passes. Code that opens another model's file by a path of its own was left, and is dealt with below. The altered export stays. It now comes second, from a second load that is altered in place, so a model need not allow a copy.
+
+**Files outside the checkpoint.** A second reader changed an outside vocabulary for the 300 of 400 items that the sample lacked, and all 300 wrong rows were sealed.
+Now an audit hook notes what each process opens. `finish_checkpoint` puts those files' digests in the manifest. Before a job hands anything out, each file that it has opened must be one of them, unchanged.
+
+| Option | Outcome |
+|---|---|
+| Refuse every outside file | Not built. A pretrained encoder in a shared cache is sound, and large to copy. |
+| Check only the files that the trainer's sample opened | Not built. A vocabulary in parts, of which the sample needs only some, would pass. |
+| **Check those, and refuse others unless `may_read` names them** | Chosen. An item's own image and a stale part of a vocabulary are opened alike, so only the team can tell them apart. |
+| Landlock, or `strace` | Not built. They would also see compiled code, but only on some Linux machines, and with far more files that mean nothing. |
+
+`tests/test_sealed_outside_files.py` has the cases. What compiled code or a further process opens by itself is still seen only through the sampled vectors.

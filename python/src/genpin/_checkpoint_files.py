@@ -3,7 +3,7 @@
 import json
 import os
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from hashlib import sha256
 from pathlib import Path
 
@@ -20,6 +20,12 @@ def sha256_of(path: Path) -> str:
         while piece := file.read(1 << 20):
             digest.update(piece)
     return digest.hexdigest()
+
+
+def stamp_of(path: Path) -> tuple[int, ...]:
+    """It changes when the file does."""
+    status = path.stat()
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 def _raise(error: OSError) -> None:
@@ -46,10 +52,13 @@ class Manifest:
     id_column: str | None
     same_items_as: str | None  # the id of an earlier export
     files: dict[str, str]
+    outside_files: dict[str, str] = field(default_factory=dict)  # that the code read for the trainer
+    may_read: list[str] = field(default_factory=list)  # besides, whatever they hold
 
     @property
     def text(self) -> str:
-        return json.dumps({"format": _FORMAT} | asdict(self), indent=1) + "\n"
+        fields = {name: value for name, value in asdict(self).items() if value not in ({}, [])}
+        return json.dumps({"format": _FORMAT} | fields, indent=1) + "\n"
 
     @property
     def checkpoint_id(self) -> str:
@@ -85,17 +94,13 @@ class Watch:
 
     def check(self) -> None:
         """Reads only the files that were touched since the last check."""
-        stamps = {name: self._stamp(name) for name in file_names(self._directory)}
+        stamps = {name: stamp_of(self._directory / name) for name in file_names(self._directory)}
         self._refuse(self._due.keys() - stamps.keys(), "is missing")
         self._refuse(stamps.keys() - self._due.keys(), "was added")
         if touched := [name for name in stamps if stamps[name] != self._stamps.get(name)]:
             found = digests_of(self._directory, touched)
             self._refuse({name for name in touched if found[name] != self._due[name]}, "has changed")
         self._stamps = stamps
-
-    def _stamp(self, name: str) -> tuple[int, ...]:
-        status = (self._directory / name).stat()
-        return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
     def _refuse(self, names: set[str], fault: str) -> None:
         if names:

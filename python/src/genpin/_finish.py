@@ -2,11 +2,13 @@
 
 import ast
 import importlib
+import os
 import pickle
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from copy import deepcopy
 from dataclasses import replace
+from itertools import starmap
 from os import PathLike
 from pathlib import Path
 from types import ModuleType
@@ -31,6 +33,7 @@ from genpin._child import Child
 from genpin._eval_mode import evaluating
 from genpin._loaded import Loaded, embed_batch, embed_request
 from genpin._messages import Request
+from genpin._outside_files import is_unchanged
 from genpin._row_files import read_rows
 from genpin._rows import as_ids
 from genpin._trial import Trial
@@ -123,12 +126,19 @@ def _check_every_row(
 
 
 def _is_finished(
-    directory: Path, code: ModuleType, model: Any, id_column: str | None, due_id: str | None
+    directory: Path,
+    code: ModuleType,
+    model: Any,
+    id_column: str | None,
+    due_id: str | None,
+    may_read: list[str],
 ) -> bool:
     """Whether it is already a checkpoint of just these files, this code and this model."""
     try:
         manifest = Manifest.read(directory)
         if manifest.id_column != id_column or due_id not in (None, manifest.checkpoint_id):
+            return False
+        if manifest.may_read != may_read or not all(starmap(is_unchanged, manifest.outside_files.items())):
             return False
         if (directory / CODE).read_bytes() != _source_of(code):
             return False
@@ -167,6 +177,7 @@ def finish_checkpoint(
     id_column: str | None = None,
     same_items_as: str | PathLike[str] | None = None,
     all_items: Iterable[Any] | None = None,
+    may_read: Iterable[str | PathLike[str]] = (),
 ) -> Checkpoint:
     """Makes a checkpoint of the files in `directory`, where the trainer has just saved `model`.
 
@@ -187,6 +198,9 @@ def finish_checkpoint(
     that export's id, so that its rows and towers fit that run. Every row is compared. An export has no
     features, so with an `id_column`, `all_items` must give the batches from which it was made.
 
+    Files outside `directory` that the code reads now must stay as they are, and it may read no others later.
+    `may_read` names the files and directories that are exempt, such as the items' own images.
+
     A checkpoint that is already finished with these files, this code and this model stays as it is.
     """
     if same_items_as is not None and id_column is not None and all_items is None:
@@ -194,6 +208,9 @@ def finish_checkpoint(
             "same_items_as compares every row, and an export has no features: pass the batches from which it "
             "was made as all_items"
         )
+    if isinstance(may_read, str | PathLike):
+        raise TypeError(f"may_read is a list of paths: pass [{str(may_read)!r}]")
+    exempt = sorted(os.path.abspath(path) for path in may_read)
     path = Path(directory).resolve()
     code = importlib.import_module(code) if isinstance(code, str) else code
     source = _source_of(code)
@@ -208,7 +225,7 @@ def finish_checkpoint(
         ids, item_vectors = embed_batch(code, model, pickle.loads(item_inputs), id_column)
         user_vectors = [embed_request(code, model, Request(**it)) for it in pickle.loads(user_inputs)]
     earlier_id = None if same_items_as is None else _id_of_export(same_items_as, ids, item_vectors)
-    if _is_finished(path, code, model, id_column, earlier_id):
+    if _is_finished(path, code, model, id_column, earlier_id, exempt):
         return Checkpoint(path)
 
     with _unfinished(path):
@@ -217,9 +234,10 @@ def finish_checkpoint(
         known.save(path, "item", item_inputs, item_vectors)
         known.save(path, "user", user_inputs, np.stack(user_vectors))
         name = code.__spec__.name if code.__spec__ else code.__name__  # These differ under `python -m`.
-        manifest = Manifest(name, id_column, earlier_id, digests_of(path, file_names(path)))
+        manifest = Manifest(name, id_column, earlier_id, digests_of(path, file_names(path)), may_read=exempt)
         with closing(Child(Trial, path, manifest)) as trial:
             loads_differ = trial.call("loads_differ")
+            manifest = replace(manifest, outside_files=trial.call("outside_files"))
         if same_items_as is not None:
             _check_every_row(same_items_as, all_items, path, manifest)
         if loads_differ:

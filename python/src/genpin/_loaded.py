@@ -19,6 +19,7 @@ from genpin._checkpoint_files import CODE, LOADS_DIFFER, Manifest, Watch
 from genpin._eval_mode import no_gradients, switch
 from genpin._known_vectors import TOLERANCE, Known, differences
 from genpin._messages import Request
+from genpin._outside_files import OutsideFiles
 from genpin._rows import Rows, as_ids, checked_vectors, tagged
 
 # The known items are embedded again whenever so many times as many others have been.
@@ -72,6 +73,7 @@ class Loaded:
         self._directory, self._column, self._id = directory, manifest.id_column, manifest.checkpoint_id
         self._watch = Watch(directory, manifest)
         self._watch.check_all()
+        self._outside = OutsideFiles(directory, manifest)
         self._code = _import_code(directory, manifest.module)
         self._known = {kind: Known(directory, kind) for kind in kinds}
         self._model = self._load(directory)
@@ -79,6 +81,7 @@ class Loaded:
         self._twin = self._load(directory) if self._has_random_weights and "item" in kinds else None
         self._watch.check_all()
         self.check()
+        self._check_outside_files()
         self._rows_until_check = 0  # The first check may itself have changed the model.
 
     def check(self) -> None:
@@ -105,6 +108,7 @@ class Loaded:
                 f"embed_items gave {vectors.shape[1]} dimensions, and the trainer {due.shape[1]}"
             )
         self._watch.check()  # The model may map its files, or read them late.
+        self._check_outside_files()
         self._rows_until_check -= len(ids)
         if self._rows_until_check <= 0:
             self.check()
@@ -126,6 +130,7 @@ class Loaded:
             return self._load(self._directory) if model is None else model
 
         self.check()
+        self._outside.allow(path.parent)
         with no_gradients():
             export_checked(next_model, self._code.export_tower, path)
             if self._has_random_weights:
@@ -134,6 +139,10 @@ class Loaded:
                     if not have_same_weights(path, other):
                         raise ValueError(f"two loads give different towers, {_LEFT_TO_CHANCE}")
         self._watch.check()
+        self._check_outside_files()
+
+    def _check_outside_files(self) -> None:
+        self._outside.check()
 
     def _load(self, directory: Path) -> Any:
         model = self._code.load(directory)

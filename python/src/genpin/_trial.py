@@ -46,11 +46,18 @@ class Trial(Loaded):
         self._embed_in_other_batches()
         self._model = None
         self._loads_differ = len({digest_of_weights(self._load(directory)) for _ in range(2)}) > 1
+        self._outside_files = self._outside.digests()
         self._refuse_a_fixed_path()
 
     def loads_differ(self) -> bool:
         """That is no fault yet, since the weights that differ may serve only for training."""
         return self._loads_differ
+
+    def outside_files(self) -> dict[str, str]:
+        return self._outside_files
+
+    def _check_outside_files(self) -> None:
+        """This is the process that finds out which they are."""
 
     def _refuse_a_pickled_model(self, unpickled: set[str]) -> None:
         for kind in map(type, [self._model, *modules_in(self._model)]):
