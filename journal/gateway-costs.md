@@ -51,6 +51,9 @@ Threads switched eight times for each request. Outside planning, no function of 
 | [Packed hits](packed-hits.md) | Replies of 50 kB in place of 70 |
 | [The shard guide](shard-guide.md) | A look-up takes 6.5 frames in place of 16 |
 | **A small tower multiplies its rows where they lie.** It used to copy them into floats first, 160 kB for the mean history. A history of about 1,000 views outgrew the evaluator's memory, and went to ONNX Runtime. | In three alternated pairs of runs, the towers' processes took 225, 181 and 187 µs a request before, and 165, 150 and 135 after. |
+| **One word rules most ids out of the takedowns** (`IdMarks`), and the search of the sample spares its leaders a pass | With 18,000 takedowns, in 11 alternated turns of `ladder_lab` on AVX2: planning takes 0.95 of its time at 2M and 0.94 at 40M, and merging 0.93. The hits are the same. Without their prefetch the marks gained 4% of the merge. A takedown takes two more bytes. |
+
+The search of the sample was left alone. A query makes 1.6 searches of 2,300 rows at 2M, and 1.3 of 3,700 at 40M, and they wait for memory.
 
 `genpin load --vary` took 170 to 300 µs for each request that was answered, so 4,000 a second need about one core. On separate Zen 3 machines, 3,100 a second took 0.84 of their four cores, with the tunnel.
 

@@ -51,7 +51,10 @@ IdSet IdSet::WithEach(std::span<const IdChanges* const> changes) const {
       ids.insert(change->added.begin(), change->added.end());
       for (const int64_t id : change->removed) ids.erase(id);
     }
-    return IdSet(std::move(ids));
+    IdSet next;
+    next.size_ = ids.size();
+    next.base_ = std::make_shared<Base>(std::move(ids));
+    return next;
   }
   IdSet next = *this;
   const auto set = [&](int64_t id, bool member) {

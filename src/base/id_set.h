@@ -22,7 +22,8 @@ class IdSet {
  public:
   class Cursor;
 
-  explicit IdSet(std::span<const int64_t> ids = {}) : IdSet(Ids(ids.begin(), ids.end())) {}
+  explicit IdSet(std::span<const int64_t> ids = {})
+      : base_(std::make_shared<Base>(Ids(ids.begin(), ids.end()))) {}
 
   // It is quickest for an id that is not there.
   bool contains(int64_t id) const {
@@ -45,8 +46,6 @@ class IdSet {
     Ids ids;
     IdMarks marks{ids};
   };
-
-  explicit IdSet(Ids ids) : base_(std::make_shared<Base>(std::move(ids))) {}
 
   bool Holds(int64_t id) const;
   template <typename Visit>
