@@ -50,12 +50,12 @@ def is_unchanged(path: str, digest: str) -> bool:
 
 
 class OutsideFiles:
-    """Notes what Python opens in this process from now on. It does not see what compiled code opens itself."""
+    """Notes what Python opens in this process from now on, but not what compiled code opens itself."""
 
     def __init__(self, directory: Path, manifest: Manifest) -> None:
         self._due = manifest.outside_files
         self._installed = _Places(_installed())
-        covered = [str(directory / name) for name in (MANIFEST, *manifest.files)]
+        covered = [str(directory / name) for name in (str(MANIFEST), *manifest.files)]
         self._exempt = _Places([*_SYSTEM, *_installed(), *covered, *manifest.may_read, os.getcwd()])
         self._stamps: dict[str, tuple[int, ...] | None] = {}  # of those that were read, once they are checked
         sys.addaudithook(self._note)
@@ -83,12 +83,13 @@ class OutsideFiles:
         alike = [path] if path in self._due else [it for it in self._due if os.path.basename(it) == name]
         if not alike:
             raise ValueError(
-                f"the checkpoint's code reads {path}, which it did not read for the trainer, so nothing shows "
-                f"that the file belongs to this model. {_REMEDY}"
+                f"the checkpoint's code reads {path}, which it did not read for the trainer, so nothing "
+                f"shows that the file belongs to this model. {_REMEDY}"
             )
         if sha256_of(Path(path)) not in map(self._due.get, alike):
             raise ValueError(
-                f"{path} has changed since the trainer finished, and the checkpoint's code reads it. {_REMEDY}"
+                f"{path} has changed since the trainer finished, and the checkpoint's code reads it. "
+                f"{_REMEDY}"
             )
 
     def _note(self, event: str, args: tuple[Any, ...]) -> None:
