@@ -34,6 +34,6 @@ The table says which of those are still open. Only the first row was tried, and 
 | B933 ([entry](seals-from-files.md)) | Code that opens another file by its own path | The new process can record what it opens. A vocabulary outside the checkpoint was changed for the 300 of 400 items that the sample lacked, and all 300 wrong rows were sealed. An audit hook on `open`, like the one that finds pickles, saw that file. | **Refuted, and [since fixed](bugs/B933-stale-graph-sealed.md).** Files that compiled code opens would need the kernel's help, as from Landlock. |
 | B2512 (the same) | A stale table that the trainer itself saves and uses | Its files and its vectors are those of a model with a fixed table. | It stands. |
 | B2460 ([entry](store-identity.md)) | A long pending takedown whose only copy is lost | A second copy, as the inventory has, would make it rarer. Nothing brings back ids that have no copy, and the command never confirmed them. | It stands. |
-| B2015 (the same) | Changes that a restored 0.6.0 ignored can only be named | Those writes are still in the log, and only the position of the restore is unknown. An operator can declare that, but is told to repeat writes that no command lists. | **Open.** Let `items repair` take the positions, and append them again as the leader does when it knows them. |
+| B2015 (the same) | Changes that a restored 0.6.0 ignored can only be named | Those writes are still in the log, and only the position of the restore is unknown. An operator can declare that, but is told to repeat writes that no command lists. | **Fixed.** `items repair --repeat-from` has the leader append them again. |
 | B2274 ([entry](inventory.md)) | `forget`, or a full store, during a copy by other tools that did not say `backup begin` | A copy only reads, and `backup begin` is the declaration. | It stands. |
 | B2552 ([entry](one-schema.md)) | A generation that an earlier release published answers as it did then, until it is replaced | After `schema declare --separate` the cluster has the fact, and even names the generation. That it goes on is a choice. | **Open** once it is declared: stage the same files with the declared `not_for`. It stands before that. |

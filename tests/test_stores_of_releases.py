@@ -1,6 +1,7 @@
 """Stores that releases made with their own programs open whole. stored/make_store.py says what each holds."""
 
 import json
+import re
 import time
 
 import numpy as np
@@ -98,6 +99,14 @@ def test_in_a_copy_without_times_it_is_named(tmp_path):
         cluster.wait_for_status(
             "the positions", lambda status: "may ignore the additions" in str(status["problems"])
         )
+        assert not has_what_was_confirmed_after_the_restore(cluster)
+        (command,) = re.findall(
+            "`genpin (items repair --repeat-from [0-9]+)`", str(cluster.status()["problems"])
+        )
+        for position in 0, 1000:
+            assert cluster.run("items repair", "--repeat-from", position, check=False).returncode != 0
+        cluster.run(command)
+        assert has_what_was_confirmed_after_the_restore(cluster)
 
 
 @pytest.mark.parametrize("field", ["cluster_id", "shards", "permit_ms"])

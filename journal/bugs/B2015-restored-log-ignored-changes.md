@@ -14,8 +14,11 @@ In a copy that has not kept the files' times, such as a bucket, that cannot be t
 Any others look just like what the export left out on purpose, and must be repeated.
 
 **Tests.** `test_a_restored_log_goes_on_after_all_that_refers_to_it`, the last four of `item_repair_test.cc`, and `item_loss_simulation_test.cc`.
-`test_what_a_restored_cluster_of_0_6_0_confirmed_and_ignored_comes_back` failed while only a log that was behind was mended. `tests/known_bugs/test_open_store_copies.py` shows what remains.
+`test_what_a_restored_cluster_of_0_6_0_confirmed_and_ignored_comes_back` failed while only a log that was behind was mended.
 
 **Cost.** A leader reads each stored manifest once. While it repeats over 8 MB of changed attributes, an earlier value can show for some seconds.
 
-**In 0.8.0** the conversion of such a store has `status` name the positions for a week: `test_in_a_copy_without_times_it_is_named`. It cannot bring them back, since that would also bring back what the export dropped on purpose. No release since 0.6.0 makes more of them.
+**In 0.8.0** the conversion of such a store has `status` name the positions for a week: `test_in_a_copy_without_times_it_is_named`. It cannot bring them back by itself, since that would also bring back what the export dropped on purpose. No release since 0.6.0 makes more of them.
+
+**The operator can,** with the `items repair --repeat-from POSITION` that `status` shows. The leader then repeats each stream from there to its end, and takes no other change meanwhile. A command that read the writes and sent them again
+could have undone one that came in between. The same test now runs it, and `ItemRepeatTest` has a change of leader. Additions that were trimmed are only named. It is refused while 0.7.0 may lead, which would confirm it and do nothing.

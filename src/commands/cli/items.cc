@@ -33,11 +33,19 @@ absl::Status PrintPosition(Operator& cluster) {
   return absl::OkStatus();
 }
 
-absl::Status Repair(Operator& cluster) {
-  ASSIGN_OR_RETURN(const uint64_t position,
-                   RepairItems(cluster, [](const std::string& line) { std::cerr << line << '\n'; }));
-  std::cout << position << '\n';
-  return absl::OkStatus();
+void DefineRepair(CLI::App& repair) {
+  const auto first = std::make_shared<std::optional<uint64_t>>();
+  repair
+      .add_option("--repeat-from", *first,
+                  "Instead, append again all writes from this position on, over what exports have")
+      ->check(CLI::PositiveNumber);
+  OnCluster(repair, [first](Operator& cluster) -> absl::Status {
+    const auto print = [](const std::string& line) { std::cerr << line << '\n'; };
+    ASSIGN_OR_RETURN(const uint64_t position,
+                     *first ? RepeatItems(cluster, **first, print) : RepairItems(cluster, print));
+    std::cout << position << '\n';
+    return absl::OkStatus();
+  });
 }
 
 std::string CheckInput(const std::string& value) { return IsS3Url(value) ? "" : CLI::ExistingPath(value); }
@@ -111,7 +119,7 @@ const Command kItems(39, [](CLI::App& app) {
   OnCluster(*items.add_subcommand(
                 "position", "Print the log's position and the cluster's id, for `index build --position`"),
             PrintPosition);
-  OnCluster(*items.add_subcommand("repair", "Give up the parts of the log that the store has lost"), Repair);
+  DefineRepair(*items.add_subcommand("repair", "Give up the parts of the log that the store has lost"));
 });
 
 }  // namespace

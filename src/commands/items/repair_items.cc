@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "rollout/items/item_repair.h"
 #include "rollout/items/log_end.h"
+#include "rollout/record/record.h"
 #include "rollout/record/store/own_store.h"
 
 namespace genpin {
@@ -38,6 +39,14 @@ void Describe(const StreamRepair& repair, const std::string& run, PrintLine prin
     print(absl::StrFormat("Mended the %s, and gave up none of them.", what));
 }
 
+absl::Status CheckMayRepair(Operator& cluster) {
+  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
+  RETURN_IF_ERROR(state.record.status());
+  RETURN_IF_ERROR(CheckCurrentStore(cluster.catalog(), state));
+  return cluster.CheckNoCopy();
+}
+
 }  // namespace
 
 absl::StatusOr<bool> RepairLogEnd(Operator& cluster, PrintLine print) {
@@ -54,11 +63,7 @@ absl::StatusOr<bool> RepairLogEnd(Operator& cluster, PrintLine print) {
 }
 
 absl::StatusOr<uint64_t> RepairItems(Operator& cluster, PrintLine print) {
-  RETURN_IF_ERROR(cluster.ReadConfig().status());
-  ASSIGN_OR_RETURN(const ClusterState state, cluster.ReadAllModels());
-  RETURN_IF_ERROR(state.record.status());
-  RETURN_IF_ERROR(CheckCurrentStore(cluster.catalog(), state));
-  RETURN_IF_ERROR(cluster.CheckNoCopy());
+  RETURN_IF_ERROR(CheckMayRepair(cluster));
   ASSIGN_OR_RETURN(bool changed, RepairLogEnd(cluster, print));
   const ItemLog log(cluster.catalog());
   ASSIGN_OR_RETURN(pb::ItemLogHead head, log.ReadHead(cluster.etcd()));
@@ -74,6 +79,26 @@ absl::StatusOr<uint64_t> RepairItems(Operator& cluster, PrintLine print) {
   RETURN_IF_ERROR(status);
   if (!changed) print("The item log needs no repair.");
   ASSIGN_OR_RETURN(head, log.ReadHead(cluster.etcd()));
+  return head.position();
+}
+
+absl::StatusOr<uint64_t> RepeatItems(Operator& cluster, uint64_t first, PrintLine print) {
+  RETURN_IF_ERROR(CheckMayRepair(cluster));
+  ASSIGN_OR_RETURN(const uint32_t format, cluster.catalog().ReadRecordFormat());
+  if (format < kNewestRecordFormat)
+    return absl::FailedPreconditionError("an earlier release may still lead; finish the upgrade first");
+  const ItemLog log(cluster.catalog());
+  ASSIGN_OR_RETURN(const pb::ItemLogHead before, log.ReadHead(cluster.etcd()));
+  if (first == 0 || first > before.position())
+    return absl::InvalidArgumentError(absl::StrCat("the item log's positions end at ", before.position()));
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, RepeatFrom(cluster.etcd(), log, cluster.environment(), first));
+  print(absl::StrFormat("Appended again what the log has at these positions: %s.",
+                        RangeText(first - 1, before.position())));
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    if (stream.trimmed() < first) continue;
+    print(absl::StrFormat("It no longer has the additions to %s at: %s. Repeat any that an export lacks.",
+                          stream.training_run(), RangeText(first - 1, stream.trimmed())));
+  }
   return head.position();
 }
 

@@ -15,5 +15,7 @@ using PrintLine = absl::FunctionRef<void(const std::string&)>;
 absl::StatusOr<bool> RepairLogEnd(Operator& cluster, PrintLine print);
 // Also gives up what the store has lost, and prints all of that. Returns the log's position.
 absl::StatusOr<uint64_t> RepairItems(Operator& cluster, PrintLine print);
+// Appends again all additions and changes from position `first` on. Returns the log's position.
+absl::StatusOr<uint64_t> RepeatItems(Operator& cluster, uint64_t first, PrintLine print);
 
 }  // namespace genpin

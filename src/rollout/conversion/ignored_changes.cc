@@ -19,8 +19,9 @@ absl::Status NameIgnoredChanges(const Conversion& conversion) {
   if (!built.doubted_after) return absl::OkStatus();
   const std::string notice = absl::StrFormat(
       "if release 0.6.0 has restored this cluster from a backup, a generation may ignore the additions and "
-      "changes at positions %d to %d of the item log; repeat them, or publish a new export",
-      *built.doubted_after + 1, built.position);
+      "changes at positions %d to %d of the item log; unless an export has undone some on purpose, run "
+      "`genpin items repair --repeat-from %d`, or else publish a new export",
+      *built.doubted_after + 1, built.position, *built.doubted_after + 1);
   ASSIGN_OR_RETURN(const int64_t lease, conversion.etcd.GrantLease(kShownFor, kEtcdTimeout));
   return conversion.etcd
       .Run({.writes = {{absl::StrCat(keys::kNotices, "ignored_changes"), notice, lease}}}, kEtcdTimeout)

@@ -7,7 +7,7 @@
 
 namespace genpin {
 
-// Has `status` name them for a week.
+// Has `status` name them for a week, with the command that appends them again.
 absl::Status NameIgnoredChanges(const Conversion& conversion);
 
 }  // namespace genpin

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "base/parallel_try.h"
 #include "base/status.h"
@@ -15,6 +16,7 @@ namespace genpin {
 namespace {
 
 constexpr std::chrono::seconds kPatience{30};
+constexpr std::chrono::milliseconds kPause{100};
 
 using Holes = std::vector<pb::ItemHole>;
 using Names = std::set<std::string>;
@@ -189,6 +191,21 @@ absl::StatusOr<StreamRepair> RepairStream(Etcd& etcd, const ItemLog& log, Enviro
     RETURN_IF_ERROR(client.Append(change, environment.Now() + kPatience).status());
   }
   return repair;
+}
+
+absl::StatusOr<pb::ItemLogHead> RepeatFrom(Etcd& etcd, const ItemLog& log, Environment& environment,
+                                           uint64_t first) {
+  pb::ItemChange change;
+  change.set_repeat_from(first);
+  Instant deadline = environment.Now() + kPatience;
+  ASSIGN_OR_RETURN(uint64_t reached, ItemClient(etcd, log.catalog(), environment).Append(change, deadline));
+  for (deadline = environment.Now() + kPatience; environment.Now() < deadline; environment.Sleep(kPause)) {
+    ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadHead(etcd));
+    if (std::ranges::none_of(head.entry().streams(), &pb::ItemStream::repeat_through)) return head;
+    if (std::exchange(reached, head.position()) < head.position()) deadline = environment.Now() + kPatience;
+  }
+  return absl::UnavailableError(
+      "the leader has stopped repeating, and will go on by itself; see genpin status");
 }
 
 }  // namespace genpin

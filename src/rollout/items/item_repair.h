@@ -25,4 +25,10 @@ enum class OnLoss : uint8_t { kGiveUp, kFail };
 absl::StatusOr<StreamRepair> RepairStream(Etcd& etcd, const ItemLog& log, Environment& environment,
                                           const pb::ItemStream& stream, OnLoss on_loss);
 
+// Has the leader append again, in order, all that the log still has from `first` on. It takes no other change
+// meanwhile, so no later one is undone. Returns the log's head once that is done. A leader of 0.7.0 would
+// confirm this and do nothing.
+absl::StatusOr<pb::ItemLogHead> RepeatFrom(Etcd& etcd, const ItemLog& log, Environment& environment,
+                                           uint64_t first);
+
 }  // namespace genpin

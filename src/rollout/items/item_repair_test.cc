@@ -445,5 +445,24 @@ TEST_F(ItemRepeatTest, TheTimesOfACopyAreNoReasonToAppendAnything) {
   EXPECT_EQ(Read().value(), Numbers({{1, 13}}));
 }
 
+TEST_F(ItemRepeatTest, AnOperatorNamesThePositionWhereTheTimesCannot) {
+  store.time += absl::Hours(1);
+  PassGeneration();
+  Pack();
+  const uint64_t end = log.ReadHead(etcd)->position();
+  EXPECT_GT(RepeatFrom(etcd, log, *this, 3)->position(), end);
+  EXPECT_EQ(NumbersIn(log, Stream(), end).value(), Numbers({{3, 12}}));
+}
+
+TEST_F(ItemRepeatTest, ANewLeaderEndsTheRepeatsBeforeItTakesAChange) {
+  Add({1, 4});
+  pb::ItemChange change;
+  change.set_repeat_from(3);
+  ASSERT_EQ(Append(change).value(), 5);
+  Elect();
+  Add({5, 5});
+  EXPECT_EQ(NumbersIn(log, Stream(), 4).value(), Numbers({{3, 5}}));
+}
+
 }  // namespace
 }  // namespace genpin

@@ -26,6 +26,16 @@ constexpr size_t kBytesForAnEntry = 8 << 20;
 // A reader that is further behind lists the stream.
 constexpr int kRecentSegments = 16;
 
+// Through each stream's end, so that the last value of an attribute is again the last.
+void RepeatAfter(uint64_t position, pb::ItemLogEntry& entry) {
+  for (pb::ItemStream& stream : *entry.mutable_streams()) {
+    const uint64_t after = std::max(position, stream.trimmed());
+    if (LastSegmentOf(stream).position <= after) continue;
+    stream.set_repeat_after(after);
+    stream.set_repeat_through(LastSegmentOf(stream).position);
+  }
+}
+
 class EntryComposer final : public LogComposer {
  public:
   // Without `notes`, the entry has those of `head`.
@@ -40,6 +50,10 @@ class EntryComposer final : public LogComposer {
     if (!change.ParseFromString(bytes)) return absl::InvalidArgumentError("the change is malformed");
     RETURN_IF_ERROR(CheckFormat("the change", change.format(), kItemLogFormat));
     if (change.has_repairs() || !change.lost().empty()) return Repair(change);
+    if (change.repeat_from() > 0) {
+      repeat_after_ = std::min(repeat_after_, change.repeat_from() - 1);
+      return absl::OkStatus();
+    }
     if (change.trim() > 0) {
       RETURN_IF_ERROR(admit_(change));
       return Trim(change);
@@ -79,6 +93,7 @@ class EntryComposer final : public LogComposer {
       return forgotten_.contains(stream.training_run()) && LastSegmentOf(stream).position <= stream.trimmed();
     });
     streams.erase(spent.begin(), spent.end());
+    RepeatAfter(repeat_after_, entry_);
     if (notes_ != nullptr) notes_->AddTo(entry_, position);
     return entry_.SerializeAsString();
   }
@@ -138,6 +153,7 @@ class EntryComposer final : public LogComposer {
   pb::ItemLogEntry entry_;
   std::map<std::string, pb::ItemSegment> segments_;  // by run
   std::set<std::string> forgotten_;
+  uint64_t repeat_after_ = UINT64_MAX;
   size_t bytes_ = 0;
 };
 
@@ -277,12 +293,7 @@ bool ItemWriter::NeedsRepeats() const {
 
 void ItemWriter::PlanRepeats(pb::ItemLogEntry& entry) const {
   entry.set_repeated_for(built_.position);
-  const uint64_t after = std::max(built_.ignored_after.value_or(0), adopted_);
-  for (pb::ItemStream& stream : *entry.mutable_streams()) {
-    if (LastSegmentOf(stream).position <= after) continue;
-    stream.set_repeat_after(after);
-    stream.set_repeat_through(LastSegmentOf(stream).position);
-  }
+  RepeatAfter(std::max(built_.ignored_after.value_or(0), adopted_), entry);
 }
 
 absl::StatusOr<uint64_t> ItemWriter::Repeat() {
