@@ -151,9 +151,10 @@ void Play(const Searcher& searcher, std::span<const Query> queries, const Heads&
     sums["head"] += head;
     sums["strict%"] += loose ? 0 : 100;
     sums["extra"] += header.extra_depth;
-    // A rough model of the replicas' time: a depth costs 4%, and strict bars as much as 20 depths.
-    const double scan = std::pow(all / queries[i].count / 2.5, 0.35);
-    sums["cost"] += scan * (std::exp(0.04 * (loose ? header.extra_depth : 20)) + (batch.finished() ? 0 : 2));
+    // A rough model of the replicas' time: a depth costs 3%, and strict bars as much as 23 depths.
+    const double scan = std::pow(all / queries[i].count / 2.5, 0.45);
+    const int depths = loose ? header.extra_depth - searcher.loss_table().usual_extra_depth : 23;
+    sums["cost"] += scan * (std::exp(0.03 * depths) + (batch.finished() ? 0 : 2));
     if (header.threshold < deepest) return void(sums["beyond%"] += 100);
     for (size_t cause = 0; cause < setbacks.size(); ++cause)
       sums[absl::StrCat(kSetbackNames[cause], "%")] += 100 * setbacks[cause];

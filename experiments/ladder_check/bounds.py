@@ -66,7 +66,7 @@ def near_the_limit(program: str, random: np.random.Generator) -> tuple[int, int,
         (fatal, groups, {39: fatal} | {int(c): 1 + int(n * s / shares.sum()) for c, s in zip(codes, shares)})
         for n in sizes
     ]
-    limit = random.choice([1.6e-8, 2.5e-7, 8e-7])
+    limit = random.choice([1e-8, 2.5e-7, 8e-7])
     return sets[int(np.argmin([abs(math.log(min(pair) / limit)) for pair in bounds(program, sets)]))]
 
 

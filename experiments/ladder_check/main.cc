@@ -514,7 +514,7 @@ class Checker {
       ++counts[found.contains(id) ? found[id]
                                   : index_->searcher->loss_table().Worst(round.header.extra_depth)];
     }
-    const double limit = round.on_ladder ? 1.6e-8 : count < 300 ? 8e-7 : 2.5e-7;
+    const double limit = round.on_ladder ? 1e-8 : count < 300 ? 8e-7 : 2.5e-7;
     const uint32_t groups = index_->searcher->GroupsIn(covered());
     double tally = RoughLossBound(counts, fatal, groups);
     // Both are upper bounds, and either may be the lesser.

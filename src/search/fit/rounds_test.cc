@@ -110,6 +110,35 @@ TEST_F(RoundsTest, EachRoundOfAnyKindHalvesTheDepthOfTheNext) {
       ElementsAre(0, 0, 0, 1));
 }
 
+TEST_F(RoundsTest, OneThatFallsALittleShortGoesOnlyALittleDeeper) {
+  const auto reaching = [&](size_t left) {
+    SearchBatch batch(*Index().search.searcher, {&query_, 1}, nullptr);
+    Play(batch, [&](std::vector<Hit>& hits, Extent& extent) {
+      KeepBest(hits, left);
+      extent.threshold = std::numeric_limits<float>::lowest();  // as if no limit had cut it
+    });
+    const double threshold = Play(batch).header.threshold * users_.row(0).norm();
+    EXPECT_TRUE(batch.finished());
+    return (Index().Scores(query_.vector).array() >= threshold).count();
+  };
+  EXPECT_LT(3 * reaching(190), 2 * reaching(20));
+}
+
+TEST_F(RoundsTest, ALongAnswerTakesBolderBarsThanAShortOneMay) {
+  TestIndex index(Gaussians(40'000, 128, 1), {.shards = 4, .dealing = Dealing::kAtRandom});
+  const int usual = index.search.searcher->loss_table().usual_extra_depth;
+  const Matrix users = Gaussians(10, 128, 2);
+  for (Query query : QueriesOf(users)) {
+    for (const uint32_t count : {1, 200, 2000}) {
+      query.count = count;
+      const QueryHeader header = HeaderOf(SearchBatch(*index.search.searcher, {&query, 1}, nullptr).Plan());
+      ASSERT_EQ(header.caution, Caution::kLoose);
+      EXPECT_EQ(header.extra_depth < usual, count == 2000) << count << " " << int{header.extra_depth};
+    }
+    EXPECT_LT(index.Missed(query, index.Search({&query, 1})[0]), FatalFor(query.count));
+  }
+}
+
 // The replies to a source are dropped if an earlier one's further round covers other shards.
 TEST_F(RoundsTest, SoDoesOneThatWasNeverSettled) {
   batch_.Plan();

@@ -12,6 +12,7 @@ namespace {
 
 // So far beyond the usual extra depth, a loose round costs as much as a strict one.
 constexpr int kMostExtraDepth = 32;
+constexpr int kMostExtraDepthIfLong = 24;
 // With fewer groups than this, even the table's least chances fail the tally.
 constexpr uint32_t kLeastGroups = 48;
 
@@ -27,16 +28,13 @@ constexpr double kSurelyOut = 1.25;
 constexpr double kErrors = 1.4;
 constexpr double kWithoutErrors = 0.7;
 
-// A rung's forecast takes this share of its finds, each so many times. Both were fitted, in
-// journal/bolder-bars.md.
-constexpr double kHeadOfRung = 0.92;
+// A long answer's forecast takes this share of the finds. On a rung each counts so many times, and in a plain
+// round all together count as so many times the answer. They were fitted in journal/bolder-bars.md.
+constexpr double kShareInHead = 0.92;
 constexpr double kMarginOfRung = 1.03;
-// The search for its extra depth takes each depth to lower the tally's logarithm by this much.
+constexpr double kMarginOfPlainRound = 1;
+// The search for the least extra depth takes each depth to lower the tally's logarithm by this much.
 constexpr double kFallOfADepth = 1;
-
-int MostExtraDepth(const LossTable& table) {
-  return std::min(kDepths - 1, table.usual_extra_depth + kMostExtraDepth);
-}
 
 struct Forecast {
   int need;
@@ -118,10 +116,48 @@ class TallyForecast {
   std::vector<Forecast> finds_;
 };
 
+double WeightOf(std::span<const Sample::Find> finds) {
+  double all = 0;
+  for (const Sample::Find& find : finds) all += find.weight;
+  return all;
+}
+
+// At which so many hits tally at most `limit`, if they are like the cut's finds and reach nearly to its end.
+std::optional<uint8_t> LeastExtraDepth(const LossTable& table, const Sample::Cut& cut,
+                                       const AnswerScope& scope, double hits, double limit) {
+  if (scope.groups < kLeastGroups) return std::nullopt;
+  if (cut.best.empty()) return table.usual_extra_depth;
+  const double wanted = kShareInHead * WeightOf(cut.best);
+  size_t head = 0;
+  double above = 0;
+  while (above < wanted) above += cut.best[head++].weight;
+  const TallyForecast tally(table, {.threshold = cut.threshold, .best = cut.best.first(head)}, scope,
+                            hits / above / scope.covered_share);
+  // The tally falls about evenly with the depth, so each try tells where to make the next.
+  const int most = std::min(kDepths - 1, table.usual_extra_depth + kMostExtraDepthIfLong);
+  int failing = -1;
+  int passing = most + 1;
+  for (int extra = table.usual_extra_depth; passing - failing > 1;) {
+    const double excess =
+        std::log(RoughLossBound(tally.At(extra), FatalFor(scope.count), scope.groups) / limit);
+    (excess > 0 ? failing : passing) = extra;
+    // A long head's tally hardly falls at all.
+    const double step = excess > 0 ? std::max(std::ceil(excess / kFallOfADepth), extra / 3.)
+                                   : std::floor(excess / kFallOfADepth);
+    if (passing - failing > 1)
+      extra = static_cast<int>(std::clamp<double>(extra + step, failing + 1, passing - 1));
+  }
+  return passing > most ? std::nullopt : std::optional<uint8_t>(passing);
+}
+
 }  // namespace
 
 std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& cut, uint32_t count,
                                      uint32_t groups, double crowding) {
+  if (count >= kLeastOnLadder) {
+    return LeastExtraDepth(table, cut, {count, groups, 1}, kMarginOfPlainRound * crowding * count,
+                           LooseChanceFor(count));
+  }
   if (groups < kLeastGroups) return std::nullopt;
   HeadCount all;
   for (const Sample::Find& find : cut.best) all.Add(find.weight);
@@ -148,7 +184,8 @@ std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& 
   const double fatal = FatalFor(count);
   const double room = std::pow(groups / 64., 0.85) * std::pow(fatal / FatalFor(kLeastAnswer), 1.5);
   const double most = room / margin * hits / (count - fatal) / crowding;
-  for (int extra = table.usual_extra_depth; extra <= MostExtraDepth(table); ++extra) {
+  for (int extra = table.usual_extra_depth;
+       extra <= std::min(kDepths - 1, table.usual_extra_depth + kMostExtraDepth); ++extra) {
     if (Load(table, finds, extra) <= most) return extra;
   }
   return std::nullopt;
@@ -157,28 +194,9 @@ std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& 
 // A rung is chosen so that the answer nearly always ends above it.
 std::optional<uint8_t> ExtraDepthOfRung(const LossTable& table, const Sample::Cut& rung,
                                         const AnswerScope& scope) {
-  if (scope.groups < kLeastGroups) return std::nullopt;
-  double all = 0;
-  for (const Sample::Find& find : rung.best) all += find.weight;
-  if (all * kHeadOfRung * scope.covered_share > static_cast<double>(MostRungHead(scope.count)))
-    return std::nullopt;
-  size_t head = 0;
-  for (double above = 0; above < all * kHeadOfRung; ++head) above += rung.best[head].weight;
-  const TallyForecast tally(table, {.threshold = rung.threshold, .best = rung.best.first(head)}, scope,
-                            kMarginOfRung);
-  // The tally falls about evenly with the depth, so each try tells where to make the next.
-  int failing = -1;
-  int passing = MostExtraDepth(table) + 1;
-  for (int extra = table.usual_extra_depth; passing - failing > 1;) {
-    const double excess =
-        std::log(RoughLossBound(tally.At(extra), FatalFor(scope.count), scope.groups) / kRungChance);
-    (excess > 0 ? failing : passing) = extra;
-    const double steps = excess > 0 ? std::ceil(excess / kFallOfADepth) : std::floor(excess / kFallOfADepth);
-    // A long head's tally hardly falls at all.
-    const double next = extra + std::max(steps, excess > 0 ? extra / 3. : -kMostExtraDepth);
-    if (passing - failing > 1) extra = static_cast<int>(std::clamp<double>(next, failing + 1, passing - 1));
-  }
-  return passing > MostExtraDepth(table) ? std::nullopt : std::optional<uint8_t>(passing);
+  const double hits = kShareInHead * WeightOf(rung.best) * scope.covered_share;
+  if (hits > static_cast<double>(MostRungHead(scope.count))) return std::nullopt;
+  return LeastExtraDepth(table, rung, scope, kMarginOfRung * hits, kRungChance);
 }
 
 bool LikelyTallies(const LossTable& table, const Sample::Cut& head, const AnswerScope& scope,

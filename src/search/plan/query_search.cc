@@ -13,6 +13,7 @@ namespace {
 
 // How much more a further round asks for.
 constexpr uint32_t kGrowth = 4;
+constexpr double kLeastGrowth = 1.4;
 // If exclusions leave a threshold this margin, a second round is still rare.
 constexpr double kDeviationsAfterExclusions = 2;
 // Likewise for a rung, whose threshold makes less allowance for rounding.
@@ -331,6 +332,13 @@ std::optional<Setback> QuerySearch::Settle(std::span<std::string_view> replies, 
   return setback;
 }
 
+// A first round mostly falls short by a few hits. A further one is strict, and costs the more the deeper it
+// goes.
+double QuerySearch::GrowthAfter(size_t found) const {
+  if (most_head_ < kMostHead || min_per_vector_ > 0) return kGrowth;
+  return std::min<double>(kGrowth, kLeastGrowth * wanted() / static_cast<double>(std::max<size_t>(1, found)));
+}
+
 // Every reply holds all that it found above its threshold. So above the highest threshold only lost items are
 // lacking, and the certificate bounds the chance that those are many.
 std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
@@ -355,7 +363,7 @@ std::optional<Setback> QuerySearch::Certify(std::vector<Hit>& hits, const Extent
     if (hits.size() < wanted())
       lack = extent.threshold > sent_.threshold ? Setback::kLimit : Setback::kFewHits;
     if (lack == Setback::kLimit) limit_ = std::min<uint64_t>(uint64_t{limit_} * kGrowth, UINT32_MAX);
-    if (lack == Setback::kFewHits) surplus_ *= kGrowth;
+    if (lack == Setback::kFewHits) surplus_ *= GrowthAfter(hits.size());
     if (lack) return lack;
     if (own_best != nullptr) own_best->AddTo(certificate);
     if (!certificate.Shallow() || !certificate.Tallies()) {

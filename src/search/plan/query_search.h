@@ -116,6 +116,8 @@ class QuerySearch {
   // Leaves the answer, and gives the certificate all that ranks above its last. False if that cannot be
   // known.
   bool Choose(std::vector<Hit>& hits, const Extent& extent, Certificate& certificate);
+  // How much more to ask for after a round that had only so many of the answer.
+  double GrowthAfter(size_t found) const;
   std::optional<Setback> Certify(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
                                  const OwnBest* own_best);
 

@@ -25,9 +25,9 @@ constexpr double kThinShare = 0.5;
 // passes. A search may then visit most tiles, and masks are cheaper in their order.
 constexpr size_t kLeastLazyTiles = 32;
 constexpr size_t kMostItemsForEachShown = 20;
-// The Bloom filter travels to the replicas if it is smaller than so many bytes for each hit that it drops. A
-// hit travels once, and the filter to each of about 16 replicas.
-constexpr double kBytesForAHit = 2;
+// The Bloom filter travels to the replicas if it is smaller than so many bytes for each hit that it drops. By
+// bytes alone that would be 1, but it also spares them those hits' scores. See journal/cheaper-planning.md.
+constexpr double kBytesForAHit = 8;
 // Seconds, for each dimension of an item that a plain query scans and of one that is scored, and to look a
 // value up for the items of one slice. See journal/filters.md.
 constexpr double kScanTime = 1.2e-12;
