@@ -24,10 +24,11 @@ constexpr size_t kTogether = MaskProgram::kTogether;
 using Words = hn::Vec<decltype(kWords)>;
 using Step = MaskProgram::Step;
 
-template <class Body>
+// Even an unrolled loop makes GCC keep the arrays that it indexes on the stack.
+template <size_t kTile = 0, class Body>
 HWY_INLINE void ForEachTile(const Body& body) {
-#pragma GCC unroll 8
-  for (size_t i = 0; i < kTogether; ++i) body(i);
+  body(kTile);
+  if constexpr (kTile + 1 < kTogether) ForEachTile<kTile + 1>(body);
 }
 
 // One vector's width of a block's masks.
@@ -168,7 +169,7 @@ HWY_INLINE const Step* TakeSteps(const Step* step, Blocks blocks, size_t tile, s
 
 // Branches would cost other steps their registers.
 template <bool kHasBranches>
-HWY_NOINLINE void HideWith(std::span<const Step> steps, size_t tile, MaskBlock& out) {
+HWY_NOINLINE HWY_FLATTEN void HideWith(std::span<const Step> steps, size_t tile, MaskBlock& out) {
   const Blocks blocks = BlockOf(tile) | BlockOf(tile + kTogether - 1);
   for (size_t word = 0; word < kTileWords; word += kLanes) {
     Words hidden[kTogether];
