@@ -57,6 +57,17 @@ The search of the sample was left alone. A query makes 1.6 searches of 2,300 row
 
 `genpin load --vary` took 170 to 300 µs for each request that was answered, so 4,000 a second need about one core. On separate Zen 3 machines, 3,100 a second took 0.84 of their four cores, with the tunnel.
 
+## On separate machines again
+
+This is 9c2eeb97, with packed hits and the shard guide, but not the marks. The 14 gateways were Zen 4 and the traffic was another, so it does not measure those changes. The hosts stole 13% of the gateways' time.
+
+| Answered a second | Frames a second, each gateway | µs an answer, in the process | On the machine | Replies, kB an answer | Gateways idle | Replicas idle |
+|---|---|---|---|---|---|---|
+| 12,450 | 4,800 | 1,390 | 2,300 | 47 | 35% | 22% |
+| 14,200, of 25,000 | 4,700 | 1,350 | 2,170 | 47 | 31% | 19% |
+
+One more answer should cost about 1 ms, since the frames do not grow. So 25,000 a second would take some 42 of the 56 cores, beside the 7.5 that were stolen. That is worked out from two rows, and is rough.
+
 ## What stands in the way
 
 The steps above are about six times their least, and what binds is the number of frames. It is 16 for each batch, so only longer waits or fewer gateways lower it.
