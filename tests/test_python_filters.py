@@ -81,6 +81,7 @@ def test_what_would_arrive_as_something_else_is_refused(fields):
         {"exclude_bloom": SeenFilter(0)},
         {"min_position": 1},
         {"generation": 1},
+        {"return_timing": True},
         {"sources": [Source(1)]},
         {"boosts": [Boost(1)]},
         {"return_attributes": ["a"]},

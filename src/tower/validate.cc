@@ -95,20 +95,9 @@ absl::Status ValidateSources(const v1::CandidatesRequest& request) {
   return absl::OkStatus();
 }
 
-// A field that does not work yet is refused, and never ignored.
-absl::Status ValidateImplemented(const v1::CandidatesRequest& request) {
-  const auto lacks = [](std::string_view field) {
-    return absl::UnimplementedError(absl::StrFormat("this release does not have `%s`", field));
-  };
-
-  if (request.return_timing()) return lacks("return_timing");
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
-  RETURN_IF_ERROR(ValidateImplemented(request));
   if (request.item_ids_size() > kMaxRequestIds) {
     return Refuse("item_ids has %d ids; send only the newest %d", request.item_ids_size(), kMaxRequestIds);
   }

@@ -75,6 +75,7 @@ class Request:
     boosts: Collection[Boost] = ()  # added to each item's inner product
     return_attributes: Collection[str] = ()  # their names
     generation: int = 0  # refuse rather than answer from any other
+    return_timing: bool = False
 
     def __post_init__(self) -> None:
         own, copies = vars(self), dict[Any, list[Any]]()
@@ -109,6 +110,20 @@ class Candidates:
     source_index: list[int] = field(default_factory=list)  # with sources, which took each item
     # For each of `return_attributes`, each item's value. One without any has None, or an empty list.
     attributes: dict[str, list[AttributeValue]] = field(default_factory=dict)
+    timing: "Timing | None" = None  # if asked for
+
+
+@dataclass(frozen=True)
+class Timing:
+    """Where a request's time went, from its arrival at the gateway. All times are microseconds."""
+
+    total_micros: int
+    steps: dict[str, int]  # in the order of the request's path
+    rounds: int
+    slowest_replica: str
+    slowest_replica_micros: int
+    in_replica_micros: int
+    gateway: str
 
 
 @dataclass(frozen=True)
@@ -225,6 +240,7 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     ),
     "return_attributes": (_encode_names, "a list of names"),
     "generation": (plain_value, "a whole number"),
+    "return_timing": (plain_value, "True or False"),
 }
 _UNSET = {each.name: each.default for each in fields(Request) if not each.default}
 # An older gateway would ignore these, and not say so.
@@ -245,6 +261,7 @@ _TO_CONFIRM = {
         "boosts",
         "return_attributes",
         "generation",
+        "return_timing",
     )
 }
 
@@ -296,6 +313,18 @@ def _decode_explanation(it: pb.Explanation) -> Explanation:
     )
 
 
+def _decode_timing(it: pb.Timing) -> Timing:
+    return Timing(
+        it.total_micros,
+        {step.name: step.micros for step in it.steps},
+        it.rounds,
+        it.slowest_replica,
+        it.slowest_replica_micros,
+        it.in_replica_micros,
+        it.gateway,
+    )
+
+
 def _decode_value(value: pb.CandidatesResponse.AttributeValue) -> AttributeValue:
     members: Any = value.strings or value.ints or value.floats
     return list(members) if value.list else members[0] if members else None
@@ -323,6 +352,7 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         response.cluster_id,
         response.source_index[:],
         {column.name: list(map(_decode_value, column.values)) for column in response.attributes},
+        _decode_timing(response.timing) if response.HasField("timing") else None,
     )
 
 

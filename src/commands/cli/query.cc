@@ -49,6 +49,7 @@ struct QueryFlags {
   std::string model;
   bool require_complete = false;
   bool return_item_vectors = false;
+  bool return_timing = false;
   bool json = false;
 };
 
@@ -113,6 +114,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   request.set_routing_id(flags.routing_id);
   request.set_require_complete(flags.require_complete);
   request.set_return_item_vectors(flags.return_item_vectors);
+  request.set_return_timing(flags.return_timing);
   return request;
 }
 
@@ -150,6 +152,17 @@ void PrintTable(const v1::CandidatesResponse& response) {
   }
 }
 
+void PrintTiming(const v1::Timing& timing) {
+  std::cout << absl::StrFormat("%d us in %s, with %d %s\n", timing.total_micros(), timing.gateway(),
+                               timing.rounds(), timing.rounds() == 1 ? "round" : "rounds");
+  for (const v1::Timing::Step& step : timing.steps())
+    std::cout << absl::StrFormat("%8d us  %s\n", step.micros(), step.name());
+  if (timing.slowest_replica().empty()) return;
+  std::cout << absl::StrFormat("The slowest replica, %s, replied after %d us, and had the request for %d.\n",
+                               timing.slowest_replica(), timing.slowest_replica_micros(),
+                               timing.in_replica_micros());
+}
+
 absl::Status Ask(const QueryFlags& flags) {
   ASSIGN_OR_RETURN(v1::CandidatesRequest request, RequestOf(flags));
   ASSIGN_OR_RETURN(const ClientTarget target, flags.target());
@@ -160,6 +173,7 @@ absl::Status Ask(const QueryFlags& flags) {
     std::cout << ToJson(*response) << '\n';
   } else {
     PrintTable(*response);
+    if (response->has_timing()) PrintTiming(response->timing());
   }
   return absl::OkStatus();
 }
@@ -205,6 +219,7 @@ void AddQuery(CLI::App& app) {
       ->excludes(routing_id);
   command.add_option("--model", flags->model, "A model or a route; `default` if not given");
   command.add_flag("--require-complete", flags->require_complete, "Fail rather than answer in part");
+  command.add_flag("--return-timing", flags->return_timing, "Show where the request's time went");
   CLI::Option* const json = command.add_flag("--json", flags->json, "Print the response as JSON");
   command.add_flag("--return-item-vectors", flags->return_item_vectors, "Include the items' vectors")
       ->needs(json);

@@ -10,6 +10,7 @@
 #include "absl/status/status.h"
 #include "base/clock.h"
 #include "io/net/budget.h"
+#include "io/net/trace_parent.h"
 #include "io/net/wakeups.h"
 
 namespace genpin::rpc {
@@ -48,6 +49,7 @@ class ServerCall {
   void Wake() const;
 
   Instant deadline() const { return deadline_; }
+  const net::TraceParent& trace_parent() const { return trace_parent_; }
   // When the message that OnMessage is given reached the machine.
   Instant arrived() const { return arrived_; }
   // As the connection's StampedSocket said then.
@@ -65,6 +67,7 @@ class ServerCall {
   Instant deadline_ = Instant::max();
   Instant arrived_;
   Instant backlog_since_;
+  net::TraceParent trace_parent_;
 };
 
 // What a call ends with, or a request gets, when its connection's account has no room.

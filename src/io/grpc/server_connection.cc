@@ -132,6 +132,8 @@ void ServerConnection::OnHeader(int32_t id, std::string_view name, std::string_v
     stream->reader.SetEncoding(value);
   } else if (name == "grpc-timeout") {
     if (const std::optional<Duration> timeout = ParseTimeout(value)) stream->deadline = arrived() + *timeout;
+  } else if (name == net::TraceParent::kHeader && stream->call) {
+    stream->call->trace_parent_ = net::TraceParent(value);
   }
 }
 

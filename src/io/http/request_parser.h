@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "absl/strings/match.h"
+#include "io/net/trace_parent.h"
 
 namespace genpin {
 
@@ -15,6 +16,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   boost::beast::http::verb method() const { return method_; }
   std::string_view path() const { return path_; }
   bool expects_continue() const { return expects_continue_; }
+  const net::TraceParent& trace_parent() const { return trace_parent_; }
   std::string& body() { return body_; }
 
  private:
@@ -27,9 +29,11 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
     path_ = target.substr(0, target.find('?'));
   }
 
-  void on_field_impl(Field name, Text, Text value, Error&) override {
+  void on_field_impl(Field name, Text name_text, Text value, Error&) override {
     if (name == Field::expect)
       expects_continue_ = absl::EqualsIgnoreCase(std::string_view(value), "100-continue");
+    if (absl::EqualsIgnoreCase(std::string_view(name_text), net::TraceParent::kHeader))
+      trace_parent_ = net::TraceParent(std::string_view(value));
   }
 
   size_t on_body_impl(Text bytes, Error&) override {
@@ -51,6 +55,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   boost::beast::http::verb method_{};
   std::string path_;
   bool expects_continue_ = false;
+  net::TraceParent trace_parent_;
   std::string body_;
 };
 

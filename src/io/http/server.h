@@ -11,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "base/clock.h"
 #include "io/net/budget.h"
+#include "io/net/trace_parent.h"
 #include "io/tls/security.h"
 
 namespace genpin {
@@ -32,6 +33,7 @@ struct HttpRequest {
   std::string_view body;
   Instant arrived;  // when its last byte reached the machine
   net::Account& account;
+  net::TraceParent trace_parent;
 };
 
 // Handlers by exact path. A query string is ignored.

@@ -266,7 +266,8 @@ class HttpWorker::Connection {
       const auto meeting = std::make_shared<Rendezvous>(worker_.loop_.get_executor());
       const auto handle = [this, &request, &handler = post->second, waiting = std::weak_ptr(meeting)] {
         if (waiting.expired()) return;
-        handler({request.body(), transport_->stream.arrived(), *account_}, ReplyTo(waiting));
+        handler({request.body(), transport_->stream.arrived(), *account_, request.trace_parent()},
+                ReplyTo(waiting));
         FreeBody(request);
       };
       request.body().size() > net::Turns::kLargeInputBytes ? worker_.turns_.Add(worker_.loop_, handle)

@@ -189,7 +189,8 @@ class Pipeline final : public CandidateSource {
 
 class RunningGateway final : public Gateway {
  public:
-  absl::Status Start(NodeOptions options) {
+  absl::Status Start(NodeOptions options, Duration slow) {
+    metrics_.timings.Configure(options.name, slow);
     RETURN_IF_ERROR(PrepareForTowerHosts());
     options.free_idle_memory = EndIdleTowerProcesses;
     ASSIGN_OR_RETURN(tls_, TlsClientContext(options.security));
@@ -245,10 +246,10 @@ class RunningGateway final : public Gateway {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Gateway>> Gateway::Start(const NodeOptions& options) {
+absl::StatusOr<std::unique_ptr<Gateway>> Gateway::Start(const NodeOptions& options, Duration slow) {
   AskForShortTurns();
   auto gateway = std::make_unique<RunningGateway>();
-  RETURN_IF_ERROR(gateway->Start(options));
+  RETURN_IF_ERROR(gateway->Start(options, slow));
   return gateway;
 }
 

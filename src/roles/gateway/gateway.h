@@ -10,7 +10,8 @@ namespace genpin {
 
 class Gateway {
  public:
-  static absl::StatusOr<std::unique_ptr<Gateway>> Start(const NodeOptions& options);
+  // It logs requests that take `slow` or longer.
+  static absl::StatusOr<std::unique_ptr<Gateway>> Start(const NodeOptions& options, Duration slow);
 
   // Drains: every request that has arrived gets its outcome first.
   virtual ~Gateway() = default;

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "genpin/v1/candidates.pb.h"
 #include "io/net/peer.h"
+#include "io/net/trace_parent.h"
 
 namespace genpin {
 
@@ -32,6 +33,7 @@ class Call {
   Duration doubt{};                    // how much earlier it may have arrived; see Standstills
   Instant deadline = Instant::max();   // of the call itself, besides each request's timeout_ms
   net::Peer sender;
+  net::TraceParent trace_parent;
 };
 
 // What is known of a message before it is parsed.

@@ -171,6 +171,7 @@ void ServeJsonCall(CandidateSource& source, PortMetrics metrics, const HttpReque
   auto call = std::make_shared<JsonCall>(request.account, metrics, std::move(reply));
   call->sender = request.account.peer();
   call->arrived = request.arrived;
+  call->trace_parent = request.trace_parent;
   if (const absl::Status parsed = call->Parse(request); !parsed.ok()) return call->Refuse(parsed);
   source.Submit(std::move(call));
 }

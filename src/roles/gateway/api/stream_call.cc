@@ -124,6 +124,7 @@ void StreamCall::OnMessage(std::string_view message) {
   last_read_ = BootClock::now();
   batch->read_before = read_before_;
   batch->deadline = deadline();
+  batch->trace_parent = trace_parent();
   if (const absl::Status parsed = batch->Parse(message, account()); !parsed.ok()) {
     metrics_.CountRefusal(parsed.code());
     EndWith(parsed);

@@ -23,6 +23,7 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
     request_->sender = account().peer();
     request_->arrived = arrived();
     request_->deadline = deadline();
+    request_->trace_parent = trace_parent();
     if (absl::Status parsed = request_->Parse(message, account()); !parsed.ok()) Refuse(std::move(parsed));
   }
 

@@ -11,6 +11,7 @@
 #include "roles/gateway/audit/live_recall.h"
 #include "roles/gateway/metrics/model_metrics.h"
 #include "roles/gateway/metrics/outcome_rates.h"
+#include "roles/gateway/metrics/request_timing.h"
 #include "roles/gateway/metrics/tail_shares.h"
 #include "roles/gateway/overload/admission.h"
 #include "roles/node/latency_metric.h"
@@ -72,6 +73,7 @@ class GatewayMetrics {
   LiveRecall live_recall;
   ModelMetrics models;
   TailShares tail;
+  RequestTimings timings;
   LoadGauges ordinary;
   LoadGauges costly;
 };

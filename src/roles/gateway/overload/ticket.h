@@ -11,6 +11,7 @@ struct FoundItems;
 class AnswerValues;
 class ArmTally;
 struct ModelTally;
+struct Trail;
 
 // A request that is owed its one outcome. Its work counts in plain requests.
 struct Ticket {
@@ -36,10 +37,11 @@ struct Ticket {
   std::shared_ptr<const FoundItems> found;  // once the items that it names have been looked up
   std::vector<int64_t> wanted_vectors;  // of the items that its search has found, if those are looked up too
   std::shared_ptr<const AnswerValues> values;  // likewise, for its return_attributes
-  ModelTally* model = nullptr;  // once a request that names a model or a route has been given one
-  uint64_t lineup_version = 0;  // by which it was; 0 if it names none
-  ArmTally* arm = nullptr;      // counts its outcome, while a canary is open
-  absl::Status canary_refusal;  // after which the floor is tried
+  ModelTally* model = nullptr;         // once a request that names a model or a route has been given one
+  uint64_t lineup_version = 0;         // by which it was; 0 if it names none
+  ArmTally* arm = nullptr;             // counts its outcome, while a canary is open
+  std::shared_ptr<const Trail> trail;  // once a round of its search has ended
+  absl::Status canary_refusal;         // after which the floor is tried
 };
 
 using Tickets = std::vector<Ticket>;

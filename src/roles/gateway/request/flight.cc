@@ -160,6 +160,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   // Each reply has been checked to name this cluster, generation and manifest, and its shards (link.cc).
   void Merge(const RoundResult& result, Instant replied) {
     const Instant now = BootClock::now();
+    ExtendTrail(result, replied);
     if (result.end == RoundResult::End::kRetired) return Restart(result.floor);
     if (rounds_ == 1)
       path_.intake.Observe(result.queueing, tickets_.front().costly,
@@ -194,6 +195,13 @@ class Flight : public std::enable_shared_from_this<Flight> {
     path_.workers.PostShort(path_.priority, [self = shared_from_this(), merged, missing = result.missing] {
       self->Scatter(merged, missing);
     });
+  }
+
+  void ExtendTrail(const RoundResult& result, Instant replied) {
+    trail_ = std::make_shared<Trail>(Trail::After(trail_.get(), take_off_.began, planned_, result, replied));
+    for (Ticket& ticket : tickets_) {
+      if (ticket.call != nullptr) ticket.trail = trail_;
+    }
   }
 
   void NoteJourney(const RoundResult& result, Instant replied, Instant merged, const Answered& answered) {
@@ -335,6 +343,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   int rounds_ = 0;
   Instant planned_;  // the latest round
   Journey journey_;
+  std::shared_ptr<const Trail> trail_;
   Instant first_merged_ = take_off_.began;
 };
 

@@ -94,6 +94,9 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Query& query, const
   }
   if (!ticket.request->query_vectors().empty() && query.sources.empty())
     NumberAsRequested(*ticket.request, response);
+  if (ticket.request->return_timing())
+    *response.mutable_timing() = metrics_.timings.TimingOf(ticket, call_->arrived, BootClock::now());
+  metrics_.timings.LogIfSlow(ticket, *call_, absl::StatusCode::kOk, now_);
   write_by_ = std::min(write_by_, ticket.deadline);
 
   latencies_.Add(now_ - call_->arrived);
@@ -109,6 +112,7 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& cause) {
   refusal.set_tag(ticket.request->tag());
   refusal.set_code(why.raw_code());
   refusal.set_reason(ReasonOf(why));
+  metrics_.timings.LogIfSlow(ticket, *call_, why.code(), now_);
   if (ticket.model != nullptr) {
     ticket.model->refused.Increment();
     // Else clients would shun the gateway, for the other models too.

@@ -285,6 +285,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     result.departed = began_;
     result.last_sent = last_->sent;
     result.last_in_replica = microseconds(last_->answer->report.held_us);
+    result.last_answered = last_->sent + last_->transit + result.last_in_replica;
+    result.last_replica = last_->link->entry().name;
     // What delays the way to every replica is a queue at this end.
     result.waited = (began_ - round_.planned) + lane_.Congestion(nearest);
   }

@@ -47,7 +47,9 @@ struct RoundResult {
   bool lane_has_time = false;  // for merging it, which saves waking a worker
   Instant departed;
   // Of the answer that came last.
+  std::string last_replica;
   Instant last_sent;
+  Instant last_answered;
   Duration last_in_replica{};
 };
 
