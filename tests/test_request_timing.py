@@ -42,7 +42,6 @@ def line_with(cluster, words):
 def post(cluster, request, traceparent):
     gateway = cluster.nodes("gateway")[0]
     context = ssl.create_default_context(cafile=gateway.authority)
-    context.load_cert_chain(*(cluster.directory / "certs/client" / name for name in ("cert.pem", "key.pem")))
     url, headers = f"https://{gateway.http}/v1/candidates", {"Traceparent": traceparent}
     try:
         with urlopen(HttpRequest(url, json.dumps(request).encode(), headers), context=context) as reply:
@@ -78,12 +77,13 @@ def test_a_slow_refusal_is_logged_with_its_trace_and_nothing_of_the_user(secured
     request = {"item_ids": [VIEW], "routing_id": "someone", "min_position": 10**6, "timeout_ms": 400}
     assert "code" in post(secured, request, "someone")
     assert "code" in post(secured, request, trace(1))
-    files = [secured.directory / "certs/client" / name for name in ("ca.pem", "key.pem", "cert.pem")]
-    credentials = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
+    credentials = grpc.ssl_channel_credentials((secured.directory / "certs/client/ca.pem").read_bytes())
     with grpc.secure_channel(secured.nodes("gateway")[0].grpc, credentials) as channel:
         sent = pb.CandidatesRequest(**request).SerializeToString()
         with pytest.raises(grpc.RpcError):
-            channel.unary_unary("/genpin.v1.Candidates/GetCandidates")(sent, metadata=[("traceparent", trace(2))])
+            channel.unary_unary("/genpin.v1.Candidates/GetCandidates")(
+                sent, metadata=[("traceparent", trace(2))]
+            )
         batch = pb.RequestBatch(requests=[request]).SerializeToString()
         stream = channel.stream_stream("/genpin.v1.Candidates/StreamCandidates")
         assert list(stream(iter([batch]), metadata=[("traceparent", trace(3))]))
