@@ -55,6 +55,8 @@ The changes of the second row were not timed one by one.
 - **The forecast.** Most items have less boost than their band's bound, so their scan's threshold is lower than it need be, and they are lost less often. The forecast of chances first ignored that, and asked for 2.3 steps of extra depth. It now asks for 0.3.
 - **A wrong guess.** At 2M a request made 43,649 exact scores where a plain one made 5,132. The fit of the tail was blamed, and fitting it again from the round's own finds changed nothing.
   The cause was its shape. For the twentieth of queries that a Bloom filter sends deep, an exponential tail said that every item reached every band's threshold. Bands then seemed to gain nothing, and the plan was one band without a threshold. A normal tail brought the count to 8,638.
+- **Copies of a filter.** One drawn request never got an answer: eight sources with boosts, under a filter with a list of 1,109 creators. It took 400 ms of the replicas, and 34 without its boosts.
+  Each band of each vector had its own copy of the list. Look-ups were kept by a list's address, so the copies pushed each other out. Equal lists now count as one, and the request takes 50 to 70 ms.
 
 ## What stands in the way
 

@@ -69,7 +69,11 @@ That gain is not the search's. A page is parsed once, runs the tower once, and s
 `experiments/sources/page_lab.cc` puts both forms in the same passes of 16 pages, on 4 of 64 shards of 40M items, and times the first round alone. There **sources cost 1.20 to 1.28 of the separate queries**, in eight turns: the later sources must reach deeper.
 So a busy fleet should expect a right page to cost a quarter more than the wrong one did. The reference tower takes about 0.15 ms, and a page saves one run of it. A heavier tower saves more, which was not measured.
 
-The guess that sharing a frame would by itself save a fifth was wrong. What is left to share is on the replicas: the masks of the request's own filter, which each source makes again, and one scan for sources with the same vector.
+The guess that sharing a frame would by itself save a fifth was wrong. So was the next, that masks were to blame. A pass now works each distinct clause out once, but separate requests gain from that too.
+With it the lab gave **1.16 to 1.30 with the narrow sources first, and 1.32 to 1.35 with the broad one first**. The running cluster was not timed again.
+
+What stands in the way is that the page does all that the separate requests do, and more: each later source looks 1.3 times as deep, and past the earlier ones' items.
+Four of its six vectors are liked items', which share no looks with the user's. The two sources that have the same vector could share a scan, but one of them visits only the newest 3% of the items.
 
 ## Choices in the interface
 

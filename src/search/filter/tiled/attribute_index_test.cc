@@ -151,6 +151,32 @@ TEST_F(Masks, ALongListIsLookedUpOnceForEachIndexWhateverItsSlices) {
   }
 }
 
+TEST_F(Masks, CopiesOfALongListAreLookedUpAsOne) {
+  Filter filter(1);
+  for (Value value = -2; value < 600; value += 3) filter[0].any_of.push_back(value);
+  Filter copy = filter;
+  Filter other = filter;
+  other[0].any_of[1] = 0;
+  FoundLists found;
+  for (const Filter* const own : {&filter, &copy, &other}) found.MakeRoomFor(*own);
+  // Looking it up again would find nothing.
+  std::ranges::fill(copy[0].any_of, -9);
+  const AttributeIndex index(attributes_, items_, every_item_);
+  PassMasks masks;
+  for (size_t tile = 0; tile < kTiles; ++tile) {
+    masks.Start(every_item_, index, tile, 1);
+    for (const Filter* const own : {&filter, &copy, &other}) masks.Add(nullptr, *own, &found);
+    masks.MoveTo(tile);
+    for (size_t lane = 0; lane < kTileItems; ++lane) {
+      for (size_t query = 0; const Filter* const meant : {&filter, &filter, &other}) {
+        ASSERT_EQ(masks.Admits(query++, tile, lane),
+                  every_item_.Admits(tile, lane) &&
+                      Admits(*meant, attributes_, items_[(tile * kTileItems) + lane]));
+      }
+    }
+  }
+}
+
 TEST_F(Masks, FollowAChangeWhileEarlierScansKeepTheirs) {
   ShardAttributes shard(AttributeIndex{attributes_, items_, every_item_});
   const std::shared_ptr<const AttributeIndex> before = shard.Current();

@@ -12,13 +12,25 @@ constexpr size_t kMostBytes = 1 << 20;  // The longest list that a request may h
 
 void FoundLists::MakeRoomFor(const Filter& filter) {
   ForEachTest(filter, [&](const Condition& condition) {
-    for (const size_t values : {condition.any_of.size(), condition.none_of.size()})
-      most_bytes_ += values < FoundList::kLeastValues ? 0 : kBytesForAValue * values;
+    for (const auto list : {absl::MakeConstSpan(condition.any_of), absl::MakeConstSpan(condition.none_of)}) {
+      if (list.size() < FoundList::kLeastValues) continue;
+      if (const auto [original, is_new] = distinct_.insert(list); is_new) {
+        most_bytes_ += kBytesForAValue * list.size();
+      } else {
+        originals_[list.data()] = original->data();
+      }
+    }
   });
   most_bytes_ = std::min(most_bytes_, kMostBytes);
 }
 
+FoundLists::Key FoundLists::Canonical(Key key) const {
+  const auto original = originals_.find(key.first);
+  return original == originals_.end() ? key : Key(original->second, key.second);
+}
+
 void FoundLists::Ensure(Key key, absl::FunctionRef<FoundList()> find) {
+  key = Canonical(key);
   if (const absl::MutexLock lock(mutex_); !found_.try_emplace(key).second) return;
   auto found = std::make_shared<const FoundList>(find());
   const size_t bytes =
@@ -35,7 +47,7 @@ void FoundLists::Ensure(Key key, absl::FunctionRef<FoundList()> find) {
 
 std::shared_ptr<const FoundList> FoundLists::Get(Key key) const {
   const absl::MutexLock lock(mutex_);
-  const auto found = found_.find(key);
+  const auto found = found_.find(Canonical(key));
   return found == found_.end() ? nullptr : found->second;
 }
 

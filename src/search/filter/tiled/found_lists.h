@@ -1,5 +1,6 @@
 // A shard is scanned in many slices, and by many threads. A long list's values are looked up once for all of
-// them, and what was found lives as long as the list does.
+// them, and what was found lives as long as the list does. The sources, vectors, tiers and bands of a request
+// each have a copy of its filter, and equal lists count as one.
 #pragma once
 
 #include <cstdint>
@@ -9,8 +10,10 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "absl/synchronization/mutex.h"
+#include "absl/types/span.h"
 #include "search/filter/filter.h"
 
 namespace genpin {
@@ -49,6 +52,10 @@ class FoundLists {
   std::shared_ptr<const FoundList> Get(Key key) const;
 
  private:
+  Key Canonical(Key key) const;
+
+  absl::flat_hash_set<absl::Span<const Value>> distinct_;
+  absl::flat_hash_map<const Value*, const Value*> originals_;  // of the lists that repeat one of those
   size_t most_bytes_ = 0;
   mutable absl::Mutex mutex_;
   size_t bytes_ ABSL_GUARDED_BY(mutex_) = 0;
