@@ -105,7 +105,7 @@ class TallyForecast {
     for (const auto [need, has, own] : finds_)
       hits[table_.Code(std::min(need + extra, kDepths - 1), has)] += own;
     ChanceCounts counts;
-    std::ranges::transform(hits, counts.begin(), [](float own) { return static_cast<int64_t>(own + 0.5F); });
+    std::ranges::transform(hits, counts.begin(), [](float own) { return std::lrint(own); });
     counts[table_.Worst(extra)] += fatal_;
     return counts;
   }

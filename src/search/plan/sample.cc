@@ -95,10 +95,10 @@ Eligibility Sample::Hide(absl::FunctionRef<bool(int64_t)> hide) const {
 std::optional<size_t> FindsFor(HeadCount::Goal goal, std::span<const Sample::Find> finds,
                                std::span<const uint8_t> excluded) {
   HeadCount count;
-  for (size_t size = 0; const Sample::Find& find : finds) {
-    if (++size <= excluded.size() && excluded[size - 1] != 0) continue;
-    count.Add(find.weight);
-    if (count.Meets(goal)) return size;
+  for (size_t i = 0; i < finds.size(); ++i) {
+    if (i < excluded.size() && excluded[i] != 0) continue;
+    count.Add(finds[i].weight);
+    if (count.Meets(goal)) return i + 1;
   }
   return std::nullopt;
 }

@@ -91,9 +91,11 @@ TEST(LazyMask, HidesTheSameInScatteredTiles) {
     }
     const Eligibility whole = std::move(filtering).Result();
     std::vector<uint32_t> tiles(trial % (LazyMask::kAtOnce + 1));
-    std::vector<Bits> hidden;
-    for (uint32_t& tile : tiles)
-      hidden.push_back(eligible.HiddenIn(tile = random() % sample.attributes().tiles()));
+    std::vector<Bits> hidden(tiles.size());
+    for (size_t i = 0; i < tiles.size(); ++i) {
+      tiles[i] = random() % sample.attributes().tiles();
+      hidden[i] = eligible.HiddenIn(tiles[i]);
+    }
     lazy.Hide(tiles, hidden);
     for (size_t i = 0; i < tiles.size(); ++i)
       ASSERT_EQ(hidden[i].words, whole.HiddenIn(tiles[i]).words) << trial;
