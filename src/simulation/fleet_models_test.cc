@@ -35,7 +35,7 @@ TEST(FleetOfModels, TightMemoryCostsNoLastCopyAndEndsEveryWait) {
 }
 
 TEST(FleetOfModels, ATightFleetThatLosesHalfOfItsMachinesServesItsCanaryInTime) {
-  for (const uint64_t seed : {1565, 1951})
+  for (const uint64_t seed : {622, 1077, 1565, 1951})
     EXPECT_EQ(SimulateTightFleet(seed, FleetBug::kNone, nullptr).violation, "") << seed;
 }
 

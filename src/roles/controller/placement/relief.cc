@@ -181,6 +181,8 @@ void Relief::Update(const Fleet& fleet, Instant now) {
     if (!Spend(fleet, shortage, shortage.for_lost, 1)) shortages.push_back(shortage);
   }
 
+  // Its replica may be holding last copies for a move, which then comes before any spare.
+  const bool any_lost = absl::c_any_of(shortages, [](const Shortage& one) { return one.for_lost > 0; });
   // An acknowledgement frees a predecessor.
   const bool jammed = !shortages.empty() && absl::c_none_of(fleet.records, [](const pb::Record* one) {
     return one->acknowledged() < one->floor().id();
@@ -197,7 +199,7 @@ void Relief::Update(const Fleet& fleet, Instant now) {
   for (size_t least = std::max(2U, fleet.records.config().replicas()); least > 0 && !any; --least) {
     for (const Shortage& one : shortages) {
       const bool for_rollout = one.rollout != 0 && least >= one.copies_kept;
-      if (!for_rollout && least < fleet.records.config().replicas()) continue;
+      if (!for_rollout && !any_lost && least < fleet.records.config().replicas()) continue;
       // A cutover would wait for each spare that stays to be staged too.
       if (!Spend(fleet, one, for_rollout ? UINT64_MAX : one.for_serving, least)) continue;
       const pb::Member& member = one.machine->node->member();

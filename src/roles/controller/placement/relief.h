@@ -5,7 +5,8 @@
 //  - at once to a shard that serves and has no copy, and
 //  - once no load is under way that would free memory, to its own shards and to a rollout that cannot go
 //    without it, but only as far as each shard keeps --replicas copies. So a move never costs a copy, and a
-//    rollout does only once an operator has accepted that.
+//    rollout does only once an operator has accepted that. The exception is a move while a shard that serves
+//    finds no memory for any copy, since that may be waiting for the move.
 // The last copy of a floor's or an open canary's shard never goes.
 #pragma once
 
