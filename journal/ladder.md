@@ -1,5 +1,7 @@
 # A ladder of loose thresholds
 
+[cheaper-planning.md](cheaper-planning.md) and [bolder-bars.md](bolder-bars.md) have since changed the flights, the rungs and the forecast.
+
 ## The problem
 
 A feed asks for 1,000 items with a filter, a cap and a seen list. In 0.7.0 the seen list made four in five such requests strict, and 3% went round twice. A probe at 40M priced the request at 4.5 and 5.1 plain ones in passes of 32 and 128.
