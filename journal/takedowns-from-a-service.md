@@ -21,6 +21,15 @@ The numbers are counts that follow from each design at five calls a second. Only
 Fences end in the order of their versions, so one waiting thread delays nobody. It still checks each change's receipt, since after a restore of etcd a later version does not vouch for an earlier one.
 In `tests/test_takedown_service.py`, 300 calls at once to two controllers with TLS took about 8 s in all.
 
+One run each of 20 s, with one id a call from the Python writer, on a local cluster of two shards with TLS and a crowded machine:
+
+| Calls a second | Least | Median | Most | Versions of the list |
+|---|---|---|---|---|
+| 5 | 6.9 s | 8.2 s | 8.9 s | 21 |
+| 50 | 6.9 s | 8.2 s | 9.0 s | 22 |
+
+So the cost does not grow with the rate. A change took about a second there, which is longer than the interval that the table above counts on. 600,000 ids took 15 s, as two messages with a fence each.
+
 A change that the leader refuses, for the list's size or the nodes' memory, fails only its largest calls. Those of under half that size are tried again.
 
 `TakeDown` has no `attempt`. The service cannot allow an item again, so a late call can undo only an operator's `takedown remove`, and that errs towards keeping a video down.
