@@ -1,6 +1,7 @@
 #include "search/dealt/crowds.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "absl/container/inlined_vector.h"
@@ -206,20 +207,27 @@ void Crowds::ScoreForAll(size_t list) const {
 }
 
 // Within a group, windows only move up.
+void Crowds::ScoreWindow(size_t reader, size_t first_list) {
+  if (scored_[reader] < first_list + kWindow)
+    scored_[reader] = derived_[reader]->ScoreLists(shard_->lists(), first_list, first_list + kWindow);
+}
+
 void Crowds::MoveWindows(size_t first_list, const PassMasks& masks, Blocks blocks) {
+  for (size_t reader = 0; !masks.differ() && reader < readers_.size(); ++reader) ScoreWindow(reader, first_list);
   for (Placed& crowd : all()) {
     std::array<uint8_t, kCrowd> visitors;
-    size_t count = 0;
-    for (size_t i = 0; i < crowd.size; ++i) {
-      visitors[count] = i;
-      count += (masks.PossibleFor(crowd.first + i) & blocks) != 0 ? 1 : 0;
+    std::iota(visitors.begin(), visitors.end(), 0);
+    size_t count = crowd.size;
+    if (masks.differ()) {
+      count = 0;
+      for (size_t i = 0; i < crowd.size; ++i) {
+        visitors[count] = i;
+        count += (masks.PossibleFor(crowd.first + i) & blocks) != 0 ? 1 : 0;
+      }
+      for (const uint8_t i : std::span(visitors).first(count)) ScoreWindow(members[crowd.first + i].reader, first_list);
     }
-    if (count == 0) continue;
-    for (const uint8_t i : std::span(visitors).first(count)) {
-      const uint32_t reader = members[crowd.first + i].reader;
-      if (scored_[reader] < first_list + kWindow)
-        scored_[reader] = derived_[reader]->ScoreLists(shard_->lists(), first_list, first_list + kWindow);
-    }
+    crowd.visits = count > 0;
+    if (!crowd.visits) continue;
     FillWindows(&reaches[crowd.first], std::span(visitors).first(count), shard_->tiles().list_sizes().data(),
                 first_list, crowd);
     kernels_->turn(crowd.windows[0].data(), kWindow, crowd.size, crowd.depths.data());

@@ -23,6 +23,7 @@ struct Crowds {
   };
   struct Placed : Crowd {
     size_t first;  // among the members
+    bool visits;   // whether any may find an item in the blocks that MoveWindows was last given
   };
 
   // Some of the readers' queries: the narrow ones, or the others.
@@ -82,6 +83,7 @@ struct Crowds {
   void CodeStrictly(std::span<const double> coordinates, StrictTerms& terms, int8_t* weights) const;
   void FillLoose(Placed& crowd, CrowdBytes* weights);
   void FillStrict(const Placed& crowd);
+  void ScoreWindow(size_t reader, size_t first_list);
   void RotateWaiting(uint32_t group);
   size_t RotateJobs(uint32_t group, bool kept);
 

@@ -177,7 +177,7 @@ class DealtScanner::Pass {
     for (TilePlan* plan = plans_.data(); Crowds::Placed& crowd : crowds_.all()) {
       crowd.hidden = masks_.differ() ? masks_.HiddenByQuery(number) + crowd.first : nullptr;
       crowd.shown = masks_.differ() ? masks_.ShownByQuery(number) + crowd.first : nullptr;
-      kernels_->plan(tile, crowd, *plan);
+      crowd.visits ? kernels_->plan(tile, crowd, *plan) : plan->SkipAll();
       work += plan++->work;
     }
     usual_work_ = ((15 * usual_work_) + work) / 16;

@@ -85,6 +85,11 @@ inline int DepthOf(const LaneTile& tile, size_t lane, const Crowd& crowd, size_t
 
 // Which look each query of a crowd takes at a tile.
 struct alignas(64) TilePlan {
+  void SkipAll() {
+    firsts.fill(0);
+    lines = work = 0;
+  }
+
   size_t lookers() const { return firsts[kSwept]; }
   std::span<const uint8_t> blind() const { return {&order[firsts[kBlind]], &order[firsts[kSwept]]}; }
   std::span<const uint8_t> swept() const { return {&order[firsts[kSwept]], &order[firsts[kSkipped]]}; }
