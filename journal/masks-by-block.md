@@ -26,8 +26,8 @@ That is 2.0 ms, and the quietest run took 3.7 ms. The counts follow from the thr
 
 | Step | What it gained by itself |
 |---|---|
-| **`--partition-by language`,** which existed | Looks fall from 76,000 to 26,000 and lines from 4.0M to 1.65M, and pairs rise by a third. Time falls to between 0.69 and 0.82, in passes of 32 to 128. A plain request takes 1.17 times 0.7.0's. |
-| **A bit for each common value and tile.** A query gets a mask only in the blocks of 8 tiles that have one of its listed values. Each line that masks read is fetched once for the pass. | 0.91 to 1.04 in time, so it was not resolved. Masks were then 7.5% of the profile. |
+| **`--partition-by language`,** which existed | Looks fall from 76,000 to 26,000 and lines from 4.0M to 1.65M, and pairs rise by a third. Time falls to between 0.67 and 0.88, in passes of 32 to 128. A plain request takes 1.17 times 0.7.0's. |
+| **A bit for each common value and tile.** A query gets a mask only in the blocks of 8 tiles that have one of its listed values. Each line that masks read is fetched once for the pass. | 0.91 to 1.00 in time, so it was not resolved. Masks were then 7.5% of the profile. |
 | **With AVX2, a tile's plan takes its vectors side by side,** and lists only the shapes that occur. The mask is applied within the look. | Planning fell from 3.5% to 1.7%, and applying masks from 0.8% to 0.2%. |
 | **Equal clauses are worked out once for a pass,** and a query's mask is the union of about five lines. The vectors of a `liked` request and the bands of a boost share theirs likewise. | Masks fell from 7.5% to between 5 and 6%. These three steps together took the time to 0.92. |
 | **Lists are scored, and windows filled, only for the queries that visit them.** Kept rotations take no lock and two allocations. | 0.97 for a main request in frames of two, and 0.77 for a fresh one |
@@ -51,7 +51,8 @@ An earlier run in turns, on a quieter machine, gave 2.82 and 3.07, 2.27 and 2.16
 At 2M, lists by language still gain nothing: lines fall by more than half, but 20% of requests are strict in place of 9%.
 
 Faiss with an id selector, on 200 requests of each kind at 2M, took 25,200 µs for a main request with a worst recall of 0.95 or more, and 8,200 for a fresh one. Both needed all of its 1,024 lists.
-At a mean of 0.95 it took 4,000 and 4,700, and its worst answers had 0.50 and 0.78. It is spared the cap and making its bitmaps. OURS
+At a mean of 0.95 it took 4,000 and 4,700, and its worst answers had 0.50 and 0.78. It is spared the cap and making its bitmaps.
+On the same requests and cores some minutes later, genpin's worst recall was 1. With planning and merging it took 2,960 and 710 µs in passes of 32, and 9,500 and 3,200 for a request alone. So it takes under half of Faiss's CPU either way. 40M was not tried.
 
 ## Narrow filters, and branches
 
@@ -87,6 +88,6 @@ Both are kinds of `bench/scan`: `quarter` and `quarter_in_branches`.
 ## What is left
 
 1. About 7% goes to setting out on a slice, nearly all in cache misses on the filters, the dictionaries and the jobs. Slices twice as long would save 3%, but the first of a group already has 45% of its work under lists by language, and would lengthen every frame.
-2. Strict rounds are 2 to 5% of main requests, and each costs about four loose ones.
+2. Strict rounds are 2 to 5% of main requests, and each costs three or four loose ones.
 3. In passes of 19, a fleet's replica spent a third of its scan waiting for tiles. Only fuller passes, or fewer shards for a replica, lower that.
 4. A `liked` request was not timed, since `scan_lab` makes no look-ups.

@@ -79,6 +79,8 @@ Only an order of the items that follows the filter avoids that, as the recent it
 
 ## Next
 
+[masks-by-block.md](masks-by-block.md) goes on from here.
+
 1. The masks of common values are most of what is left. With lists by language they are mostly empty, so a bit for each block of tiles would spare reading them.
 2. Testing rows is now the largest part after the looks.
 3. A running replica was profiled only before these changes and on an index in runs, both on shared cores.

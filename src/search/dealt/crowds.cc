@@ -213,7 +213,8 @@ void Crowds::ScoreWindow(size_t reader, size_t first_list) {
 }
 
 void Crowds::MoveWindows(size_t first_list, const PassMasks& masks, Blocks blocks) {
-  for (size_t reader = 0; !masks.differ() && reader < readers_.size(); ++reader) ScoreWindow(reader, first_list);
+  for (size_t reader = 0; !masks.differ() && reader < readers_.size(); ++reader)
+    ScoreWindow(reader, first_list);
   for (Placed& crowd : all()) {
     std::array<uint8_t, kCrowd> visitors;
     std::iota(visitors.begin(), visitors.end(), 0);
@@ -224,7 +225,8 @@ void Crowds::MoveWindows(size_t first_list, const PassMasks& masks, Blocks block
         visitors[count] = i;
         count += (masks.PossibleFor(crowd.first + i) & blocks) != 0 ? 1 : 0;
       }
-      for (const uint8_t i : std::span(visitors).first(count)) ScoreWindow(members[crowd.first + i].reader, first_list);
+      for (const uint8_t i : std::span(visitors).first(count))
+        ScoreWindow(members[crowd.first + i].reader, first_list);
     }
     crowd.visits = count > 0;
     if (!crowd.visits) continue;
