@@ -27,7 +27,7 @@ A load is never dropped, and a tight loop of them keeps memory as busy as it can
 | Lines that a tile's looks read, with repeats | What the scan does |
 |---|---|
 | Under 290 | Streams nothing, and loads only the picked lines. Five looks pick 190 of the 256, and one picks 74. |
-| Up to 910 | Prefetches the next tile as before, and loads the whole tile before its looks |
+| Up to 910, or 520 with AVX-512 | Prefetches the next tile as before, and loads the whole tile before its looks |
 | More | Only prefetches |
 
 ## The race
@@ -48,7 +48,7 @@ These are gains on Zen 3 over the earlier schedule, for plain requests at 6M ite
 A feed's requests at 2M read so many lines of each tile that neither change mattered there, in passes of 8 and 24.
 Rows 24 ahead in place of 48, and vectors 6 ahead with their first line asked for again, gained about 1% each. Loading single codes gained up to 3%.
 
-On Zen 5, the new schedule gained 1.02 to 1.03 for a feed at 40M with lists by language, and 0.98 and 0.99 for plain requests in passes of 4 and 16. Zen 4 was not measured.
+On Zen 5, the new schedule gained 1.02 to 1.03 for a feed at 40M with lists by language, and 0.98 and 0.99 for plain requests in passes of 4 and 16. Loading streamed tiles again cost it 3% to 4% in plain passes of 24 and 32, so with AVX-512 that ends at 520 lines. Zen 4 was not raced.
 
 ## What stands in the way
 

@@ -141,8 +141,9 @@ class DealtScanner::Pass {
   // own.
   bool AreMany(size_t lines) const { return 8 * lines >= 9 * tile_lines(); }
   bool Streams() const { return AreMany(usual_lines_); }
-  // Shorter visits are over before memory can bring the next tile, and some of their fetches are dropped.
-  bool StreamKeepsUp() const { return 2 * usual_lines_ >= 7 * tile_lines(); }
+  bool StreamKeepsUp() const {
+    return static_cast<float>(usual_lines_) >= kernels_->least_reads_to_stream * static_cast<float>(tile_lines());
+  }
 
   void TouchTile(size_t tile) {
     if (!std::exchange(in_cache_, true)) Touch(tiles_->Address(tile), tiles_->stride());

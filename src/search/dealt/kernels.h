@@ -163,6 +163,9 @@ struct DealtKernels {
                   VisitRoom& room, Fetching& fetching);
   // That reads a whole tile, so fewer pairs had better be sieved singly.
   size_t least_sieved;
+  // Looks that read a tile so many times over last until memory has brought the next. Of shorter ones, some
+  // fetches are dropped (codes/touch.h). Zen 3 drops far more than Zen 5.
+  float least_reads_to_stream = 2;
 };
 
 // For the best instruction set that this machine has.

@@ -673,7 +673,7 @@ size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, 
 
 }  // namespace
 
-const DealtKernels kAvx2DealtKernels{Turn, Plan, LookAt, List, SieveAll, 56};
+const DealtKernels kAvx2DealtKernels{Turn, Plan, LookAt, List, SieveAll, 56, 3.5};
 
 }  // namespace genpin
 // NOLINTEND(portability-simd-intrinsics)
