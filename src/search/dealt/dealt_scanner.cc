@@ -142,7 +142,8 @@ class DealtScanner::Pass {
   bool AreMany(size_t lines) const { return 8 * lines >= 9 * tile_lines(); }
   bool Streams() const { return AreMany(usual_lines_); }
   bool StreamKeepsUp() const {
-    return static_cast<float>(usual_lines_) >= kernels_->least_reads_to_stream * static_cast<float>(tile_lines());
+    return static_cast<float>(usual_lines_) >=
+           kernels_->least_reads_to_stream * static_cast<float>(tile_lines());
   }
 
   void TouchTile(size_t tile) {
@@ -227,7 +228,7 @@ class DealtScanner::Pass {
       // About so many lines are still in memory. Two of those cost what a pair does if it is sieved singly.
       const size_t unread =
           in_cache_ ? 0 : tile_lines() * tile_lines() / (tile_lines() + (2 * size_t{plan.lines}));
-      if (pairs < kernels_->least_sieved + (unread / kLinesForAPair))
+      if (pairs - std::min(pairs, unread / kLinesForAPair) < kernels_->least_sieved)
         return singles_.Add(number, crowd, plan, std::span(room_->pairs).first(pairs));
       TouchTile(number);
       pairs = kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching);
