@@ -1,7 +1,7 @@
 """A run's figures, from every generator's events and every host's meter."""
 
 from collections import Counter
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from plan import Plan
@@ -101,11 +101,11 @@ def counters(meters: dict[str, Any]) -> dict[str, float]:
     return {name: round(value, 1) for name, value in grown if value and "_seconds_" not in name}
 
 
-def tail(meters: dict[str, Any]) -> dict[str, float]:
-    """The mean ms in each step of the slowest 1% at each gateway."""
+def journey(meters: dict[str, Any], which: Literal["timed", "tail"]) -> dict[str, float]:
+    """The mean ms in each step, of all requests or of the slowest 1% at each gateway."""
     grown = _grown(meters)
-    requests = max(1, grown["genpin_tail_requests_total"])
-    steps = {name: seconds for name, seconds in grown.items() if name.startswith("genpin_tail_step")}
+    requests = max(1, grown[f"genpin_{which}_requests_total"])
+    steps = {name: seconds for name, seconds in grown.items() if name.startswith(f"genpin_{which}_step")}
     return {name.split('"')[1]: round(1000 * seconds / requests, 2) for name, seconds in steps.items()}
 
 

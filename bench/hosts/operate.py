@@ -172,7 +172,8 @@ def report(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
     result["roles"] = figures.cost(plan, meters, result["rate"])
     result["counters"] = figures.counters(meters)
     result["steps"] = figures.steps(meters)
-    result["slowest_1_percent_ms"] = figures.tail(meters)
+    result["mean_request_ms"] = figures.journey(meters, "timed")
+    result["slowest_1_percent_ms"] = figures.journey(meters, "tail")
     result["time"] = time_table.by_role(plan, meters, result["rate"])
     result["rollouts"] = time_table.rollouts(plan, meters, timeline)
     result["generator_max_lag_ms"] = max(
