@@ -83,7 +83,7 @@ class Feed:
     def kinds(self) -> np.ndarray:
         """A name for each line of the requests."""
         bloom = np.where(self.plan["seen"] > MOST_LISTED, " with a Bloom filter", "")
-        return np.char.add(self.plan["kind"], np.where(self.plan["kind"] == "main", bloom, ""))
+        return np.asarray(np.char.add(self.plan["kind"], np.where(self.plan["kind"] == "main", bloom, "")))
 
     @cached_property
     def attributes(self) -> np.ndarray:

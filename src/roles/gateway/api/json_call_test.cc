@@ -47,9 +47,14 @@ TEST(JsonCall, CountsFeaturesAndValuesBeforeParsingAndNotWithinStrings) {
   TestGateway gateway;
   std::string features = R"("a": {"strings": ["\"{)" + std::string(300'000, ',') + R"("]})";
   for (int i = 1; i < 4096; ++i) absl::StrAppend(&features, ",\"", i, "\": {}");
-  std::string rest = R"(}, "cap": {}, "filter": [{})";
-  for (int i = 1; i < 2 * 256; ++i) rest += ",{}";  // as many as all conditions and their branches
-  rest += "]}";
+  const auto list = [](size_t count, const std::string& each) {
+    return "[" + absl::StrJoin(std::vector(count, each), ",") + "]";
+  };
+  const std::string boosts = R"("boosts": )" + list(4, "{}");
+  // The filter has as many objects as all conditions and their branches.
+  const std::string rest =
+      absl::StrCat(R"(}, "cap": {}, "filter": )", list(512, "{}"), R"(, "query_vectors": )", list(64, "{}"),
+                   R"(, "sources": )", list(8, "{" + boosts + "}"), ",", boosts, "}");
   EXPECT_EQ(Post(gateway, R"({"features": {)" + features + rest).status, 200);
   EXPECT_THAT(Post(gateway, R"({"features": {"b": {}, )" + features + rest).body,
               HasSubstr("over 4096 features"));
