@@ -55,7 +55,7 @@ We first let a flight remember that an earlier one had met many takedowns. That 
 | Its merge, of 16 replies | 209 (225) | 167 (193) |
 | Planning a plain request at 40M and 2M | 114 and 44 | 113 and 41 |
 
-We had aimed at 250 µs and 50, and missed both. Half of planning is the search's trips to memory, and nothing else has over 7%. The merge takes about 40 ns for each of 4,000 hits, spread over decoding, the seen list, the sort, the cap and the tally.
+We had aimed at 250 µs and 50, and missed both. Half of planning is the search's trips to memory, an eighth the masks, and nothing else over a twentieth. The merge takes about 40 ns for each of 4,000 hits, spread over decoding, the seen list, the sort, the cap and the tally.
 A slice of the fleet then showed that replicas were the bottleneck, so we turned to [the bars](bolder-bars.md).
 
 ## What failed
