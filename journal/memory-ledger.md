@@ -47,7 +47,7 @@ In four, a rollout took a third copy by itself. In one, a move took a shard from
 
 We had believed that moves need to spend spares, or replicas that trade their sets would jam. They trade one copy at a time, and the usual 400 seeds of tight memory passed without it.
 But 2 of 2,500 then left a canary's shard without a copy. Its replica held last copies for a move, and that move waited for memory that only spares could give. So while a shard that serves finds no memory for any copy, a move may still spend them.
-With that, all 2,500 seeds pass. The plain fleet passed 5,000 before that exception, and its usual 1,000 after it.
+With that, 7,000 seeds pass. The plain fleet passed 5,000 before that exception, and its usual 1,000 after it.
 The simulations now allow a lost copy only just after some shard had none, or after `accept --for copies`. That also holds for the fleets with several models, where any machine that lacked memory had been excused.
 
 **The cost.** After a set of a tight fleet has lost members for good, the next rollout or rollback waits for that command, where with three copies it went on by itself.
