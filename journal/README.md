@@ -129,6 +129,23 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | Running and checking | The question |
 |---|---|
 | [feed-figures](feed-figures.md) | What did the work on a feed's requests gain in a running cluster, and what lost? |
+| [forty-million-feed](forty-million-feed.md) | What limits a feed over 40M items on separate machines? |
+| [where-the-time-goes](where-the-time-goes.md) | Where does the time of the main job go at full size, beside the hardware's limit? |
+| [masks-by-block](masks-by-block.md) | What does a replica spend on each tile and query? |
+| [cost-of-a-hit](cost-of-a-hit.md) | Why does a hit take five to fourteen rows? |
+| [fetching-tiles](fetching-tiles.md) | How are tiles fetched where prefetches are dropped? |
+| [cheaper-planning](cheaper-planning.md) | What does planning a feed's request need? |
+| [bolder-bars](bolder-bars.md) | How bold may the bars of a long answer be? |
+| [packed-hits](packed-hits.md) | How few bytes can a hit take? |
+| [shard-guide](shard-guide.md) | Which shards may hold a named item? |
+| [gateway-costs](gateway-costs.md) | What does each step of a gateway cost, beside the least? |
+| [memory-ledger](memory-ledger.md) | How does a node account for its memory? |
+| [rollout-cost](rollout-cost.md) | What do a build, a publish and a load cost? |
+| [boosts](boosts.md) | How does a score gain freshness or quality under the same guarantee? |
+| [returned-attributes](returned-attributes.md) | How does an answer get its items' values, when shards keep hashes? |
+| [takedowns-from-a-service](takedowns-from-a-service.md) | How do many calls share a takedown's fence? |
+| [publishing-an-export](publishing-an-export.md) | Where does the index go when `publish` builds it? |
+| [following-a-request](following-a-request.md) | How is one slow request followed? |
 | [feed-workload](feed-workload.md) | What does a feed send, and what does 0.7.0 make of it? |
 | [limits-without-a-fix](limits-without-a-fix.md) | Which bugs can no change to genpin fix? |
 | [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |

@@ -36,3 +36,20 @@ Every machine was Zen 3, which has only AVX2, where the plain target was met on 
 ## The second slice, and the whole
 
 **With lists by language and the changes that the first slice led to, what does the quarter answer, and does a rollout go through beside the writes?** Then the whole fleet runs once, to show where its time goes: three copies cannot tell how twelve share the work of slow hosts.
+
+These machines were Zen 4, with 10 to 14% of their time stolen. The commit was 9c2eeb97, and the requests were a true feed's.
+
+| Fleet | Offered | Answered | p50, p99 in ms | Queries in a pass | A frame, a round: mean ms | Replicas' CPU, ms an answer | Gateways': process, tunnel |
+|---|---|---|---|---|---|---|---|
+| Quarter | 12,500 | 12,450 | 36, 100 | 16 | 4.6, 27 | 19 | 1.4, 0.9 |
+| Quarter, with writes | 25,000 | 14,200 | 43, 99 | 19 | 5.2, 32 | 19 | 1.4, 0.8 |
+| Whole | 100,000 | 71,500 | 44, 101 | 30 | 5.9, 31 | 15 | 1.3, 0.7 |
+| Whole, the second generation | 100,000 | 65,200 | 46, 108 | 27 | 5.6, 29 | 16 | 1.4, 0.8 |
+| The same | 20,000 | 20,000 | 25, 81 | 6 | 2.7, 18 | 34 | 2.0, 1.8 |
+
+The processor, the index and the code all changed since the first slice, so this does not tell what each gained. Twelve copies answered a quarter more for each core than three.
+Only the second generation had [the bolder bars](bolder-bars.md). They showed no gain, but by then there were 60,000 uploads, one replica fewer, and more time stolen from gateways.
+
+The quarter did not predict success, and we ran the whole for [its table](where-the-time-goes.md), which has the long run. The writes no longer troubled the store, whose machine now had eight cores and used one or two.
+
+Two smaller things showed. Replicas that read the store through another address warned for a moment, as they joined, that it was a copy. And when 144 replicas joined at once, some loads timed out on the store and were tried again. All were ready after about a minute.

@@ -6,6 +6,7 @@ import ssl
 import time
 import urllib.request
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,9 +20,13 @@ def _process(pid: int | None, forked: bool = False) -> tuple[float, int]:
     """CPU seconds and resident bytes, with its children's, or zeros if it is gone. Forks share memory."""
     try:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        lists = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
     except OSError:
         return 0, 0
+    lists = []
+    with suppress(OSError):  # A thread may end meanwhile.
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            with suppress(OSError):
+                lists.append(path.read_text())
     children = [_process(int(child), forked=True) for child in " ".join(lists).split()]
     seconds = sum(map(int, fields[11:15])) / _TICKS + sum(seconds for seconds, _ in children)
     shared = 0 if forked else sum(resident for _, resident in children)

@@ -101,13 +101,10 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2061](B2061-changes-of-departed-items-pile-up.md) | Changes of attributes were never trimmed, and those of departed items stayed in memory (open) |
 | [B2078](B2078-a-bake-ignored-a-gateway-without-etcd.md) | A bake took the silence of a gateway without etcd for health, fixed in part (open) |
 | [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller, fixed in part (open) |
-| [B2340](B2340-stand-ins-block-a-rollout.md) | Stand-ins for a dead replica took the memory that a rollout needed, fixed in part (open) |
 | [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout, fixed in part (open) |
 | [B2448](B2448-a-python-process-aborted-at-its-exit.md) | A Python process that had used the clients aborted at its exit (open) |
-| [B2481](B2481-replicas-kept-the-additions-of-shards-that-had-left.md) | Replicas went on taking the additions of shards that had left, fixed in part (open) |
-| [B2483](B2483-a-tight-fleet-leaves-a-canary-short-of-copies.md) | A tight fleet that loses half of its replicas leaves a canary short of copies (open) |
-| [B2486](B2486-changes-are-kept-once-for-each-arrival.md) | A replica keeps all changed attributes once for each arrival of shards, fixed in part (open) |
 | [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch (open) |
+| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name, fixed in part (open) |
 
 ## Fixed
 
@@ -709,6 +706,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2321](B2321-the-use-of-an-attribute-was-forgotten.md) | The hold for `attributes` forgot a gateway that had restarted or lost etcd |
 | [B2322](B2322-a-try-without-a-filter-ended-a-canary.md) | One try without its required filter ended a sound canary |
 | [B2323](B2323-regions-parted-after-an-import.md) | After `route import`, regions parted again when changes were undone |
+| [B2340](B2340-stand-ins-block-a-rollout.md) | Stand-ins for a dead replica took the memory that a rollout needed |
 | [B2341](B2341-first-publish-gets-no-stand-in.md) | A second model's first generation gets no stand-in |
 | [B2360](B2360-retreats-hid-a-models-service.md) | After a canary's retreat, four brief runs pushed out a model that had served long |
 | [B2361](B2361-repeats-undid-a-later-export.md) | The upgrade of a restored cluster appended old writes again, over a later export |
@@ -784,9 +782,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2465](B2465-a-lost-record-cost-a-generations-files.md) | After the loss of one claim or marker, the clean-up deleted a generation's files |
 | [B2466](B2466-a-wrong-digit-reached-the-spare.md) | A wrong digit in a live store's `cluster.json` was copied over its spare |
 | [B2480](B2480-a-rollout-waited-for-an-accept-that-nothing-asked-for.md) | A rollout waited for an `accept` that nothing asked for |
+| [B2481](B2481-replicas-kept-the-additions-of-shards-that-had-left.md) | Replicas went on taking the additions of shards that had left |
 | [B2482](B2482-a-gateway-hung-in-a-named-models-retreat.md) | A gateway that started in a named model's retreat never became ready |
+| [B2483](B2483-a-tight-fleet-leaves-a-canary-short-of-copies.md) | A tight fleet that loses half of its replicas leaves a canary short of copies |
 | [B2484](B2484-a-drain-waited-for-a-first-generation.md) | A drain waited for another model's first generation that nobody could load |
 | [B2485](B2485-a-filled-gap-did-not-end-an-unloaded-hold.md) | Filling a gap did not end the hold of a generation that had lost its memory |
+| [B2486](B2486-changes-are-kept-once-for-each-arrival.md) | A replica keeps all changed attributes once for each arrival of shards |
 | [B2500](B2500-others-ids-taken-down.md) | A takedown list headed `sound_id` or `uid` was taken for videos |
 | [B2501](B2501-json-decimal-bound-and-null-list.md) | JSON rounded a bound that ends in `.0`, and dropped an `any_of` that is null |
 | [B2502](B2502-choices-ignored-attribute-types.md) | An index with other types of attributes passed for a retry |
@@ -807,7 +808,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2532](B2532-four-releases-had-no-stored-fixture.md) | CI did not open a whole store of every release |
 | [B2550](B2550-pack-mixed-alike-attributes.md) | Packing gave an attribute the value of another with an alike name |
 | [B2551](B2551-gap-check-exhausted-controllers.md) | The check for `fresh-gap` took one controller after another past its memory limit |
-| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name |
 | [B2553](B2553-staged-refresh-hid-a-gap.md) | A staged refresh hid the serving generation's gap from `items missing` |
 | [B2554](B2554-rollback-without-its-additions.md) | `keep` and `rollback` took a generation whose additions had been trimmed |
 | [B2555](B2555-pack-dropped-a-value-that-was-not-replaced.md) | A pack dropped a value that a later write had not replaced |
@@ -876,3 +876,4 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B3147](B3147-killed-backup-kept-its-hold.md) | A killed backup kept its hold after it was repeated |
 | [B3148](B3148-a-trial-in-a-lull-ended-at-once.md) | A model had no peak although it had made the cluster's, and went live without its trial |
 | [B3149](B3149-each-takedown-read-every-id.md) | Each `takedown add` read every id of the catalog from the store |
+| [B3340](B3340-json-limit-omits-sources.md) | JSON refused the largest request with sources |
