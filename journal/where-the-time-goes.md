@@ -37,7 +37,7 @@ All 10,447,840 requests got a complete answer. Gateways refused 165 as unavailab
 
 ## How the limits were counted
 
-They are arithmetic on [a crowded core's figures](scan-limits.md), for this design and not for any.
+They are arithmetic, for this design and not for any. The costs of a line, a row and a stream were measured apart, on crowded Zen 5 cores.
 
 - **A pass** streams 1.28 GB of codes. At 6.5 GB/s a core that is 200 core-ms, or 1.6 ms on the 128 cores of one copy.
 - **A query** reads 1.66M cached lines at 0.45 ns, tests about 40,000 rows at 20 ns, and scores 5,000: 1.8 ms. With 70 queries in a pass, an answer takes 4.7 ms, and 1,536 cores give 330,000. We measured 15 ms, in passes of 30.
