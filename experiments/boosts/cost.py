@@ -64,7 +64,7 @@ def main() -> None:
                 for kind, folder in folders.items():
                     print(f"use {folder}\ntime 32 {QUERIES}", file=lab.stdin, flush=True)
                     spent = json.loads(lab.stdout.readline())
-                    costs[kind].append(spent["replicas"] + spent["planning"] + spent["merging"])
+                    costs[kind].append(spent["replicas"] + spent["planning"] + spent.get("merging", 0))
     for kind, turns in costs.items():
         ratios = np.divide(turns, costs["none"])
         print(f"{kind:15} {median(turns):8.0f} us  {median(ratios):.2f} (worst {max(ratios):.2f})")

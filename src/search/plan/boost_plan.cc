@@ -21,10 +21,6 @@ constexpr double kNegligibleShare = 0.03;
 constexpr size_t kLeastFindsToFit = 16;
 constexpr double kFadeBelow = 0.8;
 
-double BoostOfSampled(std::span<const Boost> boosts, const Sample& sample, uint32_t item) {
-  return BoostOf(boosts, sample.attributes().attributes(), item).value_or(0);
-}
-
 // The eligible items that pass a filter, and their number.
 std::pair<Eligibility, size_t> Passing(const Filter& filter, const Sample& sample,
                                        const Eligibility& eligible) {
@@ -38,7 +34,7 @@ std::pair<Eligibility, size_t> Passing(const Filter& filter, const Sample& sampl
 // of the band's bound.
 class BandSearch {
  public:
-  BandSearch(std::span<const Boost> boosts, std::span<const BoostBand> bands, size_t band, double bound,
+  BandSearch(const SampledBoosts& boosts, std::span<const BoostBand> bands, size_t band, double bound,
              const Sample& sample, const BoostPlan::Vector& vector)
       : boosts_(boosts), bands_(bands), band_(band), bound_(bound), sample_(sample), vector_(vector) {}
 
@@ -47,7 +43,7 @@ class BandSearch {
   float AddFinds(Sample::Goal goal, float known, Sample::IdCheck check, const Eligibility& eligible,
                  std::vector<Sample::Find>& finds) const {
     const auto handicap = [this](uint32_t item) {
-      const double boost = BoostOfSampled(boosts_, sample_, item);
+      const double boost = boosts_.Of(item);
       return BandWith(bands_, boost) == band_ ? HandicapOf(boost) : HUGE_VALF;
     };
     goal.handicap = handicap;
@@ -56,7 +52,7 @@ class BandSearch {
       goal.known = ProductNeeded(known, vector_.length, bound_);
     const Sample::Cut cut = sample_.CutAt(goal, 1, vector_.unit, *vector_.prepared, check, &eligible);
     for (Sample::Find find : cut.best) {
-      const double boost = BoostOfSampled(boosts_, sample_, find.item);
+      const double boost = boosts_.Of(find.item);
       const float product = find.score + (HandicapOf(boost) * (1 - (4 * FLT_EPSILON)));
       find.score = BoostedScore(product, vector_.length, boost);
       find.given = BoostedScore(find.given, vector_.length, boost);
@@ -80,7 +76,7 @@ class BandSearch {
     return static_cast<float>(std::clamp((bound_ - boost) / length, 0., kHighest));
   }
 
-  std::span<const Boost> boosts_;
+  const SampledBoosts& boosts_;
   std::span<const BoostBand> bands_;
   size_t band_;
   double bound_;
@@ -89,6 +85,19 @@ class BandSearch {
 };
 
 }  // namespace
+
+SampledBoosts::SampledBoosts(std::span<const Boost> boosts, const Sample& sample)
+    : boosts_(boosts),
+      sample_(sample),
+      conditional_(std::ranges::any_of(boosts, [](const Boost& boost) { return !boost.when.empty(); })) {}
+
+double SampledBoosts::Of(uint32_t item) const {
+  const auto compute = [&] { return BoostOf(boosts_, sample_.attributes().attributes(), item).value_or(0); };
+  if (!conditional_) return compute();
+  const auto [known, is_new] = known_.try_emplace(item);
+  if (is_new) known->second = compute();
+  return known->second;
+}
 
 void BoostPlan::Survey(const Vector& longest, const Filtered& filtered) {
   if (std::exchange(surveyed_, true)) return;
@@ -125,7 +134,7 @@ Sample::Cut BoostPlan::CutAt(Sample::Goal goal, const Vector& vector, Sample::Id
     const double bound = std::min(bands[band].bound, model_->highest_sampled());
     const Filter& mask = bands[band].mask;
     const Eligibility own = mask.empty() ? Eligibility() : Passing(mask, sample, *eligible).first;
-    const BandSearch search(boosts_, bands, band, bound, sample, vector);
+    const BandSearch search(sampled_, bands, band, bound, sample, vector);
     threshold = search.AddFinds(goal, threshold, check, mask.empty() ? *eligible : own, finds);
     if (bound == model_->highest_sampled()) break;
   }
@@ -139,7 +148,7 @@ BoostModel::Bands BoostPlan::BandsFor(const Sample::Cut& cut) const {
   double boosts = 0;
   for (const Sample::Find& find : cut.best) {
     nearby.found += find.weight;
-    boosts += find.weight * BoostOfSampled(boosts_, searcher_.sample(), find.item);
+    boosts += find.weight * sampled_.Of(find.item);
   }
   if (cut.best.size() < kLeastFindsToFit) return model_->BandsFor(cut.threshold);
   nearby.threshold = cut.best.back().score - (boosts / nearby.found);
@@ -153,7 +162,7 @@ void BoostPlan::NoteSpares(float threshold, std::span<Sample::Find> finds) const
   const std::vector<BoostBand> bands =
       BandsOf(boosts_, BandsFor({.threshold = threshold, .best = finds}).levels);
   for (Sample::Find& find : finds) {
-    const double boost = BoostOfSampled(boosts_, searcher_.sample(), find.item);
+    const double boost = sampled_.Of(find.item);
     find.spare = BoostedScore(0, 0, bands[BandWith(bands, boost)].bound - boost);
   }
 }

@@ -6,9 +6,25 @@
 #include <span>
 #include <string>
 
+#include "absl/container/flat_hash_map.h"
 #include "search/plan/boost_model.h"
 
 namespace genpin {
+
+// What one query's boosts give the items of the sample. Each vector, band and round meets the same items
+// again, so it remembers what took conditions to work out.
+class SampledBoosts {
+ public:
+  SampledBoosts(std::span<const Boost> boosts, const Sample& sample);
+
+  double Of(uint32_t item) const;
+
+ private:
+  std::span<const Boost> boosts_;
+  const Sample& sample_;
+  bool conditional_;
+  mutable absl::flat_hash_map<uint32_t, double> known_;
+};
 
 // One thread at a time. All scores here are whole ones, as the client gets them.
 class BoostPlan {
@@ -21,7 +37,7 @@ class BoostPlan {
 
   // The first two must outlive this. The answer is to have `wanted` items.
   BoostPlan(std::span<const Boost> boosts, const Searcher& searcher, size_t wanted)
-      : boosts_(boosts), searcher_(searcher), wanted_(wanted) {}
+      : boosts_(boosts), searcher_(searcher), sampled_(boosts, searcher.sample()), wanted_(wanted) {}
 
   // The items of the sample that the query's filter leaves.
   struct Filtered {
@@ -47,6 +63,7 @@ class BoostPlan {
 
   std::span<const Boost> boosts_;
   const Searcher& searcher_;
+  SampledBoosts sampled_;
   size_t wanted_;
   bool surveyed_ = false;
   std::optional<BoostModel> model_;  // absent if the sample has too few eligible items for a threshold
