@@ -27,7 +27,7 @@ The gateway chooses the bounds by a small dynamic program over a model of cost (
 
 The aim was at most 1.5 times the request without it, for a mild boost. **It is met for one boost at 40M items, barely so for freshness, and missed at 2M and for two boosts.**
 
-The figures are the CPU of planning, scan and merge over that of the same requests without boosts. They are of `scan_lab` with AVX2 and passes of 32, as the median of three alternating turns on a crowded Zen 5. The 40M figures are of 4 shards, scaled up.
+The figures are the CPU of planning, scan and merge over that of the same requests without boosts. They are of `scan_lab` with AVX2 and passes of 32, as the median of three alternating turns on a crowded Zen 5. The 40M figures are of 4 shards, scaled up, and leave the merge out.
 `experiments/boosts/cost.py` repeats them. A weight of 0.1 is mild here: it is about the gap between the scores of rank r and 5r. No running cluster was timed.
 
 | Boost | Feed request, 40M | Feed request, 2M | Plain 200, 2M |
@@ -39,6 +39,8 @@ The figures are the CPU of planning, scan and merge over that of the same reques
 | Quality, 0.5 | 1.67 | 1.97 | 2.19 |
 | Against length | 1.39 | 1.72 | 1.47 |
 | For length, which has a long tail | 1.98 | 1.94 | 2.72 |
+
+A later run at 2M, with the bolder bars of long answers, gave feed requests 1.58, 1.54, 1.56, 1.84, 1.95, 1.51 and 1.64, in the table's order.
 
 The gateway's planning alone takes 2.5 to 4 times as long, since it searches the sample once without boosts and once for each band.
 
@@ -57,6 +59,8 @@ The changes of the second row were not timed one by one.
   The cause was its shape. For the twentieth of queries that a Bloom filter sends deep, an exponential tail said that every item reached every band's threshold. Bands then seemed to gain nothing, and the plan was one band without a threshold. A normal tail brought the count to 8,638.
 - **Copies of a filter.** One drawn request never got an answer: eight sources with boosts, under a filter with a list of 1,109 creators. It took 400 ms of the replicas, and 34 without its boosts.
   Each band of each vector had its own copy of the list. Look-ups were kept by a list's address, so the copies pushed each other out. Equal lists now count as one, and the request takes 50 to 70 ms.
+- **Conditions, over and over.** Another had 14 vectors, four boosts with long conditions, and a count of 2,000 under a cap of one for each creator. The gateway worked each sampled item's boost out again for every vector and band.
+  It now remembers a conditional boost for the request, which took its CPU from 540 to 143 ms.
 
 ## What stands in the way
 
@@ -69,6 +73,7 @@ Two things might gain more, and were not tried: a layout that keeps high values 
 
 - Where the sample lacks the attribute, or its values have mostly changed, answers are right and costly.
 - A negative weight gets no help from the tiles, which know their highest values and not their lowest.
+- That request with 14 vectors still takes 670 ms of CPU on 100,000 items, and 250 without its boosts. On crowded cores it can miss its deadline, and so fail `tools/all_fields.py`. Replicas too work a hit's boost out for each vector.
 - With a zero vector and many equal boosts, all items of that boost are scored.
 
 ## Choices in the interface

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -74,7 +75,10 @@ def test_an_either_passes_by_any_branch_in_each_interface(cluster, attributed, t
 
     (tmp_path / "one.jsonl").write_text(json.dumps(request))
     told = cluster.run("explain", "--request", tmp_path / "one.jsonl", "--item", failing).stdout
-    assert 'filter[0], in every branch (either[0] on "regions"; either[1] on "age_rating")' in told
+    branches = (
+        r'either\[0\] on "regions", for which it has .+; either\[1\] on "age_rating", for which it has \d+'
+    )
+    assert re.search(rf"filter\[0\], in every branch \({branches}\)", told)
     load = cluster.start_load(attributed[0], 50, 1, "--requests", tmp_path / "one.jsonl", "--vary")
     check_load(cluster, load).require_pass()
     assert load.summary()["complete"] > 0
