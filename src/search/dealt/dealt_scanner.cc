@@ -44,6 +44,16 @@ void TouchPicks(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan) 
   }
 }
 
+// The next tile mostly has the same visitors. This asks for as many of their lines as Zen 3 will not drop,
+// which are those that the longest look begins with.
+void FetchFirstPicks(const LaneTile& next, const Crowd& crowd, const TilePlan& plan) {
+  if (plan.firsts[kBlind] == 0) return;
+  const Picks& picks = crowd.picks[plan.order[plan.firsts[kBlind] - 1]];
+  for (size_t i = 0; i < 8; ++i) __builtin_prefetch(next.codes()->low.words.data() + picks[i]);
+  for (size_t i = 0; i < 16; ++i) __builtin_prefetch(next.codes()->high.words.data() + picks[i]);
+  asm volatile("");  // Or GCC drops the loops.
+}
+
 }  // namespace
 
 class DealtScanner::Pass {
@@ -218,6 +228,7 @@ class DealtScanner::Pass {
     const LaneTile& tile = tiles_->At(number);
     if (AreMany(plan.lines)) TouchTile(number);
     if (!in_cache_) TouchPicks(tile, crowd, plan);
+    if (!Streams()) FetchFirstPicks(tiles_->At(number + 1), crowd, plan);
     kernels_->look(tile, hidden, crowd, plan, *room_, fetching);
     Burst(fetching.stream);
     size_t pairs = kernels_->list(plan.lookers(), *room_);
