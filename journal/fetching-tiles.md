@@ -50,6 +50,8 @@ Rows 24 ahead in place of 48, and vectors 6 ahead with their first line asked fo
 
 On Zen 5, the new schedule gained 1.02 to 1.03 for a feed at 40M with lists by language, and 0.98 and 0.99 for plain requests in passes of 4 and 16. Loading streamed tiles again cost it 3% to 4% in plain passes of 24 and 32, so with AVX-512 that ends at 520 lines. Zen 4 was not raced.
 
+Where tiles are not streamed, 24 lines of the next one are prefetched by this one's longest look. That gained 1.01 to 1.03 on Zen 5, with lists by language.
+
 ## What stands in the way
 
 From about 12 visitors, a tile costs the longer of its 260 lines and its looks. The AVX2 look takes about ten vector operations for a line, and on the fleet 1.8 ns, which is about what half of a real core can do.
