@@ -131,6 +131,9 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [feed-figures](feed-figures.md) | What did the work on a feed's requests gain in a running cluster, and what lost? |
 | [forty-million-feed](forty-million-feed.md) | What limits a feed over 40M items on separate machines? |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time of the main job go at full size, beside the hardware's limit? |
+| [feed-tail](feed-tail.md) | Where does a feed's time go on one machine? |
+| [stolen-slices](stolen-slices.md) | What happens to a slice whose thread loses its core? |
+| [idle-cores-refuse](idle-cores-refuse.md) | What counts as queueing at a gateway? |
 | [masks-by-block](masks-by-block.md) | What does a replica spend on each tile and query? |
 | [cost-of-a-hit](cost-of-a-hit.md) | Why does a hit take five to fourteen rows? |
 | [fetching-tiles](fetching-tiles.md) | How are tiles fetched where prefetches are dropped? |
