@@ -88,6 +88,9 @@ Its runs found a false alarm in the checker. While the capped attribute of a ret
 A first mend only excused a short answer, and later sources then seemed to lose recall. Now nothing is owed of a value that such items may have filled.
 Another false alarm was a request that was never answered. It liked an upload that had been taken down before a rollback. Such an item is no gap, so the earlier run never got it, and NOT_FOUND was right.
 
+With boosts and returned attributes, 24 stories on fresh seeds had 78,376 answers, and none was wrong. The worst recall was 0.995. They ran on several successive builds, and 13,052 of the answers were of 100,000 items and the rest of 20,000.
+Three stories failed for one unanswered request each. One was that false alarm. The other two ran out of time on crowded cores, and are in [boosts](boosts.md#how-it-got-there).
+
 ## The gateway's CPU outside the search
 
 A running gateway was profiled on feed traffic at 300 requests a second. Parsing long lists, building the id set, checking the filter and encoding the reply took about 5% together, so none was changed.
