@@ -33,7 +33,7 @@ The hedge, the network and the replica are those of the reply that came last.
 | While gateways loaded | 40% | 101 |
 | After the cutover | 14% | 69 |
 
-All 10,447,840 requests got a complete answer. Gateways refused 165 as unavailable, which the clients sent again. We do not know why.
+All 10,447,840 requests got a complete answer, and kept the cutover. 10,080 were checked by brute force, and the worst had a recall of 0.995. Gateways refused 165 as unavailable, which the clients sent again. We do not know why.
 
 ## How the limits were counted
 
