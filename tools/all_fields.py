@@ -90,12 +90,13 @@ class Traffic:
         self._drawn += count
 
     def finish(self, lacking: set[int]) -> None:
-        """A cluster at rest owes an answer to each refused request that likes none of the lacking items."""
-        self._refused = [request for request in self._refused if lacking.isdisjoint(request.like_item_ids)]
+        """At rest, each refused request is owed an answer, or NOT_FOUND if it likes a lacking item."""
         for _ in range(ATTEMPTS_AT_REST):
             again, self._refused = self._refused, []
             for request in again:
-                self._send([request])
+                code = self._send([request]).get(request.tag)
+                if code == "NOT_FOUND" and not lacking.isdisjoint(request.like_item_ids):
+                    self._refused.pop()
         unanswered = self.record.with_name("unanswered.jsonl")
         unanswered.write_text("".join(json.dumps(as_json(request)) + "\n" for request in self._refused))
         if self._refused:
@@ -104,7 +105,9 @@ class Traffic:
         for channel in self._channels:
             channel.close()
 
-    def _send(self, requests: list[pb.CandidatesRequest]) -> None:
+    def _send(self, requests: list[pb.CandidatesRequest]) -> dict[int, str]:
+        """Returns the codes of the refusals, by tag."""
+        codes = {}
         by_tag, sent_ns = {request.tag: request for request in requests}, time.time_ns()
         stream = self._channels[len(self._events) % len(self._channels)].stream_stream(
             "/genpin.v1.Candidates/StreamCandidates",
@@ -118,9 +121,11 @@ class Traffic:
             for refusal in batch.refusals:
                 self._refused.append(by_tag.pop(refusal.tag))
                 self.refusals[name := CODE_NAMES[refusal.code]] += 1
+                codes[refusal.tag] = name
                 if name not in PASSING_REFUSALS:
                     self.faults.append(f"{name}: {refusal.message}")
         self.faults += [f"no outcome for tag {tag}" for tag in by_tag]
+        return codes
 
     def _note_answer(
         self, request: pb.CandidatesRequest, response: pb.CandidatesResponse, sent_ns: int, received_ns: int

@@ -45,10 +45,8 @@ class Fleet final : FleetWorld {
     Publish(kShardCounts[Below(3)], /*rollback_of=*/0);
     if (record.has_canary()) SteerCanary(record);
     outcome_.could_heal = CanHold(record.floor()) && CanHold(record.staged());
+    // No operator accepts fewer copies: a fleet that can hold both generations must heal by itself.
     while (outcome_.could_heal && outcome_.violation.empty() && !Unhealed().empty()) {
-      // As an operator would, once the controller asks.
-      if (absl::StrContains(models_.front().waiting_for, "to let spare copies make room"))
-        record.set_fewer_copies_accepted(true);
       Step();
       if (second_ == kStorm + kTimeToHeal) Fail(Unhealed());
     }
@@ -203,7 +201,15 @@ class Fleet final : FleetWorld {
     if (Below(2) == 0) NewLeader();
   }
 
+  bool AsksForCopies() const {
+    return absl::StrContains(models_.front().waiting_for, "to let spare copies make room");
+  }
+
+  // Any one machine could hold a floor, its predecessor, a canary and a staged generation, all whole.
+  bool HasMemoryToSpare() const { return memory_ * 9 / 10 >= 4 * kCatalogBytes; }
+
   void Place() override {
+    if (AsksForCopies() && HasMemoryToSpare()) Fail("a fleet with memory to spare asked to spend copies");
     if (second_ > old_view_until_) return FleetWorld::Place();
     placement_->Update(AllRecords(old_view_->record), old_view_->nodes, now, plans_);
   }

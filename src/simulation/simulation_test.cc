@@ -133,9 +133,9 @@ TEST(Fleet, NoMoveCostsACopyAndAllHeals) {
   EXPECT_GT(healed, outcomes.size() * 3 / 4);
 }
 
-// In these, a move or a rollout once took a spare copy from a machine that was out of memory.
+// In these, a move or a rollout is tempted to take a spare copy from a machine that is out of memory.
 TEST(Fleet, NoMoveCostsACopyWhereMemoryIsShort) {
-  for (const uint64_t seed : {1563, 1655, 2843, 3867, 4271})
+  for (const uint64_t seed : {1563, 1655, 2843, 3867, 4010, 4271})
     EXPECT_EQ(SimulateFleet(seed).violation, "") << seed;
 }
 

@@ -102,6 +102,15 @@ struct Tight : SampleCluster {
     return fewest;
   }
 
+  int Copies(uint64_t id) const {
+    int copies = 0;
+    for (const auto& [name, node] : nodes) {
+      for (const pb::GenerationStatus& copy : node.generations())
+        copies += copy.generation().id() == id && copy.state() == pb::GenerationStatus::READY ? 1 : 0;
+    }
+    return copies;
+  }
+
   uint32_t FirstShardOf(const std::string& name) const {
     return LayoutOf(plans.at(name).assignment(), record.config().shards()).shards(0);
   }
@@ -121,11 +130,12 @@ TEST(TightMemory, AfterTheRepairOfALostSetThirdCopiesMakeWayForARolloutOnceThatI
   cluster.LoseSet(0);
   cluster.Run(10min);
   *cluster.record.mutable_staged() = cluster.Generation(2);
-  const size_t before = cluster.Fewest(1);
-  EXPECT_EQ(cluster.Run(5min), before);
+  const int before = cluster.Copies(1);
+  EXPECT_EQ(cluster.Run(5min), 2);
+  EXPECT_EQ(cluster.Copies(1), before);
   cluster.record.set_fewer_copies_accepted(true);
   EXPECT_EQ(cluster.Run(1min), 2);
-  EXPECT_GT(cluster.Fewest(2), 0);
+  EXPECT_EQ(cluster.Fewest(2), 2);
 }
 
 TEST(TightMemory, NoCopyMakesWayForARolloutThatWouldNotFitEvenSo) {
@@ -164,20 +174,27 @@ TEST(TightMemory, ASecondCopyMakesWayForARolloutOnlyOnceThatIsAccepted) {
 }
 
 TEST(TightMemory, StandInsLeaveRoomForARolloutAndItsScratch) {
-  Tight cluster(12, 2, /*machines=*/6, /*fitting=*/10);
-  cluster.fitting = 9;
-  for (auto& [name, node] : cluster.nodes) node.set_scratch_memory(200);
-  cluster.nodes.erase("0");
-  cluster.Run(90s);
-  *cluster.record.mutable_staged() = cluster.Generation(2);
-  EXPECT_GT(cluster.Run(2min), 0);
-  const LiveNodes usable = Dependable(cluster.nodes, cluster.record);
-  const std::vector<Group> groups = GroupsOf(usable, cluster.record.config());
-  const Quorum quorum = WithoutStragglers(usable, cluster.record);
-  int thin = 0;
-  for (uint32_t shard = 0; shard < 12; ++shard)
-    thin += CountReady(groups[shard], cluster.record.staged(), shard) < quorum[shard];
-  EXPECT_EQ(thin, 0);
+  // Each replica has 4 shards, and 8 copies in a rollout. Beside the scratch, a stand-in's 2 more need 12.
+  for (const auto& [fitting, copies] : {std::pair{10, 1U}, {12, 2U}}) {
+    SCOPED_TRACE(fitting);
+    Tight cluster(12, 2, /*machines=*/6, fitting);
+    cluster.fitting = fitting - 1;
+    for (auto& [name, node] : cluster.nodes) node.set_scratch_memory(200);
+    cluster.nodes.erase("0");
+    cluster.Run(90s);
+    ASSERT_EQ(cluster.Fewest(1), copies);
+    EXPECT_EQ(cluster.Copies(1), 16 + (4 * copies));
+    *cluster.record.mutable_staged() = cluster.Generation(2);
+    EXPECT_EQ(cluster.Run(2min), copies);
+    EXPECT_EQ(cluster.Fewest(2), copies);
+    const LiveNodes usable = Dependable(cluster.nodes, cluster.record);
+    const std::vector<Group> groups = GroupsOf(usable, cluster.record.config());
+    const Quorum quorum = WithoutStragglers(usable, cluster.record);
+    int thin = 0;
+    for (uint32_t shard = 0; shard < 12; ++shard)
+      thin += CountReady(groups[shard], cluster.record.staged(), shard) < quorum[shard];
+    EXPECT_EQ(thin, 0);
+  }
 }
 
 TEST(TightMemory, AStandInForOneModelStagesNothingForAnother) {
