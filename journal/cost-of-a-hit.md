@@ -3,7 +3,7 @@
 **The problem.** At 2M items, half of a replica's time for a feed's request went on what follows the looks: 46,000 pairs were sieved, 25,000 rows tested at 8 bits, and 6,600 vectors scored, for 4,500 that reached the threshold.
 We wanted to test far fewer rows. **That failed: by the counts below, a finer test of a pair would save too little.** A fifth of the scores and many instructions are gone, and rows and scores now run at the speed of memory.
 
-Counts are from `scan_lab` on the feed of seed 11, with AVX2.
+Counts are from `scan_lab` on the feed of seed 11, with AVX2. Together with [the new fetches](fetching-tiles.md#old-and-new-in-turns), a feed's search at 2M gained 1.16 to 1.19 on 32 cores with AVX2.
 
 ## The limit
 

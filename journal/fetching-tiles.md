@@ -52,6 +52,22 @@ On Zen 5, the new schedule gained 1.02 to 1.03 for a feed at 40M with lists by l
 
 Where tiles are not streamed, 24 lines of the next one are prefetched by this one's longest look. That gained 1.01 to 1.03 on Zen 5, with lists by language.
 
+## Old and new in turns
+
+These are replicas' µs a query from `scan_lab`, with 32 threads on a quiet machine with AVX2. The new build is 7cc4faed with only this entry's changes and those of [cost-of-a-hit.md](cost-of-a-hit.md), and without the 24 lines above.
+
+| Requests, and queries in a pass | Before, three turns | After | Gain of the medians, and the worst turn's |
+|---|---|---|---|
+| A feed's at 2M, 8 | 8,808, 10,515, 8,594 | 8,082, 7,439, 7,604 | 1.16, 1.09 |
+| The same, 32 | 5,760, 5,951, 5,642 | 5,088, 4,785, 4,858 | 1.19, 1.13 |
+| Plain at 2M, 16 | 2,612, 2,588, 2,662 | 2,489, 2,468, 2,419 | 1.06, 1.05 |
+| The same, 128 | 994, 1,051, 975 | 884, 873, 861 | 1.14, 1.12 |
+| Plain at 6M, 4 | 17,602, 17,396, 17,834 | 12,887, 13,904, 13,056 | 1.35, 1.25 |
+| The same, 12 | 8,966, 8,152, 9,418 | 9,306, 9,040, 7,700 | **0.99**, 0.90 |
+| The same, 48 | 2,784, 2,690, 2,696 | 2,529, 2,627, 2,515 | 1.07, 1.02 |
+
+**The race's 1.30 in passes of 12 did not repeat.** Probably the threads that loaded their tiles had only taken bandwidth from those that did not, which a race cannot see. So loading a streamed tile again is not shown to pay when all cores do it. Loading only the picks saves lines, and its gain did repeat.
+
 ## What stands in the way
 
 From about 12 visitors, a tile costs the longer of its 260 lines and its looks. The AVX2 look takes about ten vector operations for a line, and on the fleet 1.8 ns, which is about what half of a real core can do.
