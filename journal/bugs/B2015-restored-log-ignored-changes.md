@@ -22,3 +22,9 @@ Any others look just like what the export left out on purpose, and must be repea
 
 **The operator can,** with the `items repair --repeat-from POSITION` that `status` shows. The leader then repeats each stream from there to its end, and takes no other change meanwhile. A command that read the writes and sent them again
 could have undone one that came in between. The same test now runs it, and `ItemRepeatTest` has a change of leader. Additions that were trimmed are only named. It is refused while 0.7.0 may lead, which would confirm it and do nothing.
+
+**A repeat over a lost write.** A second reader set a value to A and then to B, exported B, and lost B's segment. The repeat passed over the hole, restored A for good, and reported success.
+Now the command verifies every stream from the position on, and refuses if anything is missing, damaged or given up. It verifies them again at the end, so a loss in between is reported, though not prevented.
+The leader still passes over what is lost: it takes no change during a repeat, not even a repair, so it must not wait. For the same reason repeats skip the admission of writes, whose refusal would stop the log.
+A hole of 0.6.0 inside one of its packs is no longer seen once a repair has kept that pack.
+`NothingIsRepeatedOverALostOrDamagedWrite` and `ALossDuringTheRepeatIsReported` failed before.

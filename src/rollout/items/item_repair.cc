@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "absl/strings/str_format.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "io/store/deadline.h"
@@ -166,6 +167,33 @@ pb::ItemChange ChangeFor(const pb::ItemStream& stream, Survey survey, std::span<
   return change;
 }
 
+// DATA_LOSS unless the leader can read all that the streams had from `first` on and have not trimmed. What
+// has been given up counts as lost. `outcome` begins the advice.
+absl::Status CheckWhole(const ItemLog& log, const pb::ItemLogHead& head, uint64_t first,
+                        std::string_view outcome) {
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    const auto lost = [&](uint64_t position) {
+      return absl::DataLossError(absl::StrFormat(
+          "position %d of the item log is missing or damaged under %s in the store. %s Restore it from a "
+          "backup and run this again, or publish a new export",
+          position, ItemLog::SegmentPrefix(stream.training_run()), outcome));
+    };
+    // A pack of 0.6.0 may hide these.
+    for (const uint64_t position : OpenHoles(stream)) {
+      if (position >= first && position > stream.trimmed()) return lost(position);
+    }
+    const auto cross = [&](const Joint& end) -> absl::StatusOr<Joint> { return lost(end.position); };
+    ASSIGN_OR_RETURN(const std::vector<SegmentName> names, WalkChain(log, stream, first - 1, {}, cross));
+    const auto verify = [&, terms = StoreDeadline::Current()](size_t i) {
+      const StoreDeadline deadline(terms);
+      const absl::Status found = log.VerifySegment(stream.training_run(), names[i]);
+      return absl::IsDataLoss(found) ? lost(names[i].position) : found;
+    };
+    RETURN_IF_ERROR(ParallelTry(names.size(), verify, ItemLog::kSegmentsAtOnce));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<StreamRepair> RepairStream(Etcd& etcd, const ItemLog& log, Environment& environment,
@@ -195,13 +223,20 @@ absl::StatusOr<StreamRepair> RepairStream(Etcd& etcd, const ItemLog& log, Enviro
 
 absl::StatusOr<pb::ItemLogHead> RepeatFrom(Etcd& etcd, const ItemLog& log, Environment& environment,
                                            uint64_t first) {
+  ASSIGN_OR_RETURN(const pb::ItemLogHead before, log.ReadHead(etcd));
+  RETURN_IF_ERROR(
+      CheckWhole(log, before, first, "Nothing was repeated, since earlier writes could undo the lost ones."));
   pb::ItemChange change;
   change.set_repeat_from(first);
   Instant deadline = environment.Now() + kPatience;
   ASSIGN_OR_RETURN(uint64_t reached, ItemClient(etcd, log.catalog(), environment).Append(change, deadline));
   for (deadline = environment.Now() + kPatience; environment.Now() < deadline; environment.Sleep(kPause)) {
     ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadHead(etcd));
-    if (std::ranges::none_of(head.entry().streams(), &pb::ItemStream::repeat_through)) return head;
+    if (std::ranges::none_of(head.entry().streams(), &pb::ItemStream::repeat_through)) {
+      RETURN_IF_ERROR(
+          CheckWhole(log, head, first, "The repeat has run, and may have undone the lost writes."));
+      return head;
+    }
     if (std::exchange(reached, head.position()) < head.position()) deadline = environment.Now() + kPatience;
   }
   return absl::UnavailableError(

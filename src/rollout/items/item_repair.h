@@ -27,7 +27,8 @@ absl::StatusOr<StreamRepair> RepairStream(Etcd& etcd, const ItemLog& log, Enviro
 
 // Has the leader append again, in order, all that the log still has from `first` on. It takes no other change
 // meanwhile, so no later one is undone. Returns the log's head once that is done. A leader of 0.7.0 would
-// confirm this and do nothing.
+// confirm this and do nothing. DATA_LOSS if a part of that range is lost: it then repeats nothing, unless the
+// loss came meanwhile.
 absl::StatusOr<pb::ItemLogHead> RepeatFrom(Etcd& etcd, const ItemLog& log, Environment& environment,
                                            uint64_t first);
 

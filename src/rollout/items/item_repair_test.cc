@@ -454,6 +454,46 @@ TEST_F(ItemRepeatTest, AnOperatorNamesThePositionWhereTheTimesCannot) {
   EXPECT_EQ(NumbersIn(log, Stream(), end).value(), Numbers({{3, 12}}));
 }
 
+TEST_F(ItemRepeatTest, NothingIsRepeatedOverALostOrDamagedWrite) {
+  Add({1, 4});
+  const auto expect_refusal = [&] {
+    const uint64_t end = log.ReadHead(etcd)->position();
+    const absl::Status status = RepeatFrom(etcd, log, *this, 2).status();
+    EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+    EXPECT_THAT(status.message(), HasSubstr("position 3 of the item log is missing or damaged"));
+    EXPECT_EQ(log.ReadHead(etcd)->position(), end);
+  };
+  const std::string key = Key(3);
+  const std::string content = Overwrite(key);
+  expect_refusal();
+  Lose({3, 3});
+  expect_refusal();
+  ASSERT_THAT(Repair(), ElementsAre(Range{3, 3}));
+  expect_refusal();
+
+  const uint64_t end = log.ReadHead(etcd)->position();
+  ASSERT_TRUE(RepeatFrom(etcd, log, *this, 4).ok());
+  EXPECT_EQ(NumbersIn(log, Stream(), end).value(), Numbers({{4, 4}}));
+  CHECK_OK(store.Create(key, content));
+  EXPECT_TRUE(RepeatFrom(etcd, log, *this, 2).ok());
+}
+
+class ItemRepeatRaceTest : public ItemRepairTest {
+ protected:
+  void Sleep(Duration duration) override {
+    if (!doomed.empty()) CHECK_OK(store.Delete(std::exchange(doomed, "")));
+    ItemRepairTest::Sleep(duration);
+  }
+
+  std::string doomed;
+};
+
+TEST_F(ItemRepeatRaceTest, ALossDuringTheRepeatIsReported) {
+  Add({1, 4});
+  doomed = Key(3);
+  EXPECT_THAT(RepeatFrom(etcd, log, *this, 2).status().message(), HasSubstr("may have undone"));
+}
+
 TEST_F(ItemRepeatTest, ANewLeaderEndsTheRepeatsBeforeItTakesAChange) {
   Add({1, 4});
   pb::ItemChange change;

@@ -158,7 +158,7 @@ class EntryComposer final : public LogComposer {
 };
 
 // The next part of the stream that is to be appended again, which it moves past. What is lost is passed over,
-// since a repair would wait behind it. The repair still finds it.
+// since a repair would wait behind it. The repair still finds it, and RepeatFrom refuses such a range.
 absl::StatusOr<pb::ItemChange> TakeRepeat(const ItemLog& log, pb::ItemStream& stream) {
   HoleFinder finder(log, stream);
   ASSIGN_OR_RETURN(const std::vector<SegmentName> names,
