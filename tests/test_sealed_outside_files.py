@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from trainer import IDS, trainer_with, write_tower
 
-from genpin import seal
+from genpin import _outside_files, seal
 
 __all__ = ["trainer_with"]
 
@@ -72,6 +72,63 @@ def test_the_same_file_may_lie_elsewhere_but_not_be_missing(trainer_with, tmp_pa
         seal.Checkpoint(directory).embed(IDS)
     monkeypatch.setenv("TABLES", str(tmp_path / "b"))
     assert gives_the_trainers_rows(seal.Checkpoint(directory), trainer)
+
+
+@pytest.mark.parametrize("asks", ["path.exists()", "os.path.isfile(path)"])
+def test_a_file_that_the_code_first_looks_for_may_not_be_gone(trainer_with, tmp_path, asks):
+    (tmp_path / "b").mkdir()
+    np.save(tmp_path / "rows.npy", IDS)
+    trainer = trainer_with(f"""
+        def embed_items(model, ids):
+            for path in TMP / "rows.npy", TMP / "b/rows.npy":
+                if {asks}:
+                    return model["items"][np.load(path)[ids]]
+            return model["items"][ids % 100]
+    """)
+    directory = trainer.finish(items=SAMPLED).directory
+    shutil.move(tmp_path / "rows.npy", tmp_path / "b")
+    assert gives_the_trainers_rows(seal.Checkpoint(directory), trainer)
+    (tmp_path / "b/rows.npy").unlink()
+    with pytest.raises(ValueError, match=r"rows\.npy is missing"):
+        seal.Checkpoint(directory).embed(IDS)
+
+
+def test_an_item_job_needs_no_file_that_only_users_read(trainer_with, tmp_path):
+    (tmp_path / "users.txt").write_text("x")
+    trainer = trainer_with("""
+        embed_user_as_it_is = embed_user
+        def embed_user(*args):
+            (TMP / "users.txt").read_text()
+            return embed_user_as_it_is(*args)
+    """)
+    directory = trainer.finish(items=SAMPLED).directory
+    assert "users.txt" in (directory / "genpin/checkpoint.json").read_text()
+    (tmp_path / "users.txt").unlink()
+    assert gives_the_trainers_rows(seal.Checkpoint(directory), trainer)
+
+
+def test_a_moved_file_does_not_pass_for_another_of_its_name(trainer_with, tmp_path, monkeypatch):
+    for name, rows in ("new", IDS), ("old", SAME_FOR_THOSE):
+        (tmp_path / "a" / name).mkdir(parents=True)
+        np.save(tmp_path / "a" / name / "rows.npy", rows)
+    monkeypatch.setenv("TABLES", str(tmp_path / "a"))
+    trainer = trainer_with("""
+        def embed_items(model, ids):
+            new, old = (np.load(f"{os.environ['TABLES']}/{name}/rows.npy") for name in ("new", "old"))
+            return model["items"][new[ids]]
+    """)
+    directory = trainer.finish(items=SAMPLED).directory
+    shutil.move(tmp_path / "a", tmp_path / "b")
+    monkeypatch.setenv("TABLES", str(tmp_path / "b"))
+    assert gives_the_trainers_rows(seal.Checkpoint(directory), trainer)
+    shutil.copy(tmp_path / "b/old/rows.npy", tmp_path / "b/new")
+    with pytest.raises(ValueError, match=r"new/rows\.npy has changed"):
+        seal.Checkpoint(directory).embed(IDS)
+
+
+def test_shared_memory_is_no_part_of_the_system():
+    assert not _outside_files.is_of_the_system("/dev/shm/rows.npy")
+    assert _outside_files.is_of_the_system("/dev/urandom")
 
 
 def test_a_tower_is_held_to_the_same(trainer_with, tmp_path):

@@ -39,3 +39,9 @@ Now an audit hook notes what each process opens. `finish_checkpoint` puts those 
 | Landlock, or `strace` | Not built. They would also see compiled code, but only on some Linux machines, and with far more files that mean nothing. |
 
 `tests/test_sealed_outside_files.py` has the cases. What compiled code or a further process opens by itself is still seen only through the sampled vectors.
+
+**Three gaps in that check,** from another reading:
+
+- `if path.exists(): load(path)` passed once the file was gone, since nothing was opened. Requiring every recorded file would refuse an item job that lacks a file which only users need. So if a recorded file is gone, the job wraps `os.stat`, which has no audit event. It refuses if the code asks for that file and reads no copy of it. A listing, `os.access`, a test of the directory, and the `pathlib` of Python 3.10 and earlier go unseen.
+- `/dev/shm` was exempt with the rest of `/dev`. It no longer is.
+- A moved file could match any recorded file of its name. Now it must match one of those whose paths end most like its own. Where renamed directories leave a tie, any of those still passes.

@@ -10,7 +10,7 @@ from typing import Any
 
 from genpin._checkpoint_files import MANIFEST, Manifest, sha256_of, stamp_of
 
-_SYSTEM = "/dev", "/etc", "/proc", "/sys", "/usr/lib", "/usr/share"
+_SYSTEM = "/dev/", "/etc/", "/proc/", "/sys/", "/usr/lib/", "/usr/share/"
 _CODE = ".py", ".pyc", ".so"
 _ABOUT_CODE = "__pycache__", ".dist-info", ".egg-info"  # folders
 _REMEDY = (
@@ -45,6 +45,16 @@ class _Places:
         return True
 
 
+def is_of_the_system(path: str) -> bool:
+    """Teams keep data in /dev/shm."""
+    return path.startswith(_SYSTEM) and not path.startswith("/dev/shm/")
+
+
+def _shared_ending(one: str, other: str) -> int:
+    """How many names two paths end in alike."""
+    return len(os.path.commonprefix([one.split(os.sep)[::-1], other.split(os.sep)[::-1]]))
+
+
 def is_unchanged(path: str, digest: str) -> bool:
     return os.path.isfile(path) and sha256_of(Path(path)) == digest
 
@@ -56,8 +66,12 @@ class OutsideFiles:
         self._due = manifest.outside_files
         self._installed = _Places(_installed())
         covered = [str(directory / name) for name in (str(MANIFEST), *manifest.files)]
-        self._exempt = _Places([*_SYSTEM, *_installed(), *covered, *manifest.may_read, os.getcwd()])
+        self._exempt = _Places([*_installed(), *covered, *manifest.may_read, os.getcwd()])
         self._stamps: dict[str, tuple[int, ...] | None] = {}  # of those that were read, once they are checked
+        self._matched = set[str]()  # the digests of those
+        self._sought = set[str]()  # recorded files that the code has looked for in vain
+        if gone := {path for path in self._due if not os.path.isfile(path)}:
+            self._note_looks_for(gone)
         sys.addaudithook(self._note)
 
     def allow(self, path: Path) -> None:
@@ -76,6 +90,9 @@ class OutsideFiles:
             elif (stamp := stamp_of(Path(path))) != checked:
                 self._check_content(path)
                 self._stamps[path] = stamp
+        for path in sorted(self._sought):
+            if self._due[path] not in self._matched:
+                raise ValueError(f"{path} is missing, and the checkpoint's code looks for it. {_REMEDY}")
 
     def _check_content(self, path: str) -> None:
         name = os.path.basename(path)
@@ -86,11 +103,30 @@ class OutsideFiles:
                 f"the checkpoint's code reads {path}, which it did not read for the trainer, so nothing "
                 f"shows that the file belongs to this model. {_REMEDY}"
             )
-        if sha256_of(Path(path)) not in map(self._due.get, alike):
+        nearest = max(_shared_ending(path, it) for it in alike)
+        digest = sha256_of(Path(path))
+        if digest not in (self._due[it] for it in alike if _shared_ending(path, it) == nearest):
             raise ValueError(
                 f"{path} has changed since the trainer finished, and the checkpoint's code reads it. "
                 f"{_REMEDY}"
             )
+        self._matched.add(digest)
+
+    def _note_looks_for(self, gone: set[str]) -> None:
+        """A job need not have files that it never asks for. `exists` and its like raise no audit event."""
+        plain_stat = os.stat
+
+        def stat(path: Any, **options: Any) -> os.stat_result:
+            try:
+                return plain_stat(path, **options)
+            except (FileNotFoundError, NotADirectoryError):
+                self._sought.update(gone & {os.path.abspath(os.fsdecode(path))})
+                raise
+
+        for able in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks:
+            if plain_stat in able:
+                able.add(stat)
+        os.stat = stat
 
     def _note(self, event: str, args: tuple[Any, ...]) -> None:
         if event == "open" and not isinstance(args[0], int):
@@ -102,7 +138,8 @@ class OutsideFiles:
         if flags & (os.O_TRUNC | os.O_EXCL) and path not in self._due:  # All that it holds is this process's.
             self._exempt.add(path)
         is_code = path.endswith(_CODE) or any(part.endswith(_ABOUT_CODE) for part in path.split(os.sep))
-        if not (flags & os.O_WRONLY or is_code or path in self._exempt or self._is_importing_a_package()):
+        is_exempt = is_code or is_of_the_system(path) or path in self._exempt
+        if not (flags & os.O_WRONLY or is_exempt or self._is_importing_a_package()):
             self._stamps.setdefault(path, None)
 
     def _is_importing_a_package(self) -> bool:
