@@ -20,7 +20,7 @@ _CONDITION_FIELDS = """attribute any_of none_of min max any_of_ints none_of_ints
     either"""
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
     model applied_fields position vector_index item_vectors explanation cluster_id source_index
-    attributes"""
+    attributes timing"""
 _UNSET: tuple[object, ...] = None, [], "", 0, "0"
 _CONFIRMED_FIELDS = {
     "filter": 12,
