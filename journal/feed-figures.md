@@ -22,6 +22,22 @@ So the sustained rate is 2.4 times what it was, and an answer takes 1.39 times l
 Plain requests kept their cost. 481b4d8b and b35d2d80 took three turns each at `bench/run --hosts 4 --rate 10000 --seed 2186726952 --seconds 30 --sample 2000`, and all six sustained it with the checker clean.
 They took 2,242 to 2,309 µs a request before, and 2,227 to 2,278 after. That is below the peak, where spare time goes into shorter passes.
 
+## After the work on masks, hits, planning and the tail
+
+481b4d8b and 9b51a12f took turns on one machine, with seed 6120937. The feed's trials have no writes or faults, and their answers are not checked. The plain runs are as above, and the checker passed 2,004 answers of each.
+
+| Turn | In time for 10 s | Peak | Replicas, µs | Gateway, µs | Stolen at the peak | Plain at 10,000/s, µs |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 1,410 | 2,376 | 9,670 | 2,320 | 3.8% | 2,204 |
+| 9b51a12f | 3,510 | 4,712 | 4,810 | 1,090 | 1.7% | 1,980 |
+| 0.7.0 | 1,680 | 2,622 | 8,960 | 2,220 | 2.1% | 2,186 |
+| 9b51a12f | 4,560 | 7,273 | 3,170 | 870 | 0 | 2,181 |
+| 0.7.0 | 2,180 | 3,090 | 7,730 | 1,980 | 0.2% | 2,274 |
+| 9b51a12f | 3,830 | 5,482 | 4,260 | 1,000 | 0 | 2,159 |
+
+By the medians an answer takes 2.1 times less CPU, and 1.8 times less in the last pair, which was the quietest. The peak of 7,273 had a p99 of 196 ms, so its passes were fuller than the others'.
+[feed-tail](feed-tail.md) has the sustained rate.
+
 ## On the way
 
 These are single runs with seed 460913. Each pair of rows with one letter shared a machine. Machines differ by a tenth, so compare only those.

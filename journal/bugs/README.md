@@ -876,5 +876,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B3147](B3147-killed-backup-kept-its-hold.md) | A killed backup kept its hold after it was repeated |
 | [B3148](B3148-a-trial-in-a-lull-ended-at-once.md) | A model had no peak although it had made the cluster's, and went live without its trial |
 | [B3149](B3149-each-takedown-read-every-id.md) | Each `takedown add` read every id of the catalog from the store |
+| [B3150](B3150-a-mean-of-too-few-requests.md) | A test of `--mean-recall` judged too few requests |
 | [B3280](B3280-planning-counted-as-queueing.md) | Admission counted planning as queueing |
 | [B3340](B3340-json-limit-omits-sources.md) | JSON refused the largest request with sources |

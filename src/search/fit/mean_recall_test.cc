@@ -113,6 +113,7 @@ TEST_P(MeanRecall, AddedItemsAreAllFound) {
 
 TEST_P(MeanRecall, HoldsIfMostInterestsAreUnused) {
   constexpr Eigen::Index kInterests = 4;
+  constexpr Eigen::Index kRequests = 256;  // The mean of 64 strays by most of the fit's margin.
   const Matrix topics = Gaussians(kTopics, kDim, 1);
   for (const float unused_length : {0.F, 1e-3F}) {
     // The unused ones are easy to search, and the used one, which mixes two topics, is not.
@@ -120,7 +121,7 @@ TEST_P(MeanRecall, HoldsIfMostInterestsAreUnused) {
     for (Eigen::Index user = 0; user < kFitted; ++user)
       users.row(user * kInterests) = fitted_.row(user) + fitted_.row((7 * user + 1) % kFitted);
     Publish(users, kInterests);
-    const Matrix requests = ViewOf(Flat(users), kInterests * kDim).topRows(kJudged);
+    const Matrix requests = ViewOf(Flat(users), kInterests * kDim).topRows(kRequests);
     EXPECT_GE(Recall(QueriesOf(requests)), kPromised) << unused_length;
   }
 }
