@@ -53,3 +53,10 @@ Only the second generation had [the bolder bars](bolder-bars.md). They showed no
 The quarter did not predict success, and we ran the whole for [its table](where-the-time-goes.md), which has the long run. The writes no longer troubled the store, whose machine now had eight cores and used one or two.
 
 Two smaller things showed. Replicas that read the store through another address warned for a moment, as they joined, that it was a copy. And when 144 replicas joined at once, some loads timed out on the store and were tried again. All were ready after about a minute.
+
+## The release's runs
+
+These have a seed that nothing was tuned on, 7667351. Their questions come first.
+
+1. **Do narrower rows shorten the tail?** With 8 sets a request waits for half as many hosts and a gateway sends half as many packets, but a pass takes twice as long. One machine has neither the tunnel nor the hosts that lose their cores. The quarter answers this.
+2. **What rate does the whole fleet sustain with the release's code, and do 200,000 plain requests a second still hold,** on all of it and on half of its replicas?
