@@ -22,7 +22,11 @@ find_package(Protobuf CONFIG REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(GTest CONFIG REQUIRED)
 
+# This builds the measurements and the designs that lost. It is off because the product needs none of them.
+# Turn it on to repeat a figure of the journal. See journal/README.md.
 option(GENPIN_EXPERIMENTS "Also build experiments/" OFF)
+# This finds memory errors or races. It is off because the program then runs several times slower.
+# `./dev sanitize` turns it on, in a build directory of its own. See journal/sanitizers.md.
 set(GENPIN_SANITIZE "" CACHE STRING "address (with UBSan and the fuzzers), thread, or empty")
 
 enable_testing()

@@ -18,6 +18,8 @@ void AddCerts(CLI::App& app) {
   command.add_option("--host", options->hosts, "Names or addresses of etcd, gateways and controllers")
       ->delimiter(',')
       ->type_name("HOST,...");
+  // This keeps strangers from asking for candidates. It is off because every caller then needs a certificate,
+  // and its renewal. Turn it on if others can reach the gateways. See journal/security.md.
   CLI::Option* clients = command.add_flag("--client-certificates", options->client_certificates,
                                           "Admit only clients that show a certificate");
   const CLI::Option* renew =

@@ -71,6 +71,9 @@ void AddCluster(CLI::App& app) {
   up.add_option("--gateways", settings->shape.gateways, "Gateways (default: 1)")->check(count);
   up.add_option("--store", settings->shape.store, "A store, or s3 to start SeaweedFS (default: DIR/store)")
       ->type_name("URL");
+  // This keeps the machine's other users out of the cluster. It is off because it costs 10 to 20 µs a
+  // request, and curl and browsers then need the authority. Turn it on on a shared machine, or to try out a
+  // deployment. See journal/security.md.
   up.add_flag("--tls", settings->shape.tls, "Use TLS, with the certificates in DIR/certs, made if absent");
   OnRun(up, [=] { return Up(*settings); });
 

@@ -159,6 +159,8 @@ absl::Status CheckRoute(Operator& cluster, std::string_view name, const Change& 
 
 void DefineRouteChange(CLI::App& command, const Change& change) {
   const auto accepted = std::make_shared<Accepted>();
+  // This lets keys move to a dearer model. It is off because the nodes may then be overloaded at the peak.
+  // Turn it on once the cluster is sized for the new shares. See journal/bugs/B1581.
   command.add_flag("--accept-cost", accepted->cost,
                    "Go on even if the nodes may not carry the peak with these shares");
   // This lets arms differ in their attributes. It is off because the moved keys' requests would be refused,

@@ -75,6 +75,9 @@ std::shared_ptr<NodeOptions> AddRoleFlags(CLI::App& command, const std::string& 
   command.add_option("--zone", options->zone, "The failure zone that this node is in");
   command.add_option("--name", options->name, "Unique in the cluster (default: made from --advertise)");
   AddTlsDir(command, options->security);
+  // This spares a cluster its certificates. It is off because whoever reaches a port can then read histories
+  // and copy towers. Turn it on only where the network admits and encrypts for you, as a service mesh does.
+  // See journal/security.md.
   command.add_flag("--insecure", options->security.insecure, "Allow plain text beyond loopback");
   return options;
 }

@@ -261,8 +261,14 @@ const Command kPublish(21, [](CLI::App& app) {
       .add_flag("--unsealed", options.unsealed,
                 "Admit an export without a seal, and guess whether its halves belong together")
       ->envname("GENPIN_UNSEALED");
+  // This admits a tower whose table for a feature has no row for new values. It is off because a new user's
+  // id would then fail every request. Give it for a feature whose values are all known, such as a country.
+  // See journal/proofs-and-guesses.md.
   command.add_option("--bounded-feature", options.bounded_features,
                      "A feature that gets no new values, so that the tower need not take any");
+  // This makes a caller that forgets a filter fail, where it would get ineligible items. It is off because
+  // only the operator knows which attributes are rules. Give it for those of law or safety, once all callers
+  // send them. See journal/filter-interface.md.
   command
       .add_option("--require-filter", options.required_filters,
                   "Refuse requests without a condition on each of these attributes, as regions,age_rating")
@@ -273,8 +279,10 @@ const Command kPublish(21, [](CLI::App& app) {
   // on for a small catalog, or if short answers need the recall floor. See journal/recall-guarantee.md.
   CLI::Option* exact =
       command.add_flag("--exact", options.search.exact, "Scan the whole catalog for every request");
-  // This saves search time. It is off because single answers then fall below the floor. Turn it on if only
-  // the average matters. See journal/mean-recall.md.
+  // This lets a plain request pass most tiles over, which gains the most in a large catalog. It saves nothing
+  // on a request with a filter, a cap or a boost. It is off because single answers then fall below the floor.
+  // Turn it on if requests are plain and only the average matters. See journal/mean-recall.md and
+  // journal/probes.md.
   command
       .add_option("--mean-recall", options.search.mean_recall,
                   "Pay less, and get this recall on average in place of the floor for every answer")

@@ -26,8 +26,13 @@ absl::Status TellOfLostEntries(Operator& cluster) {
 const Command kRecover(41, [](CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("recover", "Rebuild etcd's record from the store, after etcd was lost");
+  // This makes a moved or restored store the cluster's. It is off because a stale copy that is given by
+  // mistake looks the same. Turn it on only after such a move. See journal/store-identity.md.
   const CLI::Option* adopt = command.add_flag(
       "--adopt-store", "The cluster has moved to this store, or it has been set back: bring it up to etcd");
+  // This keeps the positions that callers hold valid. It is off because a backup or a clone may lack their
+  // writes, and nothing tells it from the original. Turn it on if only etcd was lost. See
+  // journal/store-identity.md.
   const CLI::Option* same = command.add_flag(
       "--same-cluster", "Only etcd was lost, and the store is no backup or clone: keep the cluster's id");
   OnCluster(command, [adopt, same](Operator& cluster) -> absl::Status {

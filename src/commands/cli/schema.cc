@@ -40,6 +40,9 @@ void DefineDeclare(CLI::App& declare) {
       .add_option("--separate", arguments->settlement.separate,
                   "Another spelling, which was another attribute")
       ->allow_extra_args(false);
+  // This settles a type that some logged values do not fit. It is off because their items then fail every
+  // filter and cap on the attribute. Turn it on if you will set those values again. See
+  // journal/one-schema.md.
   doubt.add_flag("--allow-unreadable", arguments->allow_unreadable,
                  "Go on even if the type cannot hold some values in the item log");
   OnCluster(declare, [arguments](Operator& cluster) -> absl::Status {

@@ -185,6 +185,9 @@ void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::v
   command.add_option("--file", arguments->file, "Item ids, one a line or in CSV; - is standard input");
   command.add_option(std::string(kColumnFlag), arguments->form.column,
                      "The header of the ids' column, if it is not item_id");
+  // This spares editing a list that has a title or notes. It is off because an id in one of those would be
+  // skipped, and stay up. Turn it on once you have read the line that was refused. See
+  // journal/declared-inputs.md.
   command.add_flag(std::string(kNotesFlag), arguments->form.ignore_notes,
                    "Skip a title, and cells of several lines, even if they have numbers or links");
   OnCluster(command, [=](Operator& cluster) -> absl::Status {

@@ -26,8 +26,8 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, const pb::SearchSettings& settings,
                         uint32_t shard);
 uint64_t SampleLoadBytes(const pb::IndexDescription& index);
-// A part of those: what indexes the attributes of so many items (filter/tiled/column_index.h), and a sorted
-// copy of one column.
+// The part of those for the attributes of so many items, in the sample or in a shard that was dealt by runs:
+// their indexes (filter/tiled/column_index.h), and the scratch in which the largest column is sorted.
 uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items);
 
 // What either of those loads works in besides, and frees again.

@@ -20,8 +20,8 @@ class TilePeaks;
 class AttributeIndex {
  public:
   AttributeIndex() = default;
-  // `items` is by place, and `every_item` hides the padding. It keeps no pointer to those, and none of
-  // the memory of `attributes`, unless they are compacted.
+  // `items` is by place, and `every_item` hides the padding. It keeps no pointer to those two. It keeps
+  // `attributes`, and its indexes share the values of a compacted column in place of copying them.
   AttributeIndex(Attributes attributes, std::span<const uint32_t> items, const Eligibility& every_item);
 
   const Attributes& attributes() const { return attributes_; }
