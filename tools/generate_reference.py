@@ -21,7 +21,8 @@ IN_A_GROUP = " " * 12  # Such flags are indented by two more.
 def entries(text: str, start: str) -> Iterator[tuple[str, str]]:
     """The names and the descriptions of the entries whose first line matches `start`."""
     for first, more in re.findall(rf"^({start}.*)((?:\n {{{TEXT_COLUMN}}}.*)*)", text, re.MULTILINE):
-        split = len(first) if first.endswith(" ") else TEXT_COLUMN + 2 * first.startswith(IN_A_GROUP)
+        only_a_name = first.endswith(" ") or "Excludes:" in first
+        split = len(first) if only_a_name else TEXT_COLUMN + 2 * first.startswith(IN_A_GROUP)
         split = max(split, first.find("REQUIRED") + len("REQUIRED"))  # An argument's name may overrun.
         yield first[:split].strip(), " ".join((first[split:] + more).split())
 

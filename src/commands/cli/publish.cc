@@ -285,7 +285,7 @@ const Command kPublish(21, [](CLI::App& app) {
   // journal/probes.md.
   command
       .add_option("--mean-recall", options.search.mean_recall,
-                  "Pay less, and get this recall on average in place of the floor for every answer")
+                  "Pay less, and get this recall on average, in place of 95% in every answer")
       ->check(CLI::Range(0.5, 0.999))
       ->excludes(exact);
   // This admits a model that ignores the history. It is off because unrelated halves look the same. Turn it
