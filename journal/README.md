@@ -28,16 +28,25 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [filter-costs](filter-costs.md) | Why do seen lists, long lists and caps cost so much, and what helped? |
 | [filter-memory](filter-memory.md) | Where did filters wait for memory, and why were their thresholds too low? |
 | [filter-passes](filter-passes.md) | Why do filters and seen lists cost more on a cluster? |
+| [feed-probe](feed-probe.md) | Why did a feed's request cost five plain ones? |
 | [ladder](ladder.md) | How does a request with a long seen list stay on the loose path? |
 | [checking-the-ladder](checking-the-ladder.md) | What did a second reader find in that proof, and in 222,000 planted pages? |
 | [parts-of-the-catalog](parts-of-the-catalog.md) | How do requests for fresh items, or for a few languages, pass most of the catalog over? |
 | [masks](masks.md) | What made masks cheaper, and attributes smaller? |
 | [either](either.md) | How does a filter say "or"? |
 | [sources](sources.md) | How does one request fill a page from several sources? |
+| [boosts](boosts.md) | How does a score gain freshness or quality under the same guarantee? |
+| [masks-by-block](masks-by-block.md) | What does a replica spend on each tile and query? |
+| [cost-of-a-hit](cost-of-a-hit.md) | Why does a hit take five to fourteen rows? |
+| [fetching-tiles](fetching-tiles.md) | How are tiles fetched where prefetches are dropped? |
+| [cheaper-planning](cheaper-planning.md) | What does planning a feed's request need? |
+| [bolder-bars](bolder-bars.md) | How bold may the bars of a long answer be? |
 | [smaller-rows](smaller-rows.md) | How few bytes can an item take without rounding, and what makes a load cheaper? |
 | [several-vectors](several-vectors.md) | How does one search serve several vectors, liked items and explanations? |
 | [added-parts](added-parts.md) | What do added items cost a scan, and how are they grouped? |
 | [matrix-unit](matrix-unit.md) | What do sweeps gain on Intel's matrix unit? |
+| [half-the-scan](half-the-scan.md) | Could the guaranteed scan cost half, as by buckets of one direction? |
+| [four-hundred-million](four-hundred-million.md) | What would 400M items take? |
 | [gpu-scan](gpu-scan.md) | Could a GPU scan exactly? |
 | [scan-seams](scan-seams.md) | How do other scans and filters find room? |
 
@@ -67,6 +76,13 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [queueing-target](queueing-target.md) | How long may started requests queue? |
 | [writes-in-the-tail](writes-in-the-tail.md) | What do takedowns, changes, uploads and a load cost the requests beside them? |
 | [costly-share](costly-share.md) | How much of a replica do costly frames get? |
+| [stolen-slices](stolen-slices.md) | What happens to a slice whose thread loses its core? |
+| [idle-cores-refuse](idle-cores-refuse.md) | What counts as queueing at a gateway? |
+| [packed-hits](packed-hits.md) | How few bytes can a hit take? |
+| [shard-guide](shard-guide.md) | Which shards may hold a named item? |
+| [gateway-costs](gateway-costs.md) | What does each step of a gateway cost, beside the least? |
+| [returned-attributes](returned-attributes.md) | How does an answer get its items' values, when shards keep hashes? |
+| [following-a-request](following-a-request.md) | How is one slow request followed? |
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
 | [client-budget](client-budget.md) | How is memory charged to connections, whom does a gateway close, and when did a request arrive? |
 | [json](json.md) | Why did our JSON reader go, and the writer stay? |
@@ -103,6 +119,10 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [item-log](item-log.md) | How is a video served within seconds, and never by another run? |
 | [item-packs](item-packs.md) | How does a restart stay short, and work without the store? |
 | [large-publish](large-publish.md) | What made a publish of 40M items slow? |
+| [memory-ledger](memory-ledger.md) | How does a node account for its memory? |
+| [rollout-cost](rollout-cost.md) | What do a build, a publish and a load cost? |
+| [takedowns-from-a-service](takedowns-from-a-service.md) | How do many calls share a takedown's fence? |
+| [publishing-an-export](publishing-an-export.md) | Where does the index go when `publish` builds it? |
 | [keeping-generations](keeping-generations.md) | How is a generation kept, or forgotten, on purpose? |
 | [several-models](several-models.md) | What belongs to a model, and what do models share? |
 | [canary-commit-rule](canary-commit-rule.md) | How does a canary fit the commit rule? |
@@ -132,23 +152,6 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [forty-million-feed](forty-million-feed.md) | What limits a feed over 40M items on separate machines? |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time of the main job go at full size, beside the hardware's limit? |
 | [feed-tail](feed-tail.md) | Where does a feed's time go on one machine? |
-| [stolen-slices](stolen-slices.md) | What happens to a slice whose thread loses its core? |
-| [idle-cores-refuse](idle-cores-refuse.md) | What counts as queueing at a gateway? |
-| [masks-by-block](masks-by-block.md) | What does a replica spend on each tile and query? |
-| [cost-of-a-hit](cost-of-a-hit.md) | Why does a hit take five to fourteen rows? |
-| [fetching-tiles](fetching-tiles.md) | How are tiles fetched where prefetches are dropped? |
-| [cheaper-planning](cheaper-planning.md) | What does planning a feed's request need? |
-| [bolder-bars](bolder-bars.md) | How bold may the bars of a long answer be? |
-| [packed-hits](packed-hits.md) | How few bytes can a hit take? |
-| [shard-guide](shard-guide.md) | Which shards may hold a named item? |
-| [gateway-costs](gateway-costs.md) | What does each step of a gateway cost, beside the least? |
-| [memory-ledger](memory-ledger.md) | How does a node account for its memory? |
-| [rollout-cost](rollout-cost.md) | What do a build, a publish and a load cost? |
-| [boosts](boosts.md) | How does a score gain freshness or quality under the same guarantee? |
-| [returned-attributes](returned-attributes.md) | How does an answer get its items' values, when shards keep hashes? |
-| [takedowns-from-a-service](takedowns-from-a-service.md) | How do many calls share a takedown's fence? |
-| [publishing-an-export](publishing-an-export.md) | Where does the index go when `publish` builds it? |
-| [following-a-request](following-a-request.md) | How is one slow request followed? |
 | [feed-workload](feed-workload.md) | What does a feed send, and what does 0.7.0 make of it? |
 | [limits-without-a-fix](limits-without-a-fix.md) | Which bugs can no change to genpin fix? |
 | [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |

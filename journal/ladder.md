@@ -4,7 +4,7 @@
 
 ## The problem
 
-A feed asks for 1,000 items with a filter, a cap and a seen list. In 0.7.0 the seen list made four in five such requests strict, and 3% went round twice. A probe at 40M priced the request at 4.5 and 5.1 plain ones in passes of 32 and 128.
+A feed asks for 1,000 items with a filter, a cap and a seen list. In 0.7.0 the seen list made four in five such requests strict, and 3% went round twice. [A probe](feed-probe.md) at 40M priced the request at 4.5 and 5.1 plain ones in passes of 32 and 128.
 Without the seen list it cost 1.8 and 2.1. Three rules stood in the way:
 
 - A loose round's threshold had to ignore exclusions, since they may hold earlier answers and so know of the seed.

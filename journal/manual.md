@@ -120,3 +120,16 @@ The changelog now gives this list in one sentence. 0.5.0 caught:
 - old rows that were centred or scaled, that fill up a catalog, or that no sample user has just watched, and a short stretch of the next run's rows;
 - the vectors of a run that was held for its hits, an unrelated pair that passes by luck, and another tower under the name of a run from before 0.3.0;
 - a lost Parquet part that only its job's list or its partition's `_SUCCESS` shows, a lost first part, and the halves of two exports.
+
+## The manual of 0.8.0
+
+A model that used 0.7.0 as a new team would found the task pages short and right, but often too compressed to act on. Known issues were 1,384 of the README's 2,308 words, and log positions were the idea most in its way.
+
+| Finding | Change | What lost |
+|---|---|---|
+| Known issues filled the README. | It keeps four, and `docs/known-issues.md` has all, with what has never been run. | Linking to `bugs/README.md`. That lists what once went wrong, and not what to do today. |
+| Positions were explained in pieces, on three task pages. | One concept page, with an example in numbers | Hiding them. `--as-of` already does that for the usual job, but both holds speak of them. |
+| Rules for rare cases stood between the steps of a task. | They moved to the reference: checkpoints, lists of ids, and what earlier releases leave behind. Repairs moved to the page on recovery, and flags that only change the cost to one page. | Deleting them. Each is a limit or a step that someone needs once. |
+| Terms were defined only where they were explained, so a reader who began elsewhere met them cold. | A list of terms, which the first cut had removed. *Floor* and *spare* now have one meaning each. | Renaming `model`, `tag` or `set`, which are in the API or the commands. |
+
+So the manual grew again. Shorter sentences had been the cause of the complaint, and we did not aim at a count.

@@ -66,12 +66,13 @@ On 32 Emerald Rapids cores, 0.5.0 sustained 17,100 a second and peaked at 42,000
 | A line streamed from memory | 1.4 | 7.5 to 13 |
 | A random row of 128 bytes | 6.6 | 18 to 26 |
 
-A line takes 185 ns from one core to another. Between 16 separate machines, 20 kB took 1.4 to 2 ms there and back, and each packet cost 65 µs at each end.
+`experiments/hardware/` has the program for that table, and the model below. A line takes 185 ns from one core to another. Between 16 separate machines, 20 kB took 1.4 to 2 ms there and back, and each packet cost 65 µs at each end.
 
 ## What 40M items at 200,000 a second need
 
 The tail is the hedged request, so each millisecond of a frame's round trip adds 2.5 to p99. These are p99 in ms for 192 replicas of eight cores, on quiet hosts and with 15% stolen.
-The measurement is of a quarter of that cluster, on 0.3.0, with spinning in place of the scan. The model ran up to 25% low on the one cluster that it was not fitted to.
+The measurement is of a quarter of that cluster, on 0.3.0, with spinning in place of the scan. The model draws each set's round trip from a log-normal law, whose median grows with the pass and the stolen time, and makes one reply in 100 late by 100 ms. It then applies the hedges, and takes the slowest set.
+Its constants were fitted to those runs, and it ran up to 25% low on the one cluster that it was not fitted to.
 
 | ms a query, and core-ms a pass | 16 sets, measured | 16 sets, modelled | 32 sets, modelled |
 |---|---|---|---|

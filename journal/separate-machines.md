@@ -31,7 +31,7 @@ has those machines and results: 200,000/s for 10 minutes had a p99 of 40.9 ms, o
 ## What decides the tail at 200,000 requests/s
 
 The processes used 32 of 312 cores, and a replica spent 1 ms on a frame. So the rest of a 19 ms median is ticks and network.
-Runs of 12 s with 15 gateways, from `experiments/waves/variants.patch`:
+Runs of 12 s with 15 gateways, from `experiments/waves/variants.patch`, which 56c5bfde deleted:
 
 | Variant | p50, ms | p99, ms | Frames in a scan | µs a request, gateway + replica |
 |---|---|---|---|---|

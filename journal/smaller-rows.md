@@ -20,7 +20,7 @@ The stored bytes include the gateways' sample, which is 17 of the 295. This cata
 
 ## What a row could be
 
-An earlier study compared these on 400M generated items. "Reads" are of exact rows on disk, to settle the 200th place.
+[An earlier study](four-hundred-million.md) compared these on 400M generated items. "Reads" are of exact rows on disk, to settle the 200th place.
 
 | In memory | Bytes an item | Reads a query | Why not |
 |---|---|---|---|

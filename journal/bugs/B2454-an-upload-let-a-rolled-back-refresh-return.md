@@ -1,4 +1,4 @@
-# B2454: after one upload, a job brought back what was rolled back, fixed in part
+# B2454: after one upload, a job brought back what was rolled back
 
 **Found by** a model testing the clients.
 

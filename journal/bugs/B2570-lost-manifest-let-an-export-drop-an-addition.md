@@ -10,4 +10,4 @@
 
 **Test.** `ALostCatalogMayHaveWhatOnlyAnotherModelWasGiven`, which failed before.
 
-**Cost.** B2233 is back for the first model, so its test is expected to fail again.
+**Cost.** B2233 is back for the first model, so its test is expected to fail again. 0.8.0 has [fixed that](B2233-lost-manifest-holds-its-replacement.md).

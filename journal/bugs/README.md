@@ -80,31 +80,45 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 
 ## Open
 
-| Bug | What went wrong |
-|---|---|
-| [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs (open) |
-| [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros (open) |
-| [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival, fixed in part (open) |
-| [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly (open) |
-| [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open without a canary) |
-| [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
-| [B503](B503-one-stream-still-ended.md) | An idle gateway of 256 MiB ended a lone stream of legal batches, fixed in part (open) |
-| [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
-| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passed if all its vectors were then centred or scaled (open) |
-| [B710](B710-overload-on-too-many-connections.md) | An overload on more connections than the limit collapsed, fixed in part (open) |
-| [B741](B741-restarts-elsewhere-spend-a-spare.md) | One replica's restarts let a commit spend another shard's last spare copy, fixed in part (open) |
-| [B801](B801-items-of-an-unpublished-checkpoint.md) | A tower passed with the items of a checkpoint that was never published (open) |
-| [B815](B815-stampede-without-a-controller.md) | Without a controller, every node reads the store, fixed in part (open) |
-| [B934](B934-tiny-sample-weakens-the-checks.md) | A tiny `--histories` turned the quality checks off (open) |
-| [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller (open) |
-| [B2051](B2051-damaged-attribute-files.md) | Damaged or cut attribute files pass (open) |
-| [B2061](B2061-changes-of-departed-items-pile-up.md) | Changes of attributes were never trimmed, and those of departed items stayed in memory (open) |
-| [B2078](B2078-a-bake-ignored-a-gateway-without-etcd.md) | A bake took the silence of a gateway without etcd for health, fixed in part (open) |
-| [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller, fixed in part (open) |
-| [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout, fixed in part (open) |
-| [B2448](B2448-a-python-process-aborted-at-its-exit.md) | A Python process that had used the clients aborted at its exit (open) |
-| [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch (open) |
-| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name, fixed in part (open) |
+The [known issues](../../docs/known-issues.md) tell users of these.
+
+| Bug | What went wrong | What is left |
+|---|---|---|
+| [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster | On full cores, a stream of commands makes requests late |
+| [B91](B091-old-etcd.md) | The manifests and the package shipped etcd 3.4 | The package's etcd, for local clusters |
+| [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone | All of it |
+| [B503](B503-one-stream-still-ended.md) | An idle gateway of 256 MiB ended a lone stream of legal batches | Beside other large clients, or with less memory |
+| [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused | Bounds that are looked up in a table |
+| [B710](B710-overload-on-too-many-connections.md) | An overload on more connections than the limit collapsed | A client far over the limit loses connections in use |
+| [B741](B741-restarts-elsewhere-spend-a-spare.md) | One replica's restarts let a commit spend another shard's last spare copy | A cutover can count on a silent spare copy |
+| [B815](B815-stampede-without-a-controller.md) | Without a controller, every node reads the store | Each node reads at 32 MiB/s, however many they are |
+| [B933](B933-stale-graph-sealed.md) | `write_tower` sealed the graph of an earlier checkpoint | Outside files that compiled code or a subprocess opens |
+| [B1603](B1603-error-page-aborts-grpcio.md) | A proxy's error page can abort a Python caller | All of it |
+| [B2061](B2061-changes-of-departed-items-pile-up.md) | Changes of attributes were never trimmed, and those of departed items stayed in memory | The last value of each id and attribute, and the ids of additions |
+| [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller | The call that meets the stuck controller |
+| [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout | A canary keeps its room |
+| [B2448](B2448-a-python-process-aborted-at-its-exit.md) | A Python process that had used the clients aborted at its exit | conda-forge's grpcio |
+| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name | Generations of earlier releases, until they are replaced |
+| [B2572](B2572-listing-a-gap-passed-the-leaders-memory-limit.md) | Listing a large gap took one leader after another past its memory limit | A gap of about 15M ids |
+
+## Open, with no possible fix
+
+In these a faulty input looks exactly like a sound one. [An entry](../limits-without-a-fix.md) has the arguments, and the manual lists them as [limits](../../docs/reference/limits.md#what-genpin-cannot-know).
+
+| Bug | What went wrong | What is left |
+|---|---|---|
+| [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs | Only `--unsealed` |
+| [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros | Filler that the trainer itself saves, or that few users watch in an unsealed export |
+| [B229](B229-old-request-newer-arrival.md) | A request on a stream took a later one's time of arrival | Standstills under 0.12 s |
+| [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly | Runs that served equally long, unless one is kept |
+| [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it | Values that no request has had yet |
+| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passed if all its vectors were then centred or scaled | Only `--unsealed`, which also holds a sound export with a trained gain |
+| [B801](B801-items-of-an-unpublished-checkpoint.md) | A tower passed with the items of a checkpoint that was never published | Only `--unsealed` |
+| [B934](B934-tiny-sample-weakens-the-checks.md) | A tiny `--histories` turned the quality checks off | Samples of under 100 users |
+| [B2040](B2040-empty-any-of-passed-everything.md) | An empty `any_of` beside another test passed everything | Callers' own gRPC stubs |
+| [B2051](B2051-damaged-attribute-files.md) | Damaged or cut attribute files pass | Feather and CSV |
+| [B2078](B2078-a-bake-ignored-a-gateway-without-etcd.md) | A bake took the silence of a gateway without etcd for health | A gateway that reaches neither etcd nor the leader |
+| [B2516](B2516-a-new-frame-for-a-sorted-batch.md) | `embed_rows` refused a new frame of vectors for a sorted batch | Code that errs only on batches unlike the sample |
 
 ## Fixed
 
@@ -192,14 +206,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B82](B082-json-collapses.md) | JSON collapsed under overload |
 | [B83](B083-small-gateway-ends-stream.md) | A gateway with 512 MiB ended a sound stream under overload |
 | [B84](B084-large-count-starves.md) | Requests with a large `count` starved at half load |
-| [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster |
 | [B86](B086-malformed-date.md) | A tower's process inherited the S3 keys |
 | [B86](B086-tower-environment.md) | A tower's process inherited the S3 keys |
 | [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features |
 | [B88](B088-package-reads-build-paths.md) | The package read files under the paths of the machine that built it |
 | [B89](B089-etcd-peer-port.md) | A node's certificate opened etcd's peer port in a local cluster |
 | [B90](B090-half-written-authorities.md) | A half-written file of authorities was taken into use |
-| [B91](B091-old-etcd.md) | The manifests and the package shipped etcd 3.4 |
 | [B92](B092-retired-tower-heap.md) | A retired tower's heap stayed counted, so no third generation loaded |
 | [B93](B093-lost-tower.md) | A gateway that could not reload its tower stayed ready |
 | [B94](B094-stopped-tower-process.md) | A stopped spare tower process blocked every rollout, and SIGTERM |
@@ -505,7 +517,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B930](B930-rolled-back-vectors-return.md) | Rolled-back item vectors went live again with the next catalog refresh |
 | [B931](B931-holdout-weakens-the-checks.md) | `--holdout` could turn the quality checks off |
 | [B932](B932-dry-run-misses-a-staged-run.md) | A dry run passed an export that `publish` then refused |
-| [B933](B933-stale-graph-sealed.md) | `write_tower` sealed the graph of an earlier checkpoint |
 | [B935](B935-new-cluster-reports-an-empty-store.md) | A first `publish` said that the store holds no cluster |
 | [B950](B950-a-full-etcd-lingers-in-status.md) | A full etcd lingered in `status` as a fault of the store's clean-up |
 | [B1020](B1020-no-tally-passes-over-128-dimensions.md) | Over 128 dimensions, nearly every loose round was doubted |
@@ -589,7 +600,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2037](B2037-mean-recall-missed-added-items.md) | Under `--mean-recall`, most added videos were never found |
 | [B2038](B2038-mean-recall-with-seen-lists.md) | `--mean-recall` was missed when the best items were excluded or taken down |
 | [B2039](B2039-mean-recall-with-unused-interests.md) | `--mean-recall` was missed if the tower left interests unused |
-| [B2040](B2040-empty-any-of-passed-everything.md) | An empty `any_of` beside another test passed everything, fixed for JSON (a limit of gRPC) |
 | [B2041](B2041-json-rounded-a-bound.md) | JSON rounded a whole bound above 2^53 |
 | [B2042](B2042-numpy-time-sent-as-ticks.md) | Python sent a NumPy time as nanoseconds |
 | [B2043](B2043-repeated-request-lost-exclusions.md) | A repeated `Request` lost exclusions that were an iterator |
@@ -770,7 +780,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2451](B2451-tests-shared-the-index-of-another-export.md) | Tests got the index of another test's export |
 | [B2452](B2452-a-repeat-of-a-served-addition-was-dropped.md) | A publish dropped a video that served by an addition, and was added again elsewhere |
 | [B2453](B2453-a-lost-lineups-number-was-used-again.md) | Running gateways ignored a `route set` after etcd and the newest lineup were lost |
-| [B2454](B2454-an-upload-let-a-rolled-back-refresh-return.md) | After one upload, a job brought back what was rolled back, fixed in part |
+| [B2454](B2454-an-upload-let-a-rolled-back-refresh-return.md) | After one upload, a job brought back what was rolled back |
 | [B2455](B2455-lost-additions-counted-as-none.md) | Additions that the store had lost counted as none |
 | [B2456](B2456-a-paused-command-blamed-etcd.md) | A command that had stood still failed with "etcd is away" |
 | [B2457](B2457-keyless-requests-moved-past-a-filter.md) | `route set` moved the requests without a key to an arm that lacked their filter |
@@ -814,7 +824,6 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B2556](B2556-a-files-column-took-another-models-spelling.md) | A file's column took another model's spelling, and changed the wrong attribute |
 | [B2570](B2570-lost-manifest-let-an-export-drop-an-addition.md) | With the serving manifest lost, a slow export dropped another model's addition unheld |
 | [B2571](B2571-another-models-canary-hid-a-gap.md) | Another model's staged generation hid the serving one's gap from `items missing` |
-| [B2572](B2572-listing-a-gap-passed-the-leaders-memory-limit.md) | Listing a large gap took one leader after another past its memory limit |
 | [B2573](B2573-a-gap-brought-back-a-dropped-video.md) | With one run staged in two models, `items missing` brought back a dropped video |
 | [B2590](B2590-an-empty-mount-point-kept-a-canary-open.md) | While the store was not mounted, `rollback` could not end a canary |
 | [B2591](B2591-undoing-route-changes-of-0.6.0.md) | Undoing two changes of a route that 0.6.0 made can give an arm other users |
