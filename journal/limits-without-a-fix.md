@@ -36,4 +36,4 @@ The table says which of those are still open. Only the first row was tried, and 
 | B2460 ([entry](store-identity.md)) | A long pending takedown whose only copy is lost | A second copy, as the inventory has, would make it rarer. Nothing brings back ids that have no copy, and the command never confirmed them. | It stands. |
 | B2015 (the same) | Changes that a restored 0.6.0 ignored can only be named | Those writes are still in the log, and only the position of the restore is unknown. An operator can declare that, but is told to repeat writes that no command lists. | **Fixed.** `items repair --repeat-from` has the leader append them again. |
 | B2274 ([entry](inventory.md)) | `forget`, or a full store, during a copy by other tools that did not say `backup begin` | A copy only reads, and `backup begin` is the declaration. | It stands. |
-| B2552 ([entry](one-schema.md)) | A generation that an earlier release published answers as it did then, until it is replaced | After `schema declare --separate` the cluster has the fact, and even names the generation. That it goes on is a choice. | **Open** once it is declared: stage the same files with the declared `not_for`. It stands before that. |
+| B2552 ([entry](one-schema.md)) | A generation that an earlier release published answers as it did then, until it is replaced | After `schema declare --separate` the cluster has the fact, and even names the generation. That it goes on is a choice. | **Refuted, and [since fixed](one-schema.md#separating-in-a-generation-that-already-serves).** It stands before the declaration. |

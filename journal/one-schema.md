@@ -49,11 +49,32 @@ What does not agree is *in doubt*. The log cannot tell a respelling from a dropp
 | Doubtful values become unreadable | Nothing leaks, but those items vanish from filtered answers at the upgrade, in the likelier case for no reason. And replicas would have to reload at the settlement. |
 | **Old generations answer as they did, and no new one is admitted** | Chosen. The upgrade changes no answer, and no generation of this release rests on a guess. |
 
-So a generation that an earlier release published, and that took a dropped twin's values, goes on taking them until it is replaced. `schema declare --separate` names it.
-
 The step fails while a name is in doubt, which stops nothing else, so that `status` shows the command.
 
 Writes go on in doubt, since a moderator cannot wait. They are logged under the spelling that was given, `not_for` those that a generation has had beside it. That also ends the refusal that B2556 had left.
+
+## Separating in a generation that already serves
+
+**Invariant.** Once `schema declare` has returned, no response of any generation gives an attribute a value that was logged under a spelling which is separate from it. Each item has what it would have had without those writes.
+
+At first an old generation went on taking its twin's values, and the command told the operator to publish. That was a known wrong answer (B2552).
+
+| Option | Outcome |
+|---|---|
+| Stage the same files with the declared `not_for` | Not built. It takes a rollout for each model, which a held export or a canary blocks, and which may overtake a rollback. Each rollback target keeps its old manifest, so the leader's own retreat would bring the fault back. |
+| Append writes that undo the twin's | Not built. The right value is each generation's own export, and a write is for all of them. |
+| Gateways refuse requests that use the attribute | Not built. It may be the age filter of every request. |
+| Replicas drop the shard and load it again | Not built. All copies would do so at once. |
+| **The log's entries carry the separations, and a replica reads the log again beside what it serves** | Chosen. |
+
+A replica has the log's head before it loads anything, so restarts, canaries and rollbacks need no rule of their own. One that serves builds a second set of added items and changes, and then swaps it in.
+A catalog item's first value is gone from memory, so it comes from the shard's file, after a check of its digest. Until all of that has worked, the replica claims no later position, and so the fence of `items set` covers it.
+Reading from the start also serves a correction from `--separate` back to `--same`.
+
+The command only tells the leader to look. The leader reads the schema after the head, so two commands cannot leave the older word in the log. A new leader looks too, which mends a command that died half way, and a restored log.
+
+**Cost.** The added items of that generation are in memory twice for a moment. The leader keeps that room for a rollout anyway. If a rollout has it, the replica stops following the log until there is room, and `status` says so.
+Replicas of 0.7.0 would ignore the field, so the command is refused during an upgrade if a kept generation needs it. A generation that has both twins, or that 0.8 published, needs nothing and reads nothing again.
 
 ## What went
 

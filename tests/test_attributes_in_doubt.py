@@ -55,9 +55,7 @@ def test_it_serves_whole_takes_writes_and_publishes_once_it_is_settled(cluster):
     assert "such as 102" in cluster.run("schema declare", "creator=string", check=False).stderr
     for command in commands:
         cluster.run("schema declare", *shlex.split(command))
-    # B2552: it was another attribute after all.
-    told = cluster.run("schema declare", "top_score=int64", "--separate", "topScore").stderr
-    assert 'Generation 3 may still take earlier values of "topScore"' in told
+    cluster.run("schema declare", "top_score=int64", "--separate", "topScore")
 
     publish_with(cluster, 5, **NEXT)
     cluster.wait_for_status("no problem", lambda status: not status["problems"])
@@ -66,6 +64,29 @@ def test_it_serves_whole_takes_writes_and_publishes_once_it_is_settled(cluster):
     assert having(cluster, "age_rating", 18) == {100, 104} and having(cluster, "creator", 7) == {102}
     assert having(cluster, "top_score", 0) == having(cluster, "zone", 0) == ALL
     assert having(cluster, "Zone", 5, model="wide") == {103, 104}
+
+
+def test_an_old_generation_stops_taking_a_separate_spellings_writes(cluster):
+    """B2552."""
+    assert having(cluster, "top_score", 4) == {101}
+    cluster.run("items set", *table(cluster, [102], top_score=5))
+    cluster.run("items set", *table(cluster, [102, 103], topScore=4))
+    for word, taken in ("--separate", set()), ("--same", {101, 102, 103}), ("--separate", set()):
+        cluster.run("schema declare", "top_score=int64", word, "topScore")
+        assert having(cluster, "top_score", 4) == taken
+
+    def is_separate():
+        return having(cluster, "top_score", 5) == {102} and having(cluster, "top_score", 0) == ALL - {102}
+
+    assert is_separate()
+    cluster.run("items set", *table(cluster, [104], topScore=4))
+    assert is_separate()
+    cluster.run("rollback", "--to", 2, "--accept-cost")
+    assert is_separate()
+    replicas = cluster.nodes("replica")
+    cluster.kill(*replicas)
+    cluster.restart(*replicas)
+    assert is_separate()
 
 
 def test_a_rollback_gets_each_change_or_else_passes_no_condition_or_cap(cluster):

@@ -20,4 +20,7 @@ It does not cover a generation that 0.6.0 published, a rollback, a new model's f
 
 **The third attempt** ends it: the cluster has [one schema](../one-schema.md), in which alike names cannot coexist, so the hold above is gone. The conversion of an old store finds the spellings in the log, and no export may have
 such an attribute until an operator has said whether they were the same. A separate one is then in the manifest's `not_for`. The expected failure became `AnOldWriteNeverReachesAnAttributeThatWasServedBesideItsOwn`.
-A generation that an earlier release published answers as it did until it is replaced, and `schema declare` names it.
+A generation that an earlier release had published still answered as it did, and `schema declare` only named it.
+
+**The fourth** makes the declaration [bind those generations](../one-schema.md#separating-in-a-generation-that-already-serves) too, under the fence of `items set`.
+`test_an_old_generation_stops_taking_a_separate_spellings_writes` failed before, and `SeparationTest` draws writes and corrections. Until an operator has spoken, nothing tells a twin from a respelling.

@@ -1,14 +1,22 @@
 #include "commands/items/declare_attribute.h"
 
+#include <algorithm>
+
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "rollout/conversion/attributes.h"
+#include "rollout/items/attribute_fence.h"
+#include "rollout/items/item_client.h"
+#include "rollout/items/separations.h"
 #include "rollout/items/stored_schema.h"
 #include "search/filter/declaration.h"
 #include "search/filter/spelling.h"
 
 namespace genpin {
 namespace {
+
+// Long enough for a standby to take the lead.
+constexpr std::chrono::seconds kPatience{30};
 
 absl::StatusOr<std::vector<KeptGeneration>> ReadKept(Operator& cluster) {
   RETURN_IF_ERROR(cluster.ReadConfig().status());
@@ -27,6 +35,29 @@ absl::Status CheckHoldsLog(Operator& cluster, const pb::Attribute& attribute) {
                       "or publish an export "
                       "that is later than those writes",
                       TypeName(attribute), ids.size(), ids.front(), attribute.name()));
+}
+
+// Whether a generation needs the log's word on that name, or has had one that `schema` may correct.
+absl::StatusOr<bool> ConcernsOldGeneration(Operator& cluster, const std::vector<KeptGeneration>& kept,
+                                           const ClusterSchema& schema, std::string_view name) {
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ReadHint(cluster.etcd()));
+  pb::ItemLogEntry said = head.entry();
+  NoteSeparations(schema, said);
+  const auto is_named = [&](const pb::Attribute& one) { return PlainName(one.name()) == PlainName(name); };
+  if (std::ranges::any_of(head.entry().separations(), is_named)) return true;
+  if (std::ranges::none_of(said.separations(), is_named)) return false;
+  return std::ranges::any_of(kept, [&](const KeptGeneration& generation) {
+    const Schema& own = generation.index.attributes();
+    return generation.lost || !std::ranges::equal(own, Separated(own, said), TakesTheSame);
+  });
+}
+
+absl::Status BindGenerations(Operator& cluster) {
+  pb::ItemChange change;
+  change.set_settled(true);
+  const ItemClient client(cluster.etcd(), cluster.catalog(), cluster.environment());
+  ASSIGN_OR_RETURN(const uint64_t position, client.Append(change, cluster.environment().Now() + kPatience));
+  return FenceItemLog(cluster, position);
 }
 
 }  // namespace
@@ -48,21 +79,22 @@ absl::StatusOr<std::vector<std::string>> DeclareAttribute(Operator& cluster, con
   const pb::Attribute& declared = entry.declared();
   if (entry.unused() && !entry.found().empty() && !allow_unreadable)
     RETURN_IF_ERROR(CheckHoldsLog(cluster, declared));
+  ASSIGN_OR_RETURN(const bool concerns, ConcernsOldGeneration(cluster, kept, tried, name));
+  if (concerns) {
+    RETURN_IF_ERROR(cluster.AwaitUpgrade("separating the spellings that a kept generation takes for one",
+                                         kNewestRecordFormat));
+  }
   const auto settle = [&](ClusterSchema& schema) { return schema.Settle(settlement); };
   RETURN_IF_ERROR(ChangeSchema(cluster.catalog(), settle).status());
 
   std::vector<std::string> notes = {absl::StrFormat("The cluster has %s.", DeclarationOf(declared))};
-  for (const KeptGeneration& generation : kept) {
-    for (const std::string& other : declared.not_for()) {
-      const pb::Attribute* const own = KnownAttribute(generation.index.attributes(), other);
-      if (own == nullptr || own->name() == other || std::ranges::count(own->not_for(), other) > 0) continue;
-      notes.push_back(absl::StrFormat("Generation %d may still take earlier values of \"%s\" for \"%s\". %s",
-                                      generation.id, other, own->name(),
-                                      generation.role == KeptGeneration::Role::kRollbackTarget
-                                          ? "Do not roll back to it."
-                                          : "Publish an export in its place."));
-    }
+  if (!concerns) return notes;
+  if (const absl::Status bound = BindGenerations(cluster); !bound.ok()) {
+    return absl::UnavailableError(
+        absl::StrCat("it is declared, but some answers may still go by the old values, so declare it again: ",
+                     bound.message()));
   }
+  notes.emplace_back("Every response goes by that, also from the generations of earlier releases.");
   return notes;
 }
 

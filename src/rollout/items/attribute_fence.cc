@@ -61,12 +61,15 @@ absl::Status RaiseFence(Operator& cluster, uint64_t position, const WaitCallback
 
 }  // namespace
 
+absl::Status FenceItemLog(Operator& cluster, uint64_t position, const WaitCallback& on_wait,
+                          const LastState& watched) {
+  RETURN_IF_ERROR(AwaitReplicas(cluster, position, on_wait, watched));
+  return Annotate(RaiseFence(cluster, position, on_wait), "they bind through the takedown list, of which");
+}
+
 absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait,
                              const LastState& watched) {
-  absl::Status status = AwaitReplicas(cluster, position, on_wait, watched);
-  if (status.ok())
-    status =
-        Annotate(RaiseFence(cluster, position, on_wait), "they bind through the takedown list, of which");
+  absl::Status status = FenceItemLog(cluster, position, on_wait, watched);
   if (status.ok()) return status;
   return absl::UnavailableError(absl::StrCat("the new values are stored at position ", position,
                                              ", but some answers may still go by the old ones, so set them "

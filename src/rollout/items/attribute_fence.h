@@ -18,6 +18,9 @@ using LastState = std::function<std::shared_ptr<const ClusterState>()>;
 // Returns once no response can go by a value that the log has replaced up to `position`. Fails, and leaves
 // the fence as it is, unless a replica of each shard has soon read that far. If `watched` shows that in time,
 // etcd is not asked for every node's status.
+absl::Status FenceItemLog(Operator& cluster, uint64_t position, const WaitCallback& on_wait = nullptr,
+                          const LastState& watched = nullptr);
+// The same, with an error that tells a writer what to do.
 absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait = nullptr,
                              const LastState& watched = nullptr);
 

@@ -23,13 +23,6 @@ constexpr uint64_t kIdsAtOnce = 8 << 20;
 
 absl::StatusOr<File> NoFile(std::string_view /*digest*/) { return absl::NotFoundError(""); }
 
-absl::StatusOr<std::string> ReadLocalPart(const File& file, uint64_t offset, uint64_t bytes) {
-  if (bytes > file.Size().value_or(0)) return absl::DataLossError("the file is truncated");
-  std::string part(bytes, 0);
-  RETURN_IF_ERROR(file.Read(offset, part.data(), bytes));
-  return part;
-}
-
 // The ids whose home is one of `shards`, and for which `wanted` holds. Their section has a checksum. An index
 // from before 0.6.0 lacks it, and then the ids of all its rows are read.
 absl::StatusOr<std::vector<int64_t>> ReadIds(Store& store, const pb::IndexDescription& index,
@@ -76,6 +69,13 @@ absl::StatusOr<std::vector<int64_t>> ReadIds(Store& store, const pb::IndexDescri
 }
 
 }  // namespace
+
+absl::StatusOr<std::string> ReadLocalPart(const File& file, uint64_t offset, uint64_t bytes) {
+  if (bytes > file.Size().value_or(0)) return absl::DataLossError("the file is truncated");
+  std::string part(bytes, 0);
+  RETURN_IF_ERROR(file.Read(offset, part.data(), bytes));
+  return part;
+}
 
 absl::Status VisitCatalog(Store& store, const pb::IndexDescription& index, ShardVisitor visit) {
   const auto read_shard = [&, terms = StoreDeadline::Current()](size_t shard) -> absl::Status {

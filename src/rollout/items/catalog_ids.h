@@ -15,6 +15,7 @@ namespace genpin {
 
 // Opens a file of the index by its SHA-256, if this machine has it.
 using LocalFiles = absl::FunctionRef<absl::StatusOr<File>(std::string_view)>;
+absl::StatusOr<std::string> ReadLocalPart(const File& file, uint64_t offset, uint64_t bytes);
 
 // Gets each shard's number, ids and file, on several threads.
 using ShardVisitor = absl::FunctionRef<absl::Status(size_t, std::span<const int64_t>, ReadRange)>;

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
+#include "rollout/items/separations.h"
 #include "search/filter/spelling.h"
 #include "search/format/attribute_sections.h"
 #include "search/format/stored_rows.h"
@@ -99,7 +100,7 @@ absl::StatusOr<IgnoredValues> FindIgnoredValues(const ItemLog& log, const pb::It
                                                 std::span<const int64_t> ids,
                                                 std::span<const VectorSketch> sketches,
                                                 const Attributes& given) {
-  Comparison comparison(index.attributes(), ids, sketches, given);
+  Comparison comparison(Separated(index.attributes(), head.entry()), ids, sketches, given);
   const auto is_given = [&](int64_t id) { return comparison.Has(id); };
 
   absl::Mutex mutex;

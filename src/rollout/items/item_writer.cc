@@ -13,6 +13,8 @@
 #include "rollout/items/log_end.h"
 #include "rollout/items/log_tail.h"
 #include "rollout/items/segment_chain.h"
+#include "rollout/items/separations.h"
+#include "rollout/items/stored_schema.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/recoveries.h"
 #include "rollout/record/store/store_room.h"
@@ -54,6 +56,13 @@ class EntryComposer final : public LogComposer {
       repeat_after_ = std::min(repeat_after_, change.repeat_from() - 1);
       return absl::OkStatus();
     }
+    if (change.settled()) {
+      // Replicas report how far they have read the changes of attributes, so those get an empty segment.
+      if (Find("") == nullptr) entry_.add_streams();
+      segments_.try_emplace("");
+      settled_ = true;
+      return absl::OkStatus();
+    }
     if (change.trim() > 0) {
       RETURN_IF_ERROR(admit_(change));
       return Trim(change);
@@ -87,6 +96,10 @@ class EntryComposer final : public LogComposer {
   bool IsFull() const override { return bytes_ >= kBytesForAnEntry; }
 
   absl::StatusOr<std::string> Finish(uint64_t position) override {
+    if (settled_) {
+      ASSIGN_OR_RETURN(const ClusterSchema schema, ReadSchema(log_.catalog()));
+      NoteSeparations(schema, entry_);
+    }
     for (auto& [run, segment] : segments_) RETURN_IF_ERROR(Store(position, *Find(run), segment));
     auto& streams = *entry_.mutable_streams();
     const auto spent = std::ranges::remove_if(streams, [&](const pb::ItemStream& stream) {
@@ -154,6 +167,7 @@ class EntryComposer final : public LogComposer {
   std::map<std::string, pb::ItemSegment> segments_;  // by run
   std::set<std::string> forgotten_;
   uint64_t repeat_after_ = UINT64_MAX;
+  bool settled_ = false;
   size_t bytes_ = 0;
 };
 
@@ -221,7 +235,8 @@ absl::StatusOr<bool> ItemWriter::Prepare(const EntryNotes& notes) {
     const bool behind =
         head_.position() < std::max({head_.entry().resumes_at(), built_.position, fence_, tail_});
     ASSIGN_OR_RETURN(const bool new_epoch, EnterEpoch());
-    ASSIGN_OR_RETURN(next, behind || new_epoch || NeedsRepeats() ? SkipAhead() : Repeat());
+    ASSIGN_OR_RETURN(const bool separated, EnterSeparations());
+    ASSIGN_OR_RETURN(next, behind || new_epoch || separated || NeedsRepeats() ? SkipAhead() : Repeat());
   }
   if (next == 0) {
     expected_ = head_.position();
@@ -239,6 +254,20 @@ absl::StatusOr<bool> ItemWriter::EnterEpoch() {
   ASSIGN_OR_RETURN(const std::vector<PastRecovery> recoveries, ListRecoveries(log_.catalog()));
   epoch_ = recoveries.empty() ? "" : recoveries.back().token;
   return std::exchange(*head_.mutable_entry()->mutable_epoch(), *epoch_) != epoch_ && head_.position() > 0;
+}
+
+// The schema is read after the head, so it is never older than what that has.
+absl::StatusOr<bool> ItemWriter::EnterSeparations() {
+  const auto noted = [this] {
+    pb::AttributeSchema all;
+    *all.mutable_attributes() = head_.entry().separations();
+    return all.SerializeAsString();
+  };
+  if (noted() == separations_) return false;
+  ASSIGN_OR_RETURN(const ClusterSchema schema, ReadSchema(log_.catalog()));
+  const bool changed = NoteSeparations(schema, *head_.mutable_entry());
+  separations_ = noted();
+  return changed && head_.position() > 0;
 }
 
 absl::StatusOr<uint64_t> ItemWriter::CatchUp() {
@@ -272,6 +301,7 @@ absl::StatusOr<pb::ItemLogHead> ItemWriter::Survey() {
   fence_ = terms.ok() ? terms->item_position() : 0;
   built_as_of_.reset();
   epoch_.reset();
+  separations_.reset();
   cluster_id_ = log_.catalog().ReadConfig().value_or(pb::ClusterConfig()).cluster_id();
   return newest;
 }

@@ -45,6 +45,8 @@ class ItemWriter {
   absl::StatusOr<pb::ItemLogHead> Survey();
   // Has the next entry name the last recovery. Returns whether readers must be told of that at once.
   absl::StatusOr<bool> EnterEpoch();
+  // The same for the schema's separations, if the head may lack them.
+  absl::StatusOr<bool> EnterSeparations();
   bool NeedsRepeats() const;
   void PlanRepeats(pb::ItemLogEntry& entry) const;
 
@@ -61,6 +63,7 @@ class ItemWriter {
   uint64_t tail_ = 0;  // the highest position that was used beyond the last entry; see log_tail.h
   std::string cluster_id_;
   std::optional<std::string> epoch_;
+  std::optional<std::string> separations_;  // the last that were found to agree with the schema
   BuiltPosition built_;
   std::optional<std::set<uint64_t>> built_as_of_;  // the generations that were staged when that was read
   std::map<std::string, uint64_t> manifests_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/status.h"
+#include "rollout/items/separations.h"
 
 namespace genpin {
 namespace {
@@ -83,13 +84,10 @@ absl::Status FitToSchema(const StoreLayout& catalog, const std::vector<KeptGener
 absl::StatusOr<std::string> DeclareServed(const StoreLayout& catalog, const Schema& attributes) {
   if (attributes.empty()) return "";
   std::string misfit;
-  const auto is_marked = [](const pb::Attribute& one, const pb::Attribute& due) {
-    return std::ranges::is_permutation(one.not_for(), due.not_for());
-  };
   const auto declare = [&](ClusterSchema& schema) {
     Schema marked = attributes;
     misfit = schema.DeclareExport(marked).message();
-    if (misfit.empty() && !std::ranges::equal(attributes, marked, is_marked))
+    if (misfit.empty() && !std::ranges::equal(attributes, marked, TakesTheSame))
       misfit = "it was checked before `genpin schema declare` settled an attribute; publish it again";
     return misfit.empty() ? absl::OkStatus() : absl::CancelledError();
   };

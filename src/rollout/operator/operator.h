@@ -163,6 +163,9 @@ class Operator {
   absl::StatusOr<Recovery> Recover(const RecoveryOptions& options = {});
 
   absl::StatusOr<pb::Record> ReadRecord();
+  // After an upgrade or a recovery, the leader takes some seconds to make sure that no earlier release runs.
+  // Refuses `what` at once if one does.
+  absl::Status AwaitUpgrade(std::string_view what, uint32_t format = kRecordFormat);
 
  private:
   // Returns the version in force. If the change `needs_list`, waits for a controller to mend a lost one.
@@ -184,9 +187,6 @@ class Operator {
                      const StatusCallback& on_status, Instant end = Instant::max());
   // For commands that need only etcd: refuses another cluster's store, and goes on without one that is away.
   absl::Status CheckNoOtherCluster();
-  // After an upgrade or a recovery, the leader takes some seconds to make sure that no earlier release runs.
-  // Refuses `what` at once if one does.
-  absl::Status AwaitUpgrade(std::string_view what, uint32_t format = kRecordFormat);
   // `overtaken` is set if it failed only because a higher id was staged first.
   absl::Status StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
                           bool& overtaken);

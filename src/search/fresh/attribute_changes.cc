@@ -43,8 +43,9 @@ void AttributeChanges::VisitStrings(absl::FunctionRef<void(Value)> visit) const 
   }
 }
 
-void AttributeChanges::ApplyTo(ShardAttributes& shard, const IdPlaces& places, uint64_t after) const {
-  std::vector<ShardAttributes::Changes> all;
+void AttributeChanges::ApplyTo(ShardAttributes& shard, const IdPlaces& places, uint64_t after,
+                               std::vector<ShardAttributes::Changes> first) const {
+  std::vector<ShardAttributes::Changes> all = std::move(first);
   for (size_t attribute = 0; attribute < changed_.size(); ++attribute) {
     const absl::flat_hash_map<int64_t, Change>& changed = changed_[attribute];
     std::vector<uint32_t> items;

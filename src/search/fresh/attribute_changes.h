@@ -34,7 +34,12 @@ class AttributeChanges {
   // Applies those with positions above `after` to a shard, in one step. Column by column, an item could pass
   // a filter that neither its old values pass nor its new. It looks up the changes or the items, whichever
   // are fewer.
-  void ApplyTo(ShardAttributes& shard, const IdPlaces& places, uint64_t after) const;
+  // `first` come before them, in the same step.
+  void ApplyTo(ShardAttributes& shard, const IdPlaces& places, uint64_t after,
+               std::vector<ShardAttributes::Changes> first = {}) const;
+
+  // Whether it has a value for that.
+  bool Has(size_t attribute, int64_t id) const { return changed_[attribute].contains(id); }
 
  private:
   struct Change {

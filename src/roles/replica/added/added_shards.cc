@@ -11,6 +11,7 @@
 #include "base/threads.h"
 #include "io/store/deadline.h"
 #include "rollout/items/batch_columns.h"
+#include "rollout/items/separations.h"
 #include "search/fresh/prices.h"
 
 namespace genpin {
@@ -33,18 +34,21 @@ absl::Status ReserveConfirmed(MemoryEntry& entry, uint64_t total) {
 
 AddedShards::AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
                          std::vector<uint32_t> shards, Path data_dir, const std::vector<uint32_t>& shelved,
-                         std::shared_ptr<MemoryLedger> ledger)
+                         std::shared_ptr<MemoryLedger> ledger, const pb::ItemLogEntry& entry,
+                         std::shared_ptr<LoggedTexts> texts)
     : manifest_(std::move(manifest)),
       ledger_(std::move(ledger)),
       reader_(std::move(reader), index(), data_dir, shelved.empty() ? shards : shelved, ledger_),
-      versions_(index(), shards, std::move(data_dir), texts_),
+      texts_(std::move(texts)),
+      versions_(std::make_unique<ItemVersions>(index(), Separated(index().attributes(), entry), shards,
+                                               std::move(data_dir), *texts_)),
       shards_(std::move(shards)),
-      changes_(std::make_shared<SharedChanges>(index().attributes())) {
+      changes_(std::make_shared<SharedChanges>(versions_->schema())) {
   reader_.FetchOnly(shards_);
-  changes_->Share(texts_, shards_.size());
+  changes_->Share(*texts_, shards_.size());
 }
 
-AddedShards::~AddedShards() { changes_->Share(texts_, 0); }
+AddedShards::~AddedShards() { changes_->Share(*texts_, 0); }
 
 std::shared_ptr<const AddedShards::View> AddedShards::view() const {
   const absl::MutexLock lock(mutex_);
@@ -93,7 +97,7 @@ bool AddedShards::Attach(const ServedShard& shard) {
   std::erase_if(attached_, [](const Attached& one) { return one.shard.expired(); });
   attached_.push_back({shard.shared_data(), shard.shared_places()});
   ever_attached_.insert(shard.data().number());
-  return versions_.HoldsShard(shard.data().number());
+  return versions_->HoldsShard(shard.data().number());
 }
 
 void AddedShards::LetGo(absl::FunctionRef<bool(uint32_t, uint32_t)> assigned) {
@@ -108,9 +112,9 @@ void AddedShards::LetGo(absl::FunctionRef<bool(uint32_t, uint32_t)> assigned) {
     if (!ever_attached_.contains(shard)) stays[shard] = assigned(index().shards_size(), shard);
   }
   if (std::erase_if(kept, [&](uint32_t shard) { return !stays[shard]; }) == 0 || kept.empty()) return;
-  versions_.HoldOnly(kept);
+  versions_->HoldOnly(kept);
   reader_.FetchOnly(kept);
-  changes_->Share(texts_, kept.size());
+  changes_->Share(*texts_, kept.size());
   const absl::MutexLock showing(mutex_);
   shards_ = std::move(kept);
 }
@@ -126,11 +130,11 @@ bool AddedShards::ShareChangesOf(AddedShards& older) {
   if (own == changes || own_read != read) return own == changes;
   {
     const absl::MutexLock lock(advancing_);
-    changes->Share(texts_, shards().size());
+    changes->Share(*texts_, shards().size());
     const absl::MutexLock showing(mutex_);
     changes_ = std::move(changes);
   }
-  own->Share(texts_, 0);  // Scans need `mutex_`, and this may wait for a load.
+  own->Share(*texts_, 0);  // Scans need `mutex_`, and this may wait for a load.
   for (AddedShards* const one : {this, &older}) one->entry_.Settle(one->growth().bytes());
   return true;
 }
@@ -139,6 +143,75 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
                                   const Reserver& reserve) {
   const absl::MutexLock lock(advancing_);
   const absl::Cleanup settle = [&] { entry_.Settle(growth().bytes()); };
+  const Schema schema = Separated(index().attributes(), head.entry());
+  return std::ranges::equal(schema, versions_->schema(), TakesTheSame)
+             ? ReadOn(head, takedowns, reserve)
+             : ReadAnew(schema, head, takedowns, reserve);
+}
+
+absl::Status AddedShards::ReadAnew(const Schema& schema, const pb::ItemLogHead& head,
+                                   const Takedowns& takedowns, const Reserver& reserve) {
+  AddedShards anew(reader_.segments(), manifest_, shards(), reader_.data_dir(), shelf().shards(), ledger_,
+                   head.entry(), texts_);
+  RETURN_IF_ERROR(anew.Advance(head, takedowns, reserve));
+  std::vector<std::function<void(const AttributeChanges&)>> corrections;
+  for (const Attached& one : attached_) {
+    const std::shared_ptr<const LoadedShard> shard = one.shard.lock();
+    const std::shared_ptr<const IdPlaces> places = one.places.lock();
+    if (!shard || !places) continue;
+    ASSIGN_OR_RETURN(auto undo, UndoFor(schema, shard->number(), *places));
+    corrections.emplace_back([=, this](const AttributeChanges& all) {
+      all.ApplyTo(shard->attributes(), *places, index().position(), undo);
+    });
+  }
+  recent_.ForgetThrough(head.position());
+  for (const auto& correct : corrections) anew.changes_->Read(correct);
+
+  const absl::MutexLock its(anew.advancing_);
+  epoch_ = anew.epoch_;
+  additions_ = anew.additions_;
+  taken_ = {};
+  versions_.swap(anew.versions_);
+  parked_through_ = anew.parked_through_;
+  changes_cursor_ = anew.changes_cursor_;
+  own_bytes_ = anew.own_bytes_.load();
+  std::shared_ptr<const View> view = anew.view();  // the old one is freed after the lock is released
+  const absl::MutexLock lock(mutex_);
+  changes_.swap(anew.changes_);
+  view_.swap(view);
+  changes_read_ = anew.changes_read();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<ShardAttributes::Changes>> AddedShards::UndoFor(const Schema& schema,
+                                                                           uint32_t shard,
+                                                                           const IdPlaces& places) const {
+  std::vector<ShardAttributes::Changes> all;
+  ASSIGN_OR_RETURN(const auto exported, reader_.ReadExported(shard));
+  const auto& [ids, attributes] = exported;
+  for (int number = 0; number < schema.size(); ++number) {
+    if (TakesTheSame(schema[number], versions_->schema()[number])) continue;
+    ShardAttributes::Changes undo;
+    ColumnBuilder column;
+    changes_->Read([&](const AttributeChanges& changes) {
+      for (size_t row = 0; row < ids.size(); ++row) {
+        const std::optional<uint32_t> item =
+            changes.Has(number, ids[row]) ? places.Find(ids[row]) : std::nullopt;
+        if (!item) continue;
+        undo.items.push_back(*item);
+        column.Add(attributes.columns[number][row]);
+      }
+    });
+    if (undo.items.empty()) continue;
+    *undo.attributes.schema.Add() = schema[number];
+    undo.attributes.columns.push_back(std::move(column).Build());
+    all.push_back(std::move(undo));
+  }
+  return all;
+}
+
+absl::Status AddedShards::ReadOn(const pb::ItemLogHead& head, const Takedowns& takedowns,
+                                 const Reserver& reserve) {
   // What an error has left over would miss the next changes.
   if (taken_.size() > 0) RETURN_IF_ERROR(Show(view()->position, takedowns));
   const auto claim_nothing = [&] {
@@ -224,8 +297,8 @@ void AddedShards::FindRepeats(const pb::FindRepeatsRequest& addition,
   if (!advancing_.try_lock()) return;
   const std::shared_ptr<const View> now = view();
   for (int row = 0; now->position >= addition.position() && row < addition.ids_size(); ++row) {
-    if (!versions_.Holds(addition.ids(row))) continue;
-    Repeat repeat{.ignored = !versions_.WasAddedWith(addition.ids(row), addition.digests(row))};
+    if (!versions_->Holds(addition.ids(row))) continue;
+    Repeat repeat{.ignored = !versions_->WasAddedWith(addition.ids(row), addition.digests(row))};
     if (const auto own = addition.sketches().empty() ? std::nullopt : FindSketch(*now, addition.ids(row))) {
       VectorSketch given;
       std::copy_n(addition.sketches().data() + (row * given.size()), given.size(), given.begin());
@@ -237,9 +310,9 @@ void AddedShards::FindRepeats(const pb::FindRepeatsRequest& addition,
 }
 
 absl::Status AddedShards::ReadCatalog() {
-  if (versions_.knows_catalog()) return absl::OkStatus();
+  if (versions_->knows_catalog()) return absl::OkStatus();
   ASSIGN_OR_RETURN(std::vector<int64_t> ids, reader_.ReadCatalog(shards()));
-  versions_.SetCatalog(std::move(ids));
+  versions_->SetCatalog(std::move(ids));
   return absl::OkStatus();
 }
 
@@ -263,7 +336,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserve
     const StoreDeadline deadline(kPatienceWithStore);
     ReadCatalog().IgnoreError();  // here it only saves disk
   }
-  AttributeChanges later(index().attributes());
+  AttributeChanges later(versions_->schema());
   std::vector<SegmentName> read;
   const absl::Status status = reader_.Fetch(
       stream, unread, [&](const SegmentName& name, const pb::ItemSegment& segment) -> absl::Status {
@@ -272,7 +345,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserve
           ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
           const uint64_t position = PositionOf(segment, batch);
           if (position <= index().position()) {
-            if (position > parked_through_) versions_.Park(batch.ids(), attributes);
+            if (position > parked_through_) versions_->Park(batch.ids(), attributes);
             continue;
           }
           RETURN_IF_ERROR(reserve(entry_, growth().bytes() + later.bytes() + ChangedBytes(attributes)));
@@ -302,9 +375,9 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserve
     later.ApplyTo(part->data().attributes(), part->served()->places(), 0);
   changes_->Absorb(std::move(later), whole);
   changes_->Read([&](const AttributeChanges& all) {
-    texts_.Sweep([&](LoggedTexts::Visitor visit) { all.VisitStrings(visit); });
+    texts_->Sweep([&](LoggedTexts::Visitor visit) { all.VisitStrings(visit); });
   });
-  own_bytes_ = versions_.bytes();
+  own_bytes_ = versions_->bytes();
   changes_cursor_ = reached;
   changes_read_ = whole;
   reader_.DropPackedChanges(read);
@@ -317,7 +390,7 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemS
   if (way.set_back) {
     LOG(WARNING) << "the item log has been restored, so this replica reads it anew";
     taken_ = {};
-    versions_.ForgetAdditions();
+    versions_->ForgetAdditions();
     const absl::MutexLock lock(mutex_);
     view_ = std::make_shared<View>();
   }
@@ -328,9 +401,9 @@ absl::Status AddedShards::Take(const pb::ItemBatch& batch, const Attributes& giv
   const size_t before = taken_.size();
   absl::Status status = changes_->Read([&](const AttributeChanges& all) {
     advancing_.AssertHeld();
-    return versions_.Add(batch, given, all, taken_);
+    return versions_->Add(batch, given, all, taken_);
   });
-  own_bytes_ = versions_.bytes();
+  own_bytes_ = versions_->bytes();
   for (const int64_t& id : std::span(taken_.ids).subspan(before)) recent_.Note(position, {&id, 1});
   return status;
 }

@@ -45,16 +45,19 @@ class AddedShards {
   };
 
   // `shards` ascend. So do `shelved`, if the disk has their segments on a shelf of more shards than those. It
-  // begins with no items, and keeps its own entry in the ledger.
+  // begins with no items, and keeps its own entry in the ledger. `entry` is the one that it will first
+  // advance to.
   AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
               std::vector<uint32_t> shards, Path data_dir = {}, const std::vector<uint32_t>& shelved = {},
-              std::shared_ptr<MemoryLedger> ledger = std::make_shared<MemoryLedger>());
+              std::shared_ptr<MemoryLedger> ledger = std::make_shared<MemoryLedger>(),
+              const pb::ItemLogEntry& entry = {},
+              std::shared_ptr<LoggedTexts> texts = std::make_shared<LoggedTexts>());
   ~AddedShards();
 
   std::vector<uint32_t> shards() const;
   std::shared_ptr<const View> view() const;
   const RecentIds& recent() const { return recent_; }
-  const LoggedTexts& texts() const { return texts_; }
+  const LoggedTexts& texts() const { return *texts_; }
   SegmentShelf shelf() const { return reader_.shelf(); }
   // It has all changes of attributes up to here, even while it is stuck on its additions.
   uint64_t changes_read() const { return changes_read_; }
@@ -71,7 +74,8 @@ class AddedShards {
   // no longer `assigned`. Merge frees their items. The last shards go only with the object.
   void LetGo(absl::FunctionRef<bool(uint32_t shard_count, uint32_t shard)> assigned);
   // Reads the log up to `head`, which must be one that was committed. After an error it has what it could
-  // read, its positions say how much that is, and it goes on from there.
+  // read, its positions say how much that is, and it goes on from there. If the head separates other
+  // spellings of its attributes than the last one, it reads all of the log again.
   absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
                        const Reserver& reserve = ReserveConfirmed);
   // From now on the two, which are of one manifest, keep one set of the changes, if they have read the same.
@@ -95,6 +99,16 @@ class AddedShards {
     std::weak_ptr<const IdPlaces> places;
   };
 
+  // Advance, but for a change of schema.
+  absl::Status ReadOn(const pb::ItemLogHead& head, const Takedowns& takedowns, const Reserver& reserve)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  // Reads all of the log under `schema`, and serves what it has until then. An error changes nothing.
+  absl::Status ReadAnew(const Schema& schema, const pb::ItemLogHead& head, const Takedowns& takedowns,
+                        const Reserver& reserve) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  // The exported values of a shard's changed items, in the attributes that take other writes under `schema`.
+  absl::StatusOr<std::vector<ShardAttributes::Changes>> UndoFor(const Schema& schema, uint32_t shard,
+                                                                const IdPlaces& places) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // Its shards' part of the changes.
   uint64_t ChangedBytesOf(size_t shards) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   const pb::IndexDescription& index() const { return manifest_->index(); }
@@ -118,13 +132,13 @@ class AddedShards {
   const std::shared_ptr<MemoryLedger> ledger_;
   MemoryEntry entry_{ledger_, MemoryUse::kItemLog};
   LogReader reader_;
-  LoggedTexts texts_;
+  const std::shared_ptr<LoggedTexts> texts_;
 
   absl::Mutex advancing_;
   std::string epoch_ ABSL_GUARDED_BY(advancing_);
   StreamCursor additions_ ABSL_GUARDED_BY(advancing_);  // at what was last taken
   AddedRows taken_ ABSL_GUARDED_BY(advancing_);         // and is not yet in a part
-  ItemVersions versions_ ABSL_GUARDED_BY(advancing_);
+  std::unique_ptr<ItemVersions> versions_ ABSL_GUARDED_BY(advancing_);
   uint64_t parked_through_ ABSL_GUARDED_BY(advancing_) = 0;
   StreamCursor changes_cursor_ ABSL_GUARDED_BY(advancing_);
   std::vector<Attached> attached_ ABSL_GUARDED_BY(advancing_);

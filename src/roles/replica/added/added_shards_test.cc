@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <fstream>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -20,6 +21,7 @@
 #include "rollout/items/item_packer.h"
 #include "rollout/items/item_writer.h"
 #include "rollout/items/segment_chain.h"
+#include "rollout/items/stored_schema.h"
 #include "rollout/record/store/recoveries.h"
 #include "search/build/build.h"
 #include "search/filter/top_counts.h"
@@ -42,11 +44,11 @@ std::vector<int64_t> Ids(int64_t first, size_t count) {
   return ids;
 }
 
-Attributes Ratings(size_t items, Value rating) {
+Attributes Ratings(size_t items, Value rating, std::string_view name = "rating") {
   ColumnBuilder column;
   for (size_t item = 0; item < items; ++item) column.Add({&rating, 1});
   Attributes attributes{.columns = {std::move(column).Build()}};
-  attributes.schema.Add()->set_name("rating");
+  attributes.schema.Add()->set_name(name);
   attributes.schema[0].set_type(pb::Attribute::INT64);
   return attributes;
 }
@@ -87,7 +89,8 @@ class AddedShardsTest : public testing::Test, public Environment {
   }
   uint64_t Random() override { return ++draws; }
 
-  uint64_t Write(const std::string& run, const std::vector<int64_t>& ids, Value rating) {
+  uint64_t Write(const std::string& run, const std::vector<int64_t>& ids, Value rating,
+                 std::string_view name = "rating") {
     pb::ItemChange change;
     change.set_training_run(run);
     change.set_dim(run.empty() ? 0 : kDim);
@@ -95,7 +98,7 @@ class AddedShardsTest : public testing::Test, public Environment {
     batch.mutable_ids()->Assign(ids.begin(), ids.end());
     for (size_t i = 0; i < ids.size() * change.dim(); ++i)
       batch.add_vectors(static_cast<float>(++draws % 97));
-    SetColumns(Ratings(ids.size(), rating), 0, batch);
+    SetColumns(Ratings(ids.size(), rating, name), 0, batch);
     return ItemClient(etcd, log.catalog(), *this).Append(change, Instant::max()).value();
   }
   absl::Status Advance(AddedShards& added) { return added.Advance(log.ReadHead(etcd).value(), {}); }
@@ -395,6 +398,157 @@ TEST_F(AddedShardsTest, AnExportsPositionHidesWhatCameBeforeButNoAdditionUndoesA
   ASSERT_EQ(catalog.size(), kCatalog);
   for (const auto& [id, rating] : catalog)
     EXPECT_EQ(rating, id < 10 ? 0 : 5 + std::min<Value>(id / 10, 3)) << id;
+}
+
+// B2552. The index has `rating`, and an earlier release has also logged `Rating`.
+class SeparationTest : public AddedShardsTest {
+ protected:
+  static constexpr Value kNone = -1;
+  using ById = std::map<int64_t, Value>;
+
+  struct Replica {
+    std::unique_ptr<AddedShards> added;
+    std::vector<std::shared_ptr<const Shard>> shards;
+    std::deque<ServedShard> served;
+  };
+
+  Replica Start() {
+    Replica replica{
+        std::make_unique<AddedShards>(reader, manifest, std::vector<uint32_t>{0, 1, 2, 3}, directory)};
+    CHECK_OK(Advance(*replica.added));
+    for (int number = 0; const pb::FileRef& file : manifest->index().shards()) {
+      CHECK_OK(DiskCache(directory).Write(ReadFile(directory / file.name()).value()));
+      replica.shards.emplace_back(
+          Shard::Open(manifest->index(), {}, number++, directory / file.name()).value());
+      replica.added->Attach(replica.served.emplace_back(replica.shards.back()));
+    }
+    return replica;
+  }
+  static ById Served(const Replica& replica) {
+    ById all;
+    const auto collect = [&](const Shard& shard) {
+      const Column column = shard.attributes().Current()->attributes().columns[0];
+      for (size_t item = 0; const int64_t id : shard.ids()) {
+        const std::span<const Value> values = column[item++];
+        CHECK(all.emplace(id, values.empty() ? kNone : values[0]).second);
+      }
+    };
+    for (const auto& shard : replica.shards) collect(*shard);
+    for (const auto view = replica.added->view(); const auto& part : view->parts) collect(part->data());
+    return all;
+  }
+  void Settle(bool separate) {
+    CHECK_OK(ChangeSchema(log.catalog(), [&](ClusterSchema& schema) {
+      Settlement settlement{manifest->index().attributes(0)};
+      pb::Attribute other = settlement.attribute;
+      other.set_name("Rating");
+      if (schema.Find("rating") == nullptr) {
+        schema.Doubt(settlement.attribute);
+        schema.Doubt(other);
+      }
+      (separate ? settlement.separate : settlement.same).push_back(other.name());
+      return schema.Settle(settlement);
+    }));
+  }
+  uint64_t Tell() {
+    pb::ItemChange change;
+    change.set_settled(true);
+    return ItemClient(etcd, log.catalog(), *this).Append(change, Instant::max()).value();
+  }
+};
+
+TEST_F(SeparationTest, LoadedAndRestartedShardsHaveJustTheWritesThatTheOperatorCallsTheirOwn) {
+  struct Written {
+    bool adds, alike;
+    std::vector<int64_t> ids;
+    uint64_t position;
+    Value rating;
+  };
+  std::vector<Written> writes;
+  std::mt19937_64 random(1);
+  const auto write = [&](bool adds) {
+    Written one{adds, random() % 2 == 0, Ids(static_cast<int64_t>(random() % 300), 1 + (random() % 20))};
+    one.rating = static_cast<Value>(writes.size()) + 1;
+    one.position = Write(adds ? "run" : "", one.ids, one.rating, one.alike ? "Rating" : "rating");
+    writes.push_back(one);
+  };
+  const auto due = [&](bool separate) {
+    ById all;
+    for (const int64_t id : Ids(0, kCatalog)) all[id] = 0;
+    for (const Written& one : writes) {
+      for (const int64_t id : one.adds ? one.ids : Ids(0, 0))
+        all.emplace(id, separate && one.alike ? kNone : one.rating);
+    }
+    for (const Written& one : writes) {
+      for (const int64_t id : one.adds || (separate && one.alike) ? Ids(0, 0) : one.ids) {
+        if (all.contains(id) && (id >= kCatalog || one.position > manifest->index().position()))
+          all[id] = one.rating;
+      }
+    }
+    return all;
+  };
+  for (int count = 0; count < 20; ++count) write(/*adds=*/false);
+  manifest->mutable_index()->set_position(writes.back().position);
+  const Replica replica = Start();
+  bool separate = false;
+  for (int round = 0; round < 6; ++round) {
+    SCOPED_TRACE(round);
+    for (int count = 0; count < 20; ++count) {
+      write(random() % 3 == 0);
+      if (random() % 2 == 0) CHECK_OK(Advance(*replica.added));
+    }
+    CHECK_OK(Advance(*replica.added));
+    ASSERT_EQ(Served(replica), due(separate));
+    ASSERT_NE(due(true), due(false));
+    Pack();
+    replica.added->SettleAttributes();
+    while (replica.added->Merge({}).value()) continue;
+    write(/*adds=*/false);
+    separate = !separate;
+    Settle(separate);
+    const uint64_t position = Tell();
+    CHECK_OK(Advance(*replica.added));
+    EXPECT_EQ(replica.added->changes_read(), position);
+    EXPECT_EQ(replica.added->view()->position, position);
+    ASSERT_EQ(Served(replica), due(separate));
+    ASSERT_EQ(Served(Start()), due(separate));
+  }
+}
+
+TEST_F(SeparationTest, AReplicaThatCannotReadAnewClaimsNoLaterPosition) {
+  Write("", Ids(0, kCatalog), 5, "Rating");
+  const uint64_t before = Write("run", {200}, 6, "Rating");
+  const Replica replica = Start();
+  const ById old = Served(replica);
+  Settle(/*separate=*/true);
+  Tell();
+  const pb::FileRef& file = manifest->index().shards(2);
+  std::string bytes = ReadFile(directory / file.name()).value();
+  std::ofstream(directory / "files" / file.sha256()) << bytes << "spoilt";
+  EXPECT_TRUE(absl::IsDataLoss(Advance(*replica.added)));
+  EXPECT_EQ(Served(replica), old);
+  EXPECT_EQ(replica.added->changes_read(), before);
+  EXPECT_EQ(replica.added->view()->position, before);
+  CHECK_OK(DiskCache(directory).Write(bytes));
+  CHECK_OK(Advance(*replica.added));
+  for (const auto& [id, rating] : Served(replica)) EXPECT_EQ(rating, id < kCatalog ? 0 : kNone);
+}
+
+TEST_F(SeparationTest, ANewLeaderNotesWhatTheLogLacksAndKeepsWhatTheSchemaHasLost) {
+  Write("", {7}, 5, "Rating");
+  const Replica replica = Start();
+  const auto lead_anew = [&] {
+    writer.emplace(etcd, log.catalog(), *this);
+    for (int step = 0; step < 2; ++step) Sleep({});
+    CHECK_OK(Advance(*replica.added));
+    return Served(replica).at(7);
+  };
+  EXPECT_EQ(lead_anew(), 5);
+  Settle(/*separate=*/true);
+  EXPECT_EQ(lead_anew(), 0);
+  for (const auto numbers = log.catalog().ListNumbers(kSchemas); const uint64_t number : *numbers)
+    CHECK_OK(store.Delete(StoreLayout::NumberedKey(kSchemas, number)));
+  EXPECT_EQ(lead_anew(), 0);
 }
 
 TEST_F(AddedShardsTest, AnExportFreesTheChangesThatItReflectsButForIdsThatMayBeAddedHere) {

@@ -74,7 +74,8 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
             .shards();
     std::vector<uint32_t> together;
     std::ranges::set_intersection(shards, shelved, std::back_inserter(together));
-    added = std::make_shared<AddedShards>(reader_, files.manifest, together, data_dir_, shelved, ledger_);
+    added = std::make_shared<AddedShards>(reader_, files.manifest, together, data_dir_, shelved, ledger_,
+                                          head.entry());
     ASSIGN_OR_RETURN(const Reserver reserve, ReserverFor(files, together));
     return Blame(added->Advance(head, takedowns_(), reserve));
   };

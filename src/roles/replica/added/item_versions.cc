@@ -15,9 +15,9 @@ uint32_t TextsOf(size_t attribute) { return kMostAttributes + attribute; }
 
 }  // namespace
 
-ItemVersions::ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir,
-                           LoggedTexts& texts)
-    : index_(index), texts_(texts), parked_(std::move(data_dir)) {
+ItemVersions::ItemVersions(const pb::IndexDescription& index, Schema schema, std::span<const uint32_t> shards,
+                           Path data_dir, LoggedTexts& texts)
+    : index_(index), schema_(std::move(schema)), texts_(texts), parked_(std::move(data_dir)) {
   HoldOnly(shards);
 }
 
@@ -35,9 +35,9 @@ bool ItemVersions::MayBeAdded(int64_t id) const {
 absl::Status ItemVersions::Add(const pb::ItemBatch& batch, const Attributes& given,
                                const AttributeChanges& changes, AddedRows& rows) {
   const size_t dim = index_.dim();
-  rows.columns.resize(index_.attributes_size());
+  rows.columns.resize(schema_.size());
   const std::span<const int64_t> ids = batch.ids();
-  const Attributes attributes = given.Under(index_.attributes(), ids.size());
+  const Attributes attributes = given.Under(schema_, ids.size());
   for (size_t row = 0; row < ids.size(); ++row) {
     const int64_t id = ids[row];
     if (!MayBeAdded(id) || added_.contains(id)) continue;
@@ -66,8 +66,8 @@ bool ItemVersions::WasAddedWith(int64_t id, uint64_t digest) const {
 }
 
 void ItemVersions::Park(std::span<const int64_t> ids, const Attributes& changes) {
-  for (int number = 0; number < index_.attributes_size(); ++number) {
-    const std::optional<Column> column = ColumnFor(changes, index_.attributes(), number);
+  for (int number = 0; number < schema_.size(); ++number) {
+    const std::optional<Column> column = ColumnFor(changes, schema_, number);
     for (size_t row = 0; column && row < ids.size(); ++row) {
       if (!MayBeAdded(ids[row])) continue;
       const std::span<const Value> values = (*column)[row];

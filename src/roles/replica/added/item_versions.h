@@ -22,8 +22,11 @@ namespace genpin {
 // Not thread-safe. `index` and `texts` must outlive it.
 class ItemVersions {
  public:
-  ItemVersions(const pb::IndexDescription& index, std::span<const uint32_t> shards, Path data_dir,
-               LoggedTexts& texts);
+  // `schema` is that of `index`, as it is Separated.
+  ItemVersions(const pb::IndexDescription& index, Schema schema, std::span<const uint32_t> shards,
+               Path data_dir, LoggedTexts& texts);
+
+  const Schema& schema() const { return schema_; }
 
   bool HoldsShard(uint32_t shard) const { return held_[shard]; }
   bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }
@@ -51,10 +54,11 @@ class ItemVersions {
   // False if it belongs elsewhere, or is known to be in the catalog.
   bool MayBeAdded(int64_t id) const;
   bool HoldsStrings(size_t attribute) const {
-    return index_.attributes(static_cast<int>(attribute)).type() == pb::Attribute::STRING;
+    return schema_[static_cast<int>(attribute)].type() == pb::Attribute::STRING;
   }
 
   const pb::IndexDescription& index_;
+  const Schema schema_;
   LoggedTexts& texts_;
   std::vector<bool> held_;  // by shard
   std::optional<std::vector<int64_t>> in_catalog_;

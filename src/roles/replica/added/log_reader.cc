@@ -8,7 +8,9 @@
 #include "roles/node/files/disk_cache.h"
 #include "roles/node/loading/allocator.h"
 #include "rollout/items/catalog_ids.h"
+#include "search/format/attribute_sections.h"
 #include "search/format/homes.h"
+#include "search/format/shard_ids.h"
 
 namespace genpin {
 namespace {
@@ -104,6 +106,17 @@ absl::StatusOr<std::vector<int64_t>> LogReader::ReadCatalog(const std::vector<ui
     });
   }
   return own;
+}
+
+absl::StatusOr<std::pair<std::vector<int64_t>, Attributes>> LogReader::ReadExported(uint32_t shard) const {
+  const std::string& digest = index_.shards(static_cast<int>(shard)).sha256();
+  const DiskCache cache(data_dir_);
+  ASSIGN_OR_RETURN(const File file, cache.OpenFile(digest));
+  RETURN_IF_ERROR(cache.Verify(digest));  // It removes a damaged one, which the node then fetches again.
+  const auto read = [&](uint64_t offset, uint64_t bytes) { return ReadLocalPart(file, offset, bytes); };
+  ASSIGN_OR_RETURN(std::vector<int64_t> ids, ReadShardIds(read));
+  ASSIGN_OR_RETURN(Attributes attributes, ReadAttributes(read, ids.size()));
+  return std::pair(std::move(ids), std::move(attributes));
 }
 
 void LogReader::DropPackedChanges(std::span<const SegmentName> read) const {

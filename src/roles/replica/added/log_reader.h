@@ -5,11 +5,13 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "roles/replica/added/segment_relay.h"
 #include "roles/replica/added/segment_shelf.h"
+#include "search/filter/attributes.h"
 
 namespace genpin {
 
@@ -21,6 +23,8 @@ class LogReader {
             std::span<const uint32_t> shelved, std::shared_ptr<MemoryLedger> ledger);
 
   const ItemLog& log() const { return segments_->log(); }
+  const std::shared_ptr<SegmentReader>& segments() const { return segments_; }
+  const Path& data_dir() const { return data_dir_; }
   SegmentShelf shelf() const { return *shelf_.load(); }
   // From now on it fetches the items of these alone, which are among those so far. The disk keeps what it
   // has.
@@ -34,6 +38,9 @@ class LogReader {
                      ItemLog::NamedVisitor visit) const;
   // The ids whose home is one of `shards`, and that the catalog has on any shard. Both ascend.
   absl::StatusOr<std::vector<int64_t>> ReadCatalog(const std::vector<uint32_t>& shards) const;
+
+  // The ids and attributes in the file of a shard that is loaded here, once that is verified.
+  absl::StatusOr<std::pair<std::vector<int64_t>, Attributes>> ReadExported(uint32_t shard) const;
 
   // Frees the disk of the changes that packs among these replace.
   void DropPackedChanges(std::span<const SegmentName> read) const;

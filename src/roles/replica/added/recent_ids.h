@@ -25,6 +25,12 @@ class RecentIds {
     for (; noted_.size() > kMost; noted_.pop_front()) forgotten_ = std::max(forgotten_, noted_.front().first);
   }
 
+  // For a change to any number of ids.
+  void ForgetThrough(uint64_t position) {
+    const absl::MutexLock lock(mutex_);
+    forgotten_ = std::max(forgotten_, position);
+  }
+
   // Appends those after `position`, as int64. False if it has forgotten some.
   bool AppendSince(uint64_t position, std::string& bytes) const {
     const absl::MutexLock lock(mutex_);
