@@ -12,7 +12,7 @@ promise is for every `count` again.
 
 **Test.** `SearchTest.TheBarsKeepOneInAMillionForAnyExclusions`, now for a page of 19. It failed with the old chances.
 
-**Cost.** The bars are a little looser, so the scan costs more; see the [index](README.md#costs).
+**Cost.** The bars are a little looser, so the scan costs more; see the [index](README.md#what-the-fixes-of-050-cost).
 
 **What failed.** Looser bars for short pages alone would be free for everyone else, but a short answer would then no
 longer be the head of the long one for certain.
