@@ -16,7 +16,7 @@ Any others look just like what the export left out on purpose, and must be repea
 **Tests.** `test_a_restored_log_goes_on_after_all_that_refers_to_it`, the last four of `item_repair_test.cc`, and `item_loss_simulation_test.cc`.
 `test_what_a_restored_cluster_of_0_6_0_confirmed_and_ignored_comes_back` failed while only a log that was behind was mended.
 
-**Cost.** A leader reads each stored manifest once. While it repeats over 8 MB of changed attributes, an earlier value can show for some seconds.
+**Cost.** A leader reads each stored manifest once.
 
 **In 0.8.0** the conversion of such a store has `status` name the positions for a week: `test_in_a_copy_without_times_it_is_named`. It cannot bring them back by itself, since that would also bring back what the export dropped on purpose. No release since 0.6.0 makes more of them.
 
@@ -24,7 +24,17 @@ Any others look just like what the export left out on purpose, and must be repea
 could have undone one that came in between. The same test now runs it, and `ItemRepeatTest` has a change of leader. Additions that were trimmed are only named. It is refused while 0.7.0 may lead, which would confirm it and do nothing.
 
 **A repeat over a lost write.** A second reader set a value to A and then to B, exported B, and lost B's segment. The repeat passed over the hole, restored A for good, and reported success.
-Now the command verifies every stream from the position on, and refuses if anything is missing, damaged or given up. It verifies them again at the end, so a loss in between is reported, though not prevented.
-The leader still passes over what is lost: it takes no change during a repeat, not even a repair, so it must not wait. For the same reason repeats skip the admission of writes, whose refusal would stop the log.
+Now the command verifies every stream from the position on, and refuses if anything is missing, damaged or given up. It verifies them again at the end, in case a repair has given something up meanwhile.
 A hole of 0.6.0 inside one of its packs is no longer seen once a repair has kept that pack.
 `NothingIsRepeatedOverALostOrDamagedWrite` and `ALossDuringTheRepeatIsReported` failed before.
+
+**Two more wrong answers,** from a third reading:
+
+- The leader itself still passed over a loss, in its own repeats and in one that came after the command's check. A then undid B even on replicas that had read B. Restoring B's segment made the log whole, so nothing said so.
+  The reason given was that a repair would wait behind the repeat. Now the repeat waits, and the leader takes repairs and refuses all else, with the two remedies. What a repair gives up is passed over, and the operator has been told to repeat it.
+  To take writes meanwhile would not do: the rest of the repeat would undo them. `TheLeadersOwnRepeatWaitsAtALossUntilItIsRestoredOrGivenUp` and `ALossDuringTheRepeatStopsItUntilTheWriteIsBack` failed before.
+  `ALossDuringTheRepeatIsReported` now has a repair give the loss up, as only that can still undo a write.
+- A repeat of over 8 MB takes several entries, and between them replicas showed A, though `items set` had confirmed B. We had listed that as a cost. Now they read a repeat of changes only once it is whole.
+  Dropping replaced values in the leader would have needed the whole range in its memory. `ALongRepeatNeverShowsAValueThatALaterOneReplaces` failed before.
+
+Repeats skip the admission of writes, whose refusal would stop the log. That loses nothing: a replica without the memory stops following, claims no later position, and says so in `status`.

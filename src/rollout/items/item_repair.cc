@@ -230,8 +230,9 @@ absl::StatusOr<pb::ItemLogHead> RepeatFrom(Etcd& etcd, const ItemLog& log, Envir
   change.set_repeat_from(first);
   Instant deadline = environment.Now() + kPatience;
   ASSIGN_OR_RETURN(uint64_t reached, ItemClient(etcd, log.catalog(), environment).Append(change, deadline));
+  pb::ItemLogHead head;
   for (deadline = environment.Now() + kPatience; environment.Now() < deadline; environment.Sleep(kPause)) {
-    ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadHead(etcd));
+    ASSIGN_OR_RETURN(head, log.ReadHead(etcd));
     if (std::ranges::none_of(head.entry().streams(), &pb::ItemStream::repeat_through)) {
       RETURN_IF_ERROR(
           CheckWhole(log, head, first, "The repeat has run, and may have undone the lost writes."));
@@ -239,6 +240,7 @@ absl::StatusOr<pb::ItemLogHead> RepeatFrom(Etcd& etcd, const ItemLog& log, Envir
     }
     if (std::exchange(reached, head.position()) < head.position()) deadline = environment.Now() + kPatience;
   }
+  RETURN_IF_ERROR(CheckWhole(log, head, first, "The repeat waits for it, and so do all other writes."));
   return absl::UnavailableError(
       "the leader has stopped repeating, and will go on by itself; see genpin status");
 }

@@ -483,15 +483,49 @@ class ItemRepeatRaceTest : public ItemRepairTest {
   void Sleep(Duration duration) override {
     if (!doomed.empty()) CHECK_OK(store.Delete(std::exchange(doomed, "")));
     ItemRepairTest::Sleep(duration);
+    if (absl::IsDataLoss(stepped) && std::exchange(repairs, false)) Repair();
   }
 
   std::string doomed;
+  bool repairs = false;  // as soon as the leader asks for it
 };
 
 TEST_F(ItemRepeatRaceTest, ALossDuringTheRepeatIsReported) {
   Add({1, 4});
   doomed = Key(3);
+  repairs = true;
   EXPECT_THAT(RepeatFrom(etcd, log, *this, 2).status().message(), HasSubstr("may have undone"));
+}
+
+TEST_F(ItemRepeatRaceTest, ALossDuringTheRepeatStopsItUntilTheWriteIsBack) {
+  Add({1, 4});
+  const std::string key = doomed = Key(3);
+  const std::string content = store.Stored(key).value();
+  EXPECT_THAT(RepeatFrom(etcd, log, *this, 2).status().message(), HasSubstr("position 3"));
+  CHECK_OK(store.Create(key, content));
+  Add({5, 5});
+  EXPECT_EQ(NumbersIn(log, Stream(), 4).value(), Numbers({{2, 5}}));
+}
+
+// Else 4 would come again without 5, and outlast it for good once that is restored.
+TEST_F(ItemRepeatTest, TheLeadersOwnRepeatWaitsAtALossUntilItIsRestoredOrGivenUp) {
+  PassGeneration();
+  const std::string key = Key(5);
+  const std::string content = Overwrite(key);
+  Lose({8, 8});
+  Elect();
+  const auto expect_wait = [&](std::string_view position) {
+    EXPECT_THAT(Append(NumberedChange("a", 99)).status().message(), HasSubstr("genpin items repair"));
+    Sleep({});
+    EXPECT_THAT(stepped.message(), HasSubstr(position));
+    EXPECT_EQ(LastSegmentOf(Stream()).position, 12);
+  };
+  expect_wait("position 5");
+  Overwrite(key, content);
+  expect_wait("position 8");
+  EXPECT_THAT(Repair(), ElementsAre(Range{8, 8}));
+  Add({13, 13});
+  EXPECT_EQ(NumbersIn(log, Stream(), 12).value(), Numbers({{3, 7}, {9, 13}}));
 }
 
 TEST_F(ItemRepeatTest, ANewLeaderEndsTheRepeatsBeforeItTakesAChange) {

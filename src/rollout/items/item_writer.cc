@@ -9,10 +9,8 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/items/batch_columns.h"
-#include "rollout/items/hole_finder.h"
 #include "rollout/items/log_end.h"
 #include "rollout/items/log_tail.h"
-#include "rollout/items/segment_chain.h"
 #include "rollout/items/separations.h"
 #include "rollout/items/stored_schema.h"
 #include "rollout/record/keys.h"
@@ -52,6 +50,12 @@ class EntryComposer final : public LogComposer {
     if (!change.ParseFromString(bytes)) return absl::InvalidArgumentError("the change is malformed");
     RETURN_IF_ERROR(CheckFormat("the change", change.format(), kItemLogFormat));
     if (change.has_repairs() || !change.lost().empty()) return Repair(change);
+    if (only_repairs_) {
+      return absl::FailedPreconditionError(
+          "earlier writes are yet to be appended again, and the store has lost one of them. Restore the "
+          "object "
+          "that `genpin status` names, or give it up with `genpin items repair`");
+    }
     if (change.repeat_from() > 0) {
       repeat_after_ = std::min(repeat_after_, change.repeat_from() - 1);
       return absl::OkStatus();
@@ -92,6 +96,7 @@ class EntryComposer final : public LogComposer {
     return absl::OkStatus();
   }
 
+  void TakeOnlyRepairs() { only_repairs_ = true; }
   const pb::ItemLogEntry& entry() const { return entry_; }
   bool IsFull() const override { return bytes_ >= kBytesForAnEntry; }
 
@@ -168,31 +173,35 @@ class EntryComposer final : public LogComposer {
   std::set<std::string> forgotten_;
   uint64_t repeat_after_ = UINT64_MAX;
   bool settled_ = false;
+  bool only_repairs_ = false;
   size_t bytes_ = 0;
 };
 
-// The next part of the stream that is to be appended again, which it moves past. What is lost is passed over,
-// since a repair would wait behind it. The repair still finds it, and RepeatFrom refuses such a range.
+// The next part of the stream that is to be appended again, which it moves past. DATA_LOSS at a loss that no
+// repair has given up: the earlier values would outlast the lost ones, even once those are restored.
 absl::StatusOr<pb::ItemChange> TakeRepeat(const ItemLog& log, pb::ItemStream& stream) {
-  HoleFinder finder(log, stream);
-  ASSIGN_OR_RETURN(const std::vector<SegmentName> names,
-                   WalkChain(log, stream, stream.repeat_after(), {},
-                             [&](const Joint& end) { return finder.FindStart(end); }));
+  ASSIGN_OR_RETURN(const std::vector<SegmentName> names, log.ListSegments(stream, stream.repeat_after()));
   pb::ItemChange change;
   change.set_format(kItemLogFormat);
   change.set_training_run(stream.training_run());
   change.set_dim(stream.dim());
-  for (size_t bytes = 0; const SegmentName& name : names) {
-    if (name.position > stream.repeat_through()) break;
-    if (bytes >= kBytesForAnEntry) return change;
-    const absl::StatusOr<pb::ItemSegment> segment = log.ReadSegment(stream.training_run(), name);
-    if (absl::IsDataLoss(segment.status())) continue;
-    RETURN_IF_ERROR(segment.status());
-    for (const pb::ItemBatch& batch : segment->batches()) {
-      if (PositionOf(*segment, batch) > stream.repeat_after()) *change.add_batches() = batch;
+  size_t bytes = 0;
+  uint64_t reached = stream.repeat_after();
+  const auto take = [&](const pb::ItemSegment& segment) {
+    for (const pb::ItemBatch& batch : segment.batches()) {
+      if (PositionOf(segment, batch) > reached) *change.add_batches() = batch;
     }
-    bytes += segment->ByteSizeLong();
-    stream.set_repeat_after(name.position);
+    bytes += segment.ByteSizeLong();
+    reached = std::max(reached, segment.position());
+    return absl::OkStatus();
+  };
+  for (const SegmentName& name : names) {
+    if (name.position > stream.repeat_through()) break;
+    if (bytes >= kBytesForAnEntry) {
+      stream.set_repeat_after(reached);
+      return change;
+    }
+    if (name.position > reached) RETURN_IF_ERROR(log.ReadSegments(stream, {&name, 1}, take));
   }
   stream.clear_repeat_after();
   stream.clear_repeat_through();
@@ -208,10 +217,12 @@ absl::StatusOr<bool> ItemWriter::Step(const EntryNotes& notes, Admission admit,
   expected_.reset();
   if (head_.entry().cluster_id().empty()) head_.mutable_entry()->set_cluster_id(cluster_id_);
   EntryComposer composer(log_, head_, &notes, admit, recent_);
+  if (!repeat_loss_.ok()) composer.TakeOnlyRepairs();
   ASSIGN_OR_RETURN(const std::optional<LogWriter::Entry> entry,
                    writer_.Append({head_.position(), head_.digest()}, source_, composer));
   if (!entry) {
     expected_ = head_.position();
+    RETURN_IF_ERROR(repeat_loss_);
     return false;
   }
   // It may be another writer's.
@@ -327,14 +338,20 @@ void ItemWriter::PlanRepeats(pb::ItemLogEntry& entry) const {
 }
 
 absl::StatusOr<uint64_t> ItemWriter::Repeat() {
+  repeat_loss_ = absl::OkStatus();
   pb::ItemLogHead head = head_;
   auto& streams = *head.mutable_entry()->mutable_streams();
   const auto stream = std::ranges::find_if(streams, &pb::ItemStream::repeat_through);
   if (stream == streams.end()) return 0;
-  ASSIGN_OR_RETURN(const pb::ItemChange change, TakeRepeat(log_, *stream));
+  const absl::StatusOr<pb::ItemChange> change = TakeRepeat(log_, *stream);
+  if (absl::IsDataLoss(change.status())) {
+    repeat_loss_ = change.status();
+    return 0;
+  }
+  RETURN_IF_ERROR(change.status());
   const auto admit_all = [](const pb::ItemChange&) { return absl::OkStatus(); };
   EntryComposer composer(log_, head, nullptr, admit_all, recent_);
-  if (!change.batches().empty()) RETURN_IF_ERROR(composer.Add(change.SerializeAsString()));
+  if (!change->batches().empty()) RETURN_IF_ERROR(composer.Add(change->SerializeAsString()));
   RETURN_IF_ERROR(composer.Finish(head.position() + 1).status());
   RETURN_IF_ERROR(StoreEntry(log_, head.position() + 1, head, composer.entry()));
   return head.position() + 1;

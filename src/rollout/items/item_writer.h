@@ -60,7 +60,8 @@ class ItemWriter {
   uint64_t confirmed_ = 0;            // the highest position that it knows to have been the log's end
   uint64_t adopted_ = 0;              // up to here it has found the segments of a backup without entries
   uint64_t fence_ = 0;
-  uint64_t tail_ = 0;  // the highest position that was used beyond the last entry; see log_tail.h
+  uint64_t tail_ = 0;         // the highest position that was used beyond the last entry; see log_tail.h
+  absl::Status repeat_loss_;  // for which a repeat waits; only repairs are taken meanwhile
   std::string cluster_id_;
   std::optional<std::string> epoch_;
   std::optional<std::string> separations_;  // the last that were found to agree with the schema

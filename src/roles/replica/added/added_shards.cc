@@ -327,9 +327,14 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserve
     parked_through_ = 0;
     ASSIGN_OR_RETURN(way.unread, reader_.ListChanges(stream));
   }
-  const std::vector<SegmentName> unread = std::move(way.unread).value_or(std::vector<SegmentName>());
+  std::vector<SegmentName> unread = std::move(way.unread).value_or(std::vector<SegmentName>());
+  uint64_t end = head.position();
+  // Part of a repeat would set values back, so it is read once it is whole.
+  for (; stream.repeat_through() > 0 && !unread.empty() && unread.back().position > stream.repeat_through();
+       unread.pop_back())
+    end = unread.back().position - 1;
   if (unread.empty()) {
-    changes_read_ = head.position();
+    changes_read_ = end;
     return absl::OkStatus();
   }
   if (from_start && index().position() > 0) {
@@ -359,7 +364,7 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserve
       });
   StreamCursor reached = changes_cursor_;
   if (!read.empty()) reached.MoveTo(read.back());
-  const uint64_t whole = status.ok() ? head.position() : reached.WholeThrough(unread, head.position());
+  const uint64_t whole = status.ok() ? end : reached.WholeThrough(unread, end);
   // Part of a reading counts unless it would set values back. But a pack lacks the values that later ones
   // have replaced, so it must have come as far as the segments that are never packed.
   if (!status.ok() &&

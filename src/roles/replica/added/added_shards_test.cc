@@ -400,6 +400,28 @@ TEST_F(AddedShardsTest, AnExportsPositionHidesWhatCameBeforeButNoAdditionUndoesA
     EXPECT_EQ(rating, id < 10 ? 0 : 5 + std::min<Value>(id / 10, 3)) << id;
 }
 
+TEST_F(AddedShardsTest, ALongRepeatNeverShowsAValueThatALaterOneReplaces) {
+  Write("run", Ids(200, 20), 0);
+  const uint64_t first = Write("", Ids(200, 20), 1);
+  Write("", Ids(1000, 500'000), 1);  // an entry's worth
+  Write("", Ids(200, 20), 2);
+  AddedShards added(reader, manifest, own);
+  CHECK_OK(Advance(added));
+  pb::ItemChange change;
+  change.set_repeat_from(first);
+  const uint64_t planned = ItemClient(etcd, log.catalog(), *this).Append(change, Instant::max()).value();
+  for (int step = 0; step < 3; ++step) {
+    Sleep({});
+    AddedShards restarted(reader, manifest, own);
+    for (AddedShards* const one : {&added, &restarted}) {
+      CHECK_OK(Advance(*one));
+      EXPECT_EQ(Held(*one), Due(Ids(200, 20), 2, own));
+      EXPECT_GE(one->view()->position, planned);
+    }
+  }
+  EXPECT_EQ(added.changes_read(), planned + 2);
+}
+
 // B2552. The index has `rating`, and an earlier release has also logged `Rating`.
 class SeparationTest : public AddedShardsTest {
  protected:
