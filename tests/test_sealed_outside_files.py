@@ -74,7 +74,16 @@ def test_the_same_file_may_lie_elsewhere_but_not_be_missing(trainer_with, tmp_pa
     assert gives_the_trainers_rows(seal.Checkpoint(directory), trainer)
 
 
-@pytest.mark.parametrize("asks", ["path.exists()", "os.path.isfile(path)"])
+@pytest.mark.parametrize(
+    "asks",
+    [
+        "path.exists()",
+        "os.path.isfile(path)",
+        "os.access(path, os.R_OK)",
+        "path.name in os.listdir(path.parent)",
+        "list(path.parent.glob('*.npy'))",
+    ],
+)
 def test_a_file_that_the_code_first_looks_for_may_not_be_gone(trainer_with, tmp_path, asks):
     (tmp_path / "b").mkdir()
     np.save(tmp_path / "rows.npy", IDS)
@@ -93,9 +102,46 @@ def test_a_file_that_the_code_first_looks_for_may_not_be_gone(trainer_with, tmp_
         seal.Checkpoint(directory).embed(IDS)
 
 
+@pytest.mark.parametrize("finds", ["TMP.glob('tables/*/*.npy')", "(TMP / 'tables').rglob('*.npy')"])
+@pytest.mark.parametrize("gone", ["tables", "tables/a"])
+def test_nor_may_the_directory_in_which_it_looks(trainer_with, tmp_path, finds, gone):
+    (tmp_path / "tables/a").mkdir(parents=True)
+    np.save(tmp_path / "tables/a/rows.npy", IDS)
+    trainer = trainer_with(f"""
+        def embed_items(model, ids):
+            for path in {finds}:
+                return model["items"][np.load(path)[ids]]
+            return model["items"][ids % 100]
+    """)
+    directory = trainer.finish(items=SAMPLED).directory
+    shutil.rmtree(tmp_path / gone)
+    with pytest.raises(ValueError, match=r"rows\.npy is missing"):
+        seal.Checkpoint(directory).embed(IDS)
+
+
+def test_what_a_forked_worker_reads_counts_too(trainer_with, tmp_path):
+    np.save(tmp_path / "rows.npy", IDS)
+    trainer = trainer_with("""
+        import multiprocessing
+        from genpin import _child
+        def embed_items(model, ids):
+            if not _child.is_child:  # The tests' own process has threads.
+                return model["items"][ids]
+            with multiprocessing.get_context("fork").Pool(1) as pool:
+                return model["items"][pool.apply(np.load, [TMP / "rows.npy"])[ids]]
+    """)
+    directory = trainer.finish(items=SAMPLED).directory
+    assert gives_the_trainers_rows(seal.Checkpoint(directory), trainer)
+    np.save(tmp_path / "rows.npy", SAME_FOR_THOSE)
+    with pytest.raises(ValueError, match=r"rows\.npy has changed"):
+        seal.Checkpoint(directory).embed(IDS)
+
+
 def test_an_item_job_needs_no_file_that_only_users_read(trainer_with, tmp_path):
     (tmp_path / "users.txt").write_text("x")
     trainer = trainer_with("""
+        import importlib.metadata
+        importlib.metadata.entry_points()  # It lists TMP, as an import does.
         embed_user_as_it_is = embed_user
         def embed_user(*args):
             (TMP / "users.txt").read_text()

@@ -42,6 +42,24 @@ Now an audit hook notes what each process opens. `finish_checkpoint` puts those 
 
 **Three gaps in that check,** from another reading:
 
-- `if path.exists(): load(path)` passed once the file was gone, since nothing was opened. Requiring every recorded file would refuse an item job that lacks a file which only users need. So if a recorded file is gone, the job wraps `os.stat`, which has no audit event. It refuses if the code asks for that file and reads no copy of it. A listing, `os.access`, a test of the directory, and the `pathlib` of Python 3.10 and earlier go unseen.
+- `if path.exists(): load(path)` passed once the file was gone, since nothing was opened. Requiring every recorded file would refuse an item job that lacks a file which only users need. So if a recorded file is gone, the job wraps `os.stat`, which has no audit event. It refuses if the code asks for that file and reads no copy of it.
 - `/dev/shm` was exempt with the rest of `/dev`. It no longer is.
 - A moved file could match any recorded file of its name. Now it must match one of those whose paths end most like its own. Where renamed directories leave a tie, any of those still passes.
+
+**A third reading** found that a forked worker's reads were lost with its memory, as a data loader's would be. Forks now append them to a nameless file. The loss of a file also still passed if the code found it by
+`os.access`, a listing or a test of its directory. A look now counts at the file, at each lost directory above it, and in a listing of the nearest that is left. Imports list directories too, and do not count.
+Eight cases of `tests/test_sealed_outside_files.py` failed before.
+
+| Option, none built | Why not |
+|---|---|
+| Require a job to read all that the trainer's process read for its half | It needs no hooks and sees every loss. But it refuses a worker that only lacks the trainer's `~/.netrc`, or a hub's token. |
+| Record each listing's digest | `glob("/data/vocab*")` would be refused as soon as `/data` gained any file. |
+| Look for paths in the module's constants, in a subprocess's arguments or in `/proc/self/fd` | Each sees some cases by luck, and takes logs and drivers' caches for inputs. |
+| seccomp or `ptrace` | As for Landlock. |
+
+**What is left** shows only if it moves a sampled vector:
+
+- A file that compiled code opens by its path, as `pyarrow.parquet`, `safetensors` and `sqlite3` do, or that another program opens, a spawned Python included.
+- A file that an installed package reads while it is imported.
+- A listing whose names are themselves the data.
+- The loss of an optional file, if the job looks for it under another path than the trainer did, or with `lstat`, or with the `exists` of Python 3.10's `pathlib`.

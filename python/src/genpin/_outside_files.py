@@ -3,7 +3,8 @@
 import os
 import site
 import sys
-from collections.abc import Iterable
+import tempfile
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -13,6 +14,7 @@ from genpin._checkpoint_files import MANIFEST, Manifest, sha256_of, stamp_of
 _SYSTEM = "/dev/", "/etc/", "/proc/", "/sys/", "/usr/lib/", "/usr/share/"
 _CODE = ".py", ".pyc", ".so"
 _ABOUT_CODE = "__pycache__", ".dist-info", ".egg-info"  # folders
+_SEARCHING_FOR_CODE = "importlib", "_frozen_importlib", "pkgutil", "pkg_resources"  # modules
 _REMEDY = (
     "Save it in the checkpoint's directory. If it is an item's own input or a cache, name it or its "
     "directory in finish_checkpoint's may_read"
@@ -45,6 +47,48 @@ class _Places:
         return True
 
 
+class _SharedPaths:
+    """A set to which this process's forks can add too, as the workers of a data loader are."""
+
+    def __init__(self) -> None:
+        self._paths = set[str]()
+        self._owner = os.getpid()
+        self._from_forks = tempfile.TemporaryFile("a+b", buffering=0)  # noqa: SIM115
+        self._taken = 0  # bytes of that
+
+    def add(self, path: str) -> None:
+        if path not in self._paths and os.getpid() != self._owner:
+            self._from_forks.write(os.fsencode(path) + b"\0")
+        self._paths.add(path)
+
+    def discard(self, path: str) -> None:
+        self._paths.discard(path)
+
+    def sorted(self) -> list[str]:
+        descriptor = self._from_forks.fileno()
+        for path in os.pread(descriptor, os.fstat(descriptor).st_size - self._taken, self._taken).split(
+            b"\0"
+        )[:-1]:
+            self._paths.add(os.fsdecode(path))
+            self._taken += len(path) + 1
+        return sorted(self._paths)
+
+
+class _Gone:
+    """The recorded files that are not there, by the paths at which code would find that out."""
+
+    def __init__(self, recorded: Iterable[str]) -> None:
+        self.by_probe: dict[str, list[str]] = {}
+        self.by_listing: dict[str, list[str]] = {}
+        for file in recorded:
+            path, is_gone = file, not os.path.isfile(file)
+            while is_gone:
+                self.by_probe.setdefault(path, []).append(file)
+                path = os.path.dirname(path)
+                self.by_listing.setdefault(path, []).append(file)
+                is_gone = not os.path.isdir(path)
+
+
 def is_of_the_system(path: str) -> bool:
     """Teams keep data in /dev/shm."""
     return path.startswith(_SYSTEM) and not path.startswith("/dev/shm/")
@@ -60,37 +104,39 @@ def is_unchanged(path: str, digest: str) -> bool:
 
 
 class OutsideFiles:
-    """Notes what Python opens in this process from now on, but not what compiled code opens itself."""
+    """Notes what Python opens from now on, here and in forks, but not what compiled code opens itself."""
 
     def __init__(self, directory: Path, manifest: Manifest) -> None:
         self._due = manifest.outside_files
         self._installed = _Places(_installed())
         covered = [str(directory / name) for name in (str(MANIFEST), *manifest.files)]
         self._exempt = _Places([*_installed(), *covered, *manifest.may_read, os.getcwd()])
-        self._stamps: dict[str, tuple[int, ...] | None] = {}  # of those that were read, once they are checked
+        self._read = _SharedPaths()
+        self._stamps: dict[str, tuple[int, ...]] = {}  # of those, once they are checked
         self._matched = set[str]()  # the digests of those
-        self._sought = set[str]()  # recorded files that the code has looked for in vain
-        if gone := {path for path in self._due if not os.path.isfile(path)}:
-            self._note_looks_for(gone)
+        self._gone = _Gone(self._due)
+        self._sought = _SharedPaths()  # of those; a job need not have files that it never asks for
+        if self._gone.by_probe:
+            self._note_probes()
         sys.addaudithook(self._note)
 
     def allow(self, path: Path) -> None:
         self._exempt.add(str(path))
 
     def digests(self) -> dict[str, str]:
-        return {path: sha256_of(Path(path)) for path in sorted(self._stamps) if os.path.isfile(path)}
+        return {path: sha256_of(Path(path)) for path in self._read.sorted() if os.path.isfile(path)}
 
     def check(self) -> None:
         """Reads only the files that were touched since the last check."""
-        for path, checked in list(self._stamps.items()):
+        for path in self._read.sorted():
             if not os.path.isfile(path):
                 if path in self._due:
                     raise ValueError(f"{path} is missing, and the checkpoint's code reads it. {_REMEDY}")
-                del self._stamps[path]
-            elif (stamp := stamp_of(Path(path))) != checked:
+                self._read.discard(path)
+            elif (stamp := stamp_of(Path(path))) != self._stamps.get(path):
                 self._check_content(path)
                 self._stamps[path] = stamp
-        for path in sorted(self._sought):
+        for path in self._sought.sorted():
             if self._due[path] not in self._matched:
                 raise ValueError(f"{path} is missing, and the checkpoint's code looks for it. {_REMEDY}")
 
@@ -112,25 +158,39 @@ class OutsideFiles:
             )
         self._matched.add(digest)
 
-    def _note_looks_for(self, gone: set[str]) -> None:
-        """A job need not have files that it never asks for. `exists` and its like raise no audit event."""
-        plain_stat = os.stat
+    def _note_probes(self) -> None:
+        """`exists` and its like raise no audit event."""
+        plain_stat, plain_access = os.stat, os.access
 
         def stat(path: Any, **options: Any) -> os.stat_result:
             try:
                 return plain_stat(path, **options)
             except (FileNotFoundError, NotADirectoryError):
-                self._sought.update(gone & {os.path.abspath(os.fsdecode(path))})
+                self._note_look(self._gone.by_probe, path, sys._getframe(1))
                 raise
 
-        for able in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks:
-            if plain_stat in able:
-                able.add(stat)
-        os.stat = stat
+        def access(path: Any, mode: int, **options: Any) -> bool:
+            self._note_look(self._gone.by_probe, path, sys._getframe(1))
+            return plain_access(path, mode, **options)
+
+        tables = os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids
+        for able in tables:
+            able.update(own for plain, own in ((plain_stat, stat), (plain_access, access)) if plain in able)
+        os.stat, os.access = stat, access
+
+    def _note_look(self, missed: Mapping[str, list[str]], where: Any, caller: FrameType) -> None:
+        if not isinstance(where, str | bytes | os.PathLike):
+            return
+        gone = missed.get(os.path.abspath(os.fsdecode(where)), ())
+        if gone and not caller.f_globals.get("__name__", "").startswith(_SEARCHING_FOR_CODE):
+            for path in gone:
+                self._sought.add(path)
 
     def _note(self, event: str, args: tuple[Any, ...]) -> None:
         if event == "open" and not isinstance(args[0], int):
             self._note_open(os.path.abspath(os.fsdecode(args[0])), args[2])
+        elif event in ("os.listdir", "os.scandir"):
+            self._note_look(self._gone.by_listing, args[0], sys._getframe().f_back or sys._getframe())
         elif event in ("tempfile.mkstemp", "tempfile.mkdtemp"):
             self._exempt.add(os.path.abspath(os.fsdecode(args[0])))
 
@@ -140,7 +200,7 @@ class OutsideFiles:
         is_code = path.endswith(_CODE) or any(part.endswith(_ABOUT_CODE) for part in path.split(os.sep))
         is_exempt = is_code or is_of_the_system(path) or path in self._exempt
         if not (flags & os.O_WRONLY or is_exempt or self._is_importing_a_package()):
-            self._stamps.setdefault(path, None)
+            self._read.add(path)
 
     def _is_importing_a_package(self) -> bool:
         """Many read their settings then. The team's own modules are not installed, and may read a table."""
