@@ -1,6 +1,7 @@
 #include "roles/controller/placement/fetch_plan.h"
 
 #include <algorithm>
+#include <cstring>
 #include <deque>
 #include <optional>
 #include <ranges>
@@ -12,6 +13,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "absl/container/node_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "rollout/record/fleet/assignment.h"
 
 namespace genpin {
@@ -29,6 +31,13 @@ struct FetchPlanner::Source {
 
 // Needs point into this.
 struct FetchPlanner::Sources {
+  Source& Of(const pb::NodeStatus& node) {
+    Source& source = by_address[node.member().peer_address()];
+    source.address = node.member().peer_address();
+    source.zone = node.member().zone();
+    return source;
+  }
+
   absl::node_hash_map<std::string_view, Source> by_address;
   std::deque<std::vector<Source*>> of_groups;
 };
@@ -60,6 +69,57 @@ struct FetchPlanner::Need {
     auto usable = std::views::filter(sources, [&](const Source* one) { return MayCopyFrom(one); });
     return usable.empty() ? nullptr : *std::ranges::min_element(usable, {}, rank);
   }
+};
+
+// The gateways that pass one generation's files on as they arrive. It grows only from those that have an
+// order, so each is fed by the store or by a whole copy in the end.
+class FetchPlanner::Tree {
+ public:
+  using Give = absl::FunctionRef<bool(Need&, std::string_view peer_address)>;
+
+  Tree(Sources& sources, Give give) : sources_(sources), give_(give) {}
+
+  // `earlier` is whom it has copied from so far, and stays if it can, since that one is ahead of it.
+  void Add(Need& need, std::string_view earlier) {
+    needs_.push_back(&need);
+    earlier_.emplace(earlier, &need);
+  }
+
+  void Grow() {
+    std::vector<Need*> roots;
+    absl::c_copy_if(needs_, std::back_inserter(roots), [](const Need* need) { return need->order.has_value(); });
+    for (Need* root : roots) Open(*root);
+    for (Need* need : needs_) {
+      // The nearest to a root, and of its own zone if there is one.
+      const auto usable = [&](const Source* one) { return Fits(*need, *one); };
+      auto found = absl::c_find_if(open_, [&](const Source* one) {
+        return one->zone == need->node->member().zone() && usable(one);
+      });
+      if (found == open_.end()) found = absl::c_find_if(open_, usable);
+      if (found != open_.end()) Attach(*need, **found);
+    }
+  }
+
+ private:
+  static bool Fits(const Need& need, const Source& source) {
+    return !need.order && source.copiers.size() < kMostCopiesPassedOn && need.MayCopyFrom(&source);
+  }
+
+  void Attach(Need& need, const Source& source) {
+    if (Fits(need, source) && give_(need, source.address)) Open(need);
+  }
+
+  void Open(const Need& need) {
+    Source& source = sources_.Of(*need.node);
+    open_.push_back(&source);
+    for (auto [next, end] = earlier_.equal_range(source.address); next != end; ++next) Attach(*next->second, source);
+  }
+
+  Sources& sources_;
+  Give give_;
+  std::vector<Need*> needs_;
+  std::multimap<std::string_view, Need*> earlier_;
+  std::vector<Source*> open_;
 };
 
 namespace {
@@ -131,6 +191,23 @@ bool IsFetchingWell(const pb::NodeStatus& node) {
   return lacks;
 }
 
+bool PassesFilesOn(const pb::NodeStatus& node) {
+  return IsGateway(node) && strverscmp(node.member().release().version().c_str(), "0.8.0") >= 0;
+}
+
+// Then the stored file may be damaged, and each try would be passed on to all.
+bool NoGatewayHasItAndOneFailed(const LiveNodes& nodes, uint64_t id) {
+  bool failed = false;
+  for (const pb::NodeStatus& node : std::views::values(nodes)) {
+    for (const pb::GenerationStatus& held : node.generations()) {
+      if (held.has_shard() || held.generation().id() != id) continue;
+      if (StateOnDisk(held) >= pb::GenerationStatus::FETCHED) return false;
+      failed |= !held.problem().empty();
+    }
+  }
+  return failed;
+}
+
 uint64_t BytesDone(const pb::NodeStatus& node) {
   uint64_t bytes = 0;
   for (const pb::GenerationStatus& held : node.generations()) bytes += held.bytes_done();
@@ -154,9 +231,7 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
       for (const pb::NodeStatus* node : groups[index]) {
         const pb::GenerationStatus* held = FindCopy(*node, generation, index);
         if (held == nullptr || StateOnDisk(*held) < pb::GenerationStatus::FETCHED) continue;
-        const std::string_view address = node->member().peer_address();
-        sources.push_back(
-            &all.by_address.try_emplace(address, Source{address, node->member().zone()}).first->second);
+        sources.push_back(&all.Of(*node));
       }
       const size_t ready = CountReady(groups[index], generation, index);
       for (const pb::NodeStatus* node : groups[index]) {
@@ -301,6 +376,15 @@ void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instan
     for (Need& need : needs) {
       if (const Source* source = open(need) ? need.LeastBusySource() : nullptr) give(need, source->address);
     }
+    if (records.Serves(id) || NoGatewayHasItAndOneFailed(nodes, id)) continue;
+    const auto give_if_open = [&](Need& need, std::string_view peer) { return open(need) && give(need, peer); };
+    Tree tree(sources, give_if_open);
+    for (Need& need : needs) {
+      if (need.id() != id || !PassesFilesOn(*need.node)) continue;
+      const auto order = given.find({need.name(), id, 0});
+      tree.Add(need, order == given.end() ? std::string_view() : order->second->peer_address());
+    }
+    tree.Grow();
   }
 
   for (auto& [name, plan] : plans) plan.clear_orders();

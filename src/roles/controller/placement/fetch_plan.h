@@ -20,12 +20,17 @@ struct StoreCap {
 
 // One node of each group reads the store, and the rest copy from those that have the files. A node
 // carries out its orders one at a time, so the caps count nodes.
+//
+// Gateways also copy a staged generation from those that are still getting it, so that all have it at about
+// one time. Replicas do not: they stand in for each other, so it pays that few of a set fetch at once.
 class FetchPlanner {
  public:
   // A reader or loader that gets no further for this long gives way to the next.
   static constexpr std::chrono::seconds kStallTime{10};
   // A source goes on serving requests while it is copied.
   static constexpr int kMostCopiesFromPeer = 3;
+  // And one that is still getting the files has that to do as well.
+  static constexpr int kMostCopiesPassedOn = 2;
 
   explicit FetchPlanner(StoreCap cap) : cap_(cap) {}
 
@@ -36,6 +41,7 @@ class FetchPlanner {
   struct Source;
   struct Sources;
   struct Need;
+  class Tree;
   // What is known of a node that has been sent to the store.
   struct Reader {
     uint64_t bytes_done = 0;  // of all its shards

@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kServedMark = "served";
 constexpr std::string_view kHeld = "held";
+constexpr std::string_view kPart = ".part";
 constexpr size_t kBlockBytes = 1 << 20;
 constexpr size_t kCheckedAtOnce = 256 << 10;
 
@@ -88,6 +89,11 @@ absl::StatusOr<File> DiskCache::OpenFile(std::string_view digest) const {
   return File::Open(files_ / digest, O_RDONLY, Caching::kNone);
 }
 
+absl::StatusOr<File> DiskCache::OpenPart(std::string_view digest) const {
+  if (!IsDigest(digest)) return absl::InvalidArgumentError("a file is named by its SHA-256, in hex");
+  return File::Open(files_ / absl::StrCat(digest, kPart), O_RDONLY, Caching::kNone);
+}
+
 absl::Status DiskCache::Verify(const std::string& digest) const {
   const Path path = files_ / digest;
   std::error_code unknown;
@@ -115,7 +121,7 @@ std::string DiskCache::Stamp(const std::string& digest) const {
 
 absl::StatusOr<Download> DiskCache::Resume(uint64_t generation, const pb::FileRef& file) const {
   RETURN_IF_ERROR(MakeDirectory(files_));
-  const Path path = files_ / (file.sha256() + ".part");
+  const Path path = files_ / absl::StrCat(file.sha256(), kPart);
   std::error_code absent;
   if (fs::file_size(path, absent) > file.bytes() && !absent) Remove(path);
 

@@ -46,7 +46,7 @@ class Download {
   bool overran_ = false;
 };
 
-// One thread changes the cache. Any thread may call OpenFile, and may Write and Drop a file of its own, which
+// One thread changes the cache. Any thread may open files, and may Write and Drop a file of its own, which
 // the next Clean removes.
 class DiskCache {
  public:
@@ -60,6 +60,8 @@ class DiskCache {
 
   // Does not verify. `digest` may come from the network.
   absl::StatusOr<File> OpenFile(std::string_view digest) const;
+  // The same for what has arrived of a download.
+  absl::StatusOr<File> OpenPart(std::string_view digest) const;
   // Reads the whole file. NOT_FOUND if there is none. DATA_LOSS if it was damaged, and is now removed.
   // One that cannot be read stays.
   absl::Status Verify(const std::string& digest) const;

@@ -20,6 +20,10 @@ constexpr size_t kLargestManifest = 64 << 20;
 // How much unused time a reader may make up for, so that a late wake-up does not lower its rate.
 constexpr Duration kLargestBurst = 20ms;
 constexpr Duration kManifestShared = 5s;
+// Behind a peer that is still getting the file, a node asks again so often. After a while without new bytes,
+// it sees whether it has other things to do.
+constexpr Duration kArrivalPoll = 25ms;
+constexpr Duration kArrivalPatience = 1s;
 
 uint64_t TotalBytes(const std::vector<pb::FileRef>& files) {
   uint64_t total = 0;
@@ -150,6 +154,7 @@ absl::Status Fetch::FetchFile(const pb::FetchOrder& order, const std::stop_token
     ASSIGN_OR_RETURN(download_, sources_.cache.Resume(key_.id, file));
   }
   const bool resumed = download_->offset() > 0;
+  passed_on_ = false;
   absl::Status written;
   const auto write = [&](std::string_view bytes) {
     written = download_->Append(bytes);
@@ -170,8 +175,8 @@ absl::Status Fetch::FetchFile(const pb::FetchOrder& order, const std::stop_token
   }
   RETURN_IF_ERROR(OpenNextDownload());
   if (!absl::IsDataLoss(verified)) return verified;
-  // The damage in a resumed file may be from an earlier source or a crash. Starting over will tell.
-  return resumed ? absl::OkStatus() : Blame(order, file.name(), file.sha256(), verified);
+  // The damage may be from an earlier source, a crash, or the peer's own source. Starting over will tell.
+  return resumed || passed_on_ ? absl::OkStatus() : Blame(order, file.name(), file.sha256(), verified);
 }
 
 absl::Status Fetch::OpenNextDownload() {
@@ -188,6 +193,7 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
                            const std::stop_token& stop, Store::Sink sink) {
   NodeContext& node = sources_.node;
   const bool from_store = order.peer_address().empty();
+  Instant progressed = BootClock::now();
   const auto take = [&](std::string_view bytes) {
     (from_store ? node.metrics.bytes_from_store : node.metrics.bytes_from_peers)
         .Increment(static_cast<double>(bytes.size()));
@@ -196,13 +202,28 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
     if (!from_store && order.bytes_per_second() == 0) RestInBackground();
     interrupted_ = !Wanted() || !AwaitTurn(from_store, bytes.size(), stop) || stop.stop_requested() ||
                    BackgroundCancelled();
+    progressed = BootClock::now();
     return interrupted_ ? absl::CancelledError() : absl::OkStatus();
   };
   if (from_store) return node.catalog.store().Read(StoreKey(digest), offset, take);
 
   pb::CopyFileRequest request = RequestFor(digest);
   request.set_offset(offset);
-  return CopyFromPeer(order.peer_address(), sources_.peer_tls, std::move(request), stop, take);
+  return CopyFromPeer(order.peer_address(), sources_.peer_tls, std::move(request), stop, take,
+                      [&](bool has_more) { return FollowArrival(order, progressed, has_more, stop); });
+}
+
+absl::Status Fetch::FollowArrival(const pb::FetchOrder& order, Instant progressed, bool has_more,
+                                  const std::stop_token& stop) {
+  // That peer may be waiting for this node.
+  if (!order.manifest_peer().empty()) return absl::NotFoundError("it does not have it");
+  passed_on_ = passed_on_ || has_more;
+  if (has_more) return absl::OkStatus();
+  Pause(stop, kArrivalPoll);
+  const std::optional<pb::FetchOrder> now = sources_.node.view.OrderFor(key_.id, shard_, failed_peers_);
+  interrupted_ = !now || now->peer_address() != order.peer_address() || stop.stop_requested() ||
+                 BootClock::now() - progressed >= kArrivalPatience;
+  return interrupted_ ? absl::CancelledError() : absl::OkStatus();
 }
 
 pb::CopyFileRequest Fetch::RequestFor(const std::string& digest) const {
@@ -217,10 +238,11 @@ bool Fetch::AwaitTurn(bool from_store, size_t bytes, const std::stop_token& stop
   // A copy from a peer needs no turn, so it goes on whatever has become of the order.
   if (!order || order->peer_address().empty() != from_store) return !from_store;
   if (order->bytes_per_second() == 0) return true;
-  const std::chrono::duration<double> cost(static_cast<double>(bytes) /
-                                           static_cast<double>(order->bytes_per_second()));
+  const auto cost = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(static_cast<double>(bytes) / static_cast<double>(order->bytes_per_second())));
+  sources_.metered += cost;
   const Instant now = BootClock::now();
-  turn_ = std::max(turn_, now - kLargestBurst) + std::chrono::duration_cast<Duration>(cost);
+  turn_ = std::max(turn_, now - kLargestBurst) + cost;
   if (turn_ > now) Pause(stop, turn_ - now);
   return true;
 }

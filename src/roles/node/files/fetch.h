@@ -32,6 +32,7 @@ class Fetch {
     const DiskCache& cache;
     TlsContext peer_tls;
     mutable std::map<uint64_t, RecentManifest> manifests;  // by generation
+    mutable Duration metered{};                            // what all fetched bytes take at their orders' rates
   };
 
   // `shard` is none on a gateway. `sources` must outlive the fetch.
@@ -69,6 +70,8 @@ class Fetch {
   absl::Status OpenNextDownload();
   absl::Status Stream(const pb::FetchOrder& order, const std::string& digest, uint64_t offset,
                       const std::stop_token& stop, Store::Sink sink);
+  absl::Status FollowArrival(const pb::FetchOrder& order, Instant progressed, bool has_more,
+                             const std::stop_token& stop);
   pb::CopyFileRequest RequestFor(const std::string& digest) const;
   // Keeps to the order's rate. False if the order has been withdrawn.
   bool AwaitTurn(bool from_store, size_t bytes, const std::stop_token& stop);
@@ -92,6 +95,7 @@ class Fetch {
   Instant turn_;  // when the bytes read from the store so far are paid for
   bool was_there_ = false;
   bool interrupted_ = false;  // the last stream was stopped from this end
+  bool passed_on_ = false;    // it had bytes that the peer had not verified yet
 };
 
 }  // namespace genpin

@@ -34,9 +34,9 @@ constexpr Duration kFirstGiveWayPatience = 4s;
 // For gateways to hear that a shard has moved.
 constexpr Duration kLinger = 2s;
 // A low priority does not cover the network's work, and all copies of a set begin to fetch together. So a
-// node that answers this much rests after each metered fetch, for a few times as long. Few copies are then at
-// it at any moment, and gateways prefer the others. It loads meanwhile, and takes its turns at the
-// store, which are few and which its peers wait for.
+// replica that answers this much rests after each metered fetch, for a few times as long as that takes at its
+// rate. Few copies are then at it at any moment, and gateways prefer the others. A slow fetch has had some of
+// its rest. It loads meanwhile, and takes its turns at the store, which are few and which its peers wait for.
 constexpr double kPacedFrom = 100;
 constexpr Duration kLongestRest = 8s;
 // Of one generation, or one part in so many if that is more. Each round of orders costs a whole status.
@@ -206,16 +206,16 @@ std::optional<Duration> Keeper::Load(Line& line, uint64_t id, const std::stop_to
   std::vector<LocalCopy*> due = line.NextCopies(id, /*resident=*/false);
   if (due.empty()) return std::nullopt;
   const Instant now = BootClock::now();
-  const bool busy =
+  const bool busy = !node_.gateway() &&
       !line.heard.Urgent(id) && !line.heard.staged_is_rollback && node_.answers_a_second >= kPacedFrom;
   if (busy && now < rest_until_) {
     due = line.NextCopies(id, /*resident=*/false, /*resting=*/true);
     if (due.empty()) return std::min(rest_until_ - now, kWaitingPoll);
   }
-  const bool paced = busy && due.front()->metered();
+  const Duration before = means_.sources.metered;
   Advance(line, due, stop);
-  const Instant done = BootClock::now();
-  if (paced) rest_until_ = done + std::min(kLongestRest, RandomDelay(done - now, 4 * (done - now)));
+  if (const Duration cost = means_.sources.metered - before; busy && cost > 0s)
+    rest_until_ = now + cost + std::min(kLongestRest, RandomDelay(cost, 4 * cost));
   return 0s;
 }
 

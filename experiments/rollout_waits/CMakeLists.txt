@@ -1,0 +1,2 @@
+add_executable(sets_model sets_model.cc)
+target_link_libraries(sets_model PRIVATE genpin_controller)

@@ -1,0 +1,119 @@
+"""Times a rollout of many processes that pose as machines, with a delay on every packet and SeaweedFS as the store.
+
+    unshare --net python experiments/rollout_waits/lab.py GENPIN DIRECTORY EXPORT1 INDEX1 EXPORT2 INDEX2 [flags]
+
+With --dry-runs it only times those programs' checks of the second export. See journal/rollout-waits.md.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import socket
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+parser = argparse.ArgumentParser()
+for name in ("genpin", "directory", "export1", "index1", "export2", "index2"):
+    parser.add_argument(name, type=Path)
+parser.add_argument("--gateways", type=int, default=1)
+parser.add_argument("--round-trip-ms", type=float, default=8)
+parser.add_argument("--store-rate")
+parser.add_argument("--dry-runs", type=Path, nargs="*", default=[])
+flags = parser.parse_args()
+assert [name for _, name in socket.if_nameindex()] == ["lo"], "run this under `unshare --net`"
+
+ENVIRONMENT = {key: value for key, value in os.environ.items() if not key.lower().endswith("_proxy")}
+ENVIRONMENT["AWS_EC2_METADATA_DISABLED"] = "true"
+CLUSTER = ["--etcd", "127.0.0.1:2379", "--store", "s3://genpin?endpoint=http://127.0.0.1:8333"]
+children: list[subprocess.Popen[bytes]] = []
+
+
+def start(name: str, *command: object) -> None:
+    with (flags.directory / f"{name}.log").open("w") as log:
+        children.append(subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, env=ENVIRONMENT))
+
+
+def node(role: str, name: str, *more: object) -> None:
+    port = 10000 + 10 * len(children)
+    own = [f"--listen=127.0.0.1:{port}", f"--data-dir={flags.directory / name}"]
+    start(name, flags.genpin, role, *CLUSTER, "--insecure", *own, *more)
+
+
+def publish(program: Path, export: Path, index: Path, *more: str) -> None:
+    """Prints each line with its time."""
+    files = ["--tower", export / "tower.onnx", "--index", index, "--histories", export / "histories.jsonl"]
+    began = time.monotonic()
+    command = subprocess.Popen(
+        [program, "publish", *CLUSTER, *files, *more], stderr=subprocess.PIPE, text=True, env=ENVIRONMENT
+    )
+    assert command.stderr
+    for line in command.stderr:
+        print(f"{time.monotonic() - began:6.1f} {line.rstrip()[:150]}", flush=True)
+    _, code, usage = os.wait4(command.pid, 0)
+    cpu = usage.ru_utime + usage.ru_stime
+    print(f"{program.name}: {time.monotonic() - began:.1f} s, {cpu:.1f} of CPU, {usage.ru_maxrss >> 10} MiB")
+    assert code == 0
+
+
+def ready(generation: int) -> set[str]:
+    text = subprocess.run([flags.genpin, "status", "--json", *CLUSTER], capture_output=True, env=ENVIRONMENT)
+    return {
+        one["name"]
+        for one in json.loads(text.stdout or "{}").get("nodes", [])
+        for held in one["generations"]
+        if (held["generation"], held["state"]) == (generation, "ready")
+    }
+
+
+def main() -> None:
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    flags.directory.mkdir()
+    (flags.directory / "store").mkdir()
+    weed = ["-ip=127.0.0.1", "-master.telemetry=false", "-master.peers=none", "-volume.max=0", "-s3"]
+    weed += ["-master.volumeSizeLimitMB=1024", "-s3.port.iceberg=0", "-s3.iam=false"]
+    start("store", "weed", "server", f"-dir={flags.directory / 'store'}", *weed)
+    start("etcd", "etcd", f"--data-dir={flags.directory / 'etcd'}", "--unsafe-no-fsync")
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for _ in range(120):
+        try:
+            direct.open(urllib.request.Request("http://127.0.0.1:8333/genpin", method="PUT"), timeout=30)
+            break
+        except OSError:
+            time.sleep(0.5)
+    shards = len(list(flags.index1.glob("shard-*")))
+    rate = [f"--store-rate={flags.store_rate}"] if flags.store_rate else []
+    node("controller", "controller", f"--shards={shards}", "--replicas=1", *rate)
+    node("replica", "replica", "--host=replica")
+    for number in range(flags.gateways):
+        node("gateway", f"gateway{number}", f"--host=gateway{number}", "--cores=1")
+    time.sleep(3)
+    publish(flags.genpin, flags.export1, flags.index1)
+    while len(ready(1)) <= flags.gateways:
+        time.sleep(1)
+    delay = ["delay", f"{flags.round_trip_ms / 2}ms", "limit", "100000"]
+    subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", "netem", *delay], check=True)
+    for program in flags.dry_runs:
+        publish(program, flags.export2, flags.index2, "--dry-run")
+    if flags.dry_runs:
+        return
+    publish(flags.genpin, flags.export2, flags.index2, "--no-wait")
+    staged = time.monotonic()
+    times: dict[str, float] = {}
+    while len(times) <= flags.gateways:
+        times = dict.fromkeys(ready(2), time.monotonic() - staged) | times
+        time.sleep(0.3)
+    print("ready after:", *(f"{seconds:.0f}" for seconds in sorted(times.values())))
+
+
+try:
+    main()
+finally:
+    for child in children:
+        child.kill()
+        child.wait()
+    for entry in flags.directory.iterdir():
+        if entry.is_dir():
+            shutil.rmtree(entry)
