@@ -1,4 +1,4 @@
-"""Times a rollout of many processes that pose as machines, with a delay on every packet and SeaweedFS as the store.
+"""Times a rollout of many processes that pose as machines, with a delay to peers and to SeaweedFS.
 
     unshare --net python experiments/rollout_waits/lab.py GENPIN DIRECTORY EXPORT1 INDEX1 EXPORT2 INDEX2 [flags]
 
@@ -9,11 +9,14 @@ import argparse
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
+import sys
 import time
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 parser = argparse.ArgumentParser()
 for name in ("genpin", "directory", "export1", "index1", "export2", "index2"):
@@ -27,7 +30,7 @@ assert [name for _, name in socket.if_nameindex()] == ["lo"], "run this under `u
 
 ENVIRONMENT = {key: value for key, value in os.environ.items() if not key.lower().endswith("_proxy")}
 ENVIRONMENT["AWS_EC2_METADATA_DISABLED"] = "true"
-CLUSTER = ["--etcd", "127.0.0.1:2379", "--store", "s3://genpin?endpoint=http://127.0.0.1:8333"]
+CLUSTER = ["--etcd", "127.0.0.1:2379", "--store", "s3://genpin?endpoint=http://127.0.0.2:8333"]
 children: list[subprocess.Popen[bytes]] = []
 
 
@@ -39,6 +42,8 @@ def start(name: str, *command: object) -> None:
 def node(role: str, name: str, *more: object) -> None:
     port = 10000 + 10 * len(children)
     own = [f"--listen=127.0.0.1:{port}", f"--data-dir={flags.directory / name}"]
+    if role == "gateway":
+        own += [f"--peer-listen=127.0.0.1:{port + 5}", f"--advertise=127.0.0.2:{port}"]
     start(name, flags.genpin, role, *CLUSTER, "--insecure", *own, *more)
 
 
@@ -58,11 +63,16 @@ def publish(program: Path, export: Path, index: Path, *more: str) -> None:
     assert code == 0
 
 
-def ready(generation: int) -> set[str]:
+def nodes() -> list[dict[str, Any]]:
     text = subprocess.run([flags.genpin, "status", "--json", *CLUSTER], capture_output=True, env=ENVIRONMENT)
+    listed = json.loads(text.stdout or "{}").get("nodes", [])
+    return [one for one in listed if one["role"] != "controller"]
+
+
+def ready(generation: int) -> set[str]:
     return {
         one["name"]
-        for one in json.loads(text.stdout or "{}").get("nodes", [])
+        for one in nodes()
         for held in one["generations"]
         if (held["generation"], held["state"]) == (generation, "ready")
     }
@@ -72,8 +82,10 @@ def main() -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     flags.directory.mkdir()
     (flags.directory / "store").mkdir()
+    ports = [8333, *range(10000, 10100 + 10 * flags.gateways, 5)]
+    start("delay", sys.executable, Path(__file__).with_name("delay.py"), flags.round_trip_ms / 2, *ports)
     weed = ["-ip=127.0.0.1", "-master.telemetry=false", "-master.peers=none", "-volume.max=0", "-s3"]
-    weed += ["-master.volumeSizeLimitMB=1024", "-s3.port.iceberg=0", "-s3.iam=false"]
+    weed += ["-master.volumeSizeLimitMB=1024", "-s3.port.iceberg=0", "-s3.iam=false", "-ip.bind=127.0.0.1"]
     start("store", "weed", "server", f"-dir={flags.directory / 'store'}", *weed)
     start("etcd", "etcd", f"--data-dir={flags.directory / 'etcd'}", "--unsafe-no-fsync")
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -89,12 +101,12 @@ def main() -> None:
     node("replica", "replica", "--host=replica")
     for number in range(flags.gateways):
         node("gateway", f"gateway{number}", f"--host=gateway{number}", "--cores=1")
-    time.sleep(3)
+    while len(nodes()) <= flags.gateways:
+        time.sleep(1)
     publish(flags.genpin, flags.export1, flags.index1)
     while len(ready(1)) <= flags.gateways:
         time.sleep(1)
-    delay = ["delay", f"{flags.round_trip_ms / 2}ms", "limit", "100000"]
-    subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", "netem", *delay], check=True)
+    children[0].send_signal(signal.SIGUSR1)
     for program in flags.dry_runs:
         publish(program, flags.export2, flags.index2, "--dry-run")
     if flags.dry_runs:

@@ -49,6 +49,7 @@ struct FetchPlanner::Need {
   std::span<Source* const> sources;  // the peers that have the files, which all of a group share
   size_t ready;                      // nodes that are ready with them
   bool stays_in_zone;                // so many peers have failed it that the zone may be cut off
+  bool occupied;                     // the node has something else to finish first
   size_t unread = 0;                 // of this and the node's later needs, those that no peer has either
   std::optional<pb::FetchOrder> order;
 
@@ -191,6 +192,15 @@ bool IsFetchingWell(const pb::NodeStatus& node) {
   return lacks;
 }
 
+bool HasToLoad(const pb::GenerationStatus& held) {
+  return (held.state() == pb::GenerationStatus::FETCHED || held.state() == pb::GenerationStatus::LOADING) &&
+         held.problem().empty();
+}
+
+bool Occupies(const pb::GenerationStatus& held) {
+  return held.has_shard() && (held.state() == pb::GenerationStatus::FETCHING || HasToLoad(held));
+}
+
 bool PassesFilesOn(const pb::NodeStatus& node) {
   return IsGateway(node) && strverscmp(node.member().release().version().c_str(), "0.8.0") >= 0;
 }
@@ -220,7 +230,9 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
                                                       Sources& all) {
   std::vector<Need> needs;
   std::set<std::string> confined;
+  std::set<const pb::NodeStatus*> occupied;
   for (const auto& [name, node] : nodes) {
+    if (absl::c_any_of(node.generations(), Occupies)) occupied.insert(&node);
     if (IsFetchingWell(node) && (confined_.contains(name) || SeveralPeersFailed(node))) confined.insert(name);
   }
   confined_ = std::move(confined);
@@ -239,7 +251,7 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
         if (held == nullptr || (StateOnDisk(*held) != pb::GenerationStatus::WAITING &&
                                 StateOnDisk(*held) != pb::GenerationStatus::FETCHING))
           continue;
-        needs.push_back({node, held, sources, ready, confined_.contains(node->member().name())});
+        needs.push_back({node, held, sources, ready, confined_.contains(node->member().name()), occupied.contains(node)});
       }
     }
   }
@@ -248,12 +260,13 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
     if (need.sources.empty()) need.unread = ++unread[need.node];
   }
   // Serving comes before a rollout, then whoever has nobody ready, or no spare. The tower is the largest
-  // file, so the gateways start first. A node that has had its turn goes behind one that has not.
+  // file, so the gateways start first. A turn would lie unused on a node that is occupied, so that goes behind
+  // one that can begin at once. A node that has had its turn goes behind one that has not.
   // Then comes the set with the most left to read, so that all sets copy while the store is read.
   const auto rank = [&](const Need& need) {
     const auto reader = readers_.find(need.name());
     return std::tuple(
-        !records.IsFloor(need.id()), std::min(need.ready, kCopiesForACutover), !IsGateway(*need.node),
+        !records.IsFloor(need.id()), std::min(need.ready, kCopiesForACutover), !IsGateway(*need.node), need.occupied,
         reader == readers_.end() ? Instant::min() : reader->second.progressed, SIZE_MAX - need.unread);
   };
   std::ranges::stable_sort(needs, {}, rank);
@@ -276,8 +289,7 @@ bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, uint
 std::vector<const pb::NodeStatus*> FetchPlanner::StillLoading(const Records& records, const LiveNodes& nodes,
                                                               Instant now) {
   const auto unloaded = [&](const pb::GenerationStatus& held) {
-    return (held.state() == pb::GenerationStatus::FETCHED || held.state() == pb::GenerationStatus::LOADING) &&
-           held.problem().empty() && !records.IsFloor(held.generation().id());
+    return HasToLoad(held) && !records.IsFloor(held.generation().id());
   };
   std::vector<const pb::NodeStatus*> loading;
   std::map<std::string, Loader> loaders;
