@@ -1,5 +1,5 @@
-// As ../rollout_cost/fetch_model.cc for 16 sets of 12 with four shards of 250 MB, where links may be slower than
-// the orders allow. The gateways keep one of the store's turns for 20 s. See journal/rollout-waits.md.
+// As ../rollout_cost/fetch_model.cc for 16 sets of 12 with four shards of 250 MB, where links may be slower
+// than the orders allow. The gateways keep one of the store's turns for 20 s. See journal/rollout-waits.md.
 //
 //   sets_model STORE_MB_A_SECOND COPY_MB_A_SECOND LOAD_SECONDS wall|rate [READERS]
 #include <deque>
@@ -111,7 +111,8 @@ void Run(int sets, int copies, int each, double bytes, double load_seconds, int 
   std::deque<Plans> on_the_way(kTicksUntilAnOrderArrives, plans);
   double each_somewhere = 0;
   for (double now = 0;; now += kTick, cluster.now += std::chrono::milliseconds(100)) {
-    cluster.Set("g", 2, now < 20 ? State::FETCHING : State::FETCHED).set_bytes_done(static_cast<uint64_t>(now));
+    cluster.Set("g", 2, now < 20 ? State::FETCHING : State::FETCHED)
+        .set_bytes_done(static_cast<uint64_t>(now));
     planner.Update(Records(cluster.record), cluster.nodes, cluster.now, plans);
     on_the_way.push_back(plans);
     for (auto& [name, replica] : replicas) replica.Step(on_the_way.front().at(name), now, random);

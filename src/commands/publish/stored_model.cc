@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/parallel_try.h"
@@ -19,7 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kShardsAtOnce = 4;
 // Few enough to leave the store to the gateways' permit rounds.
-constexpr size_t kSmallReadsAtOnce = 16;
+constexpr size_t kSmallReadsAtOnce = 32;
 constexpr std::string_view kStep = "Reading an earlier index";
 
 absl::Status Download(const StoreLayout& catalog, const pb::FileRef& stored, const Path& path) {
@@ -55,7 +56,7 @@ void Append(const std::string& bytes, std::vector<T>& values) {
 }
 
 absl::Status VisitSomeRows(ReadRange read, size_t dim, absl::FunctionRef<bool(int64_t)> wanted,
-                           SomeRows visit) {
+                           size_t reads_at_once, SomeRows visit) {
   constexpr std::string_view kWhat = "a stored shard";
   const absl::StatusOr<SectionTable> table = SectionTable::Read(kWhat, read);
   if (absl::IsFailedPrecondition(table.status())) return DamagedIndexFile(kWhat);
@@ -68,13 +69,19 @@ absl::Status VisitSomeRows(ReadRange read, size_t dim, absl::FunctionRef<bool(in
   Append(id_bytes, all_ids);
 
   std::vector<int64_t> ids;
-  std::vector<float> rows;
+  std::vector<size_t> items;
   for (size_t item = 0; item < all_ids.size(); ++item) {
     if (!wanted(all_ids[item])) continue;
-    ASSIGN_OR_RETURN(const std::vector<float> row, stored->Read(read, item, 1));
-    rows.insert(rows.end(), row.begin(), row.end());
+    items.push_back(item);
     ids.push_back(all_ids[item]);
   }
+  std::vector<float> rows(items.size() * dim);
+  const auto read_row = [&](size_t i) -> absl::Status {
+    ASSIGN_OR_RETURN(const std::vector<float> row, stored->Read(read, items[i], 1));
+    std::ranges::copy(row, &rows[i * dim]);
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(ParallelTry(items.size(), read_row, reads_at_once));
   visit(all_ids, {.dim = dim, .rows = rows, .ids = ids});
   return absl::OkStatus();
 }
@@ -118,16 +125,17 @@ absl::Status ForSomeStoredRows(const StoreLayout& catalog, const pb::IndexDescri
                                SomeRows visit) {
   std::atomic<int> done = 0;
   progress(kStep, 0);
+  const size_t shards_at_once = std::clamp<size_t>(index.shards_size(), 1, kSmallReadsAtOnce / 2);
   const auto read_shard = [&](size_t number) -> absl::Status {
     const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(number)).sha256());
     const auto read = [&](uint64_t offset, uint64_t bytes) {
       return catalog.store().GetPart(key, offset, bytes);
     };
-    RETURN_IF_ERROR(VisitSomeRows(read, index.dim(), wanted, visit));
+    RETURN_IF_ERROR(VisitSomeRows(read, index.dim(), wanted, kSmallReadsAtOnce / shards_at_once, visit));
     progress(kStep, static_cast<double>(++done) / index.shards_size());
     return absl::OkStatus();
   };
-  return ParallelTry(index.shards_size(), read_shard, kSmallReadsAtOnce);
+  return ParallelTry(index.shards_size(), read_shard, shards_at_once);
 }
 
 }  // namespace genpin

@@ -27,6 +27,8 @@ constexpr int kSlowDownRetries = 30;
 constexpr std::chrono::milliseconds kFirstDelay{25};
 constexpr std::chrono::milliseconds kLongestDelay{1000};
 constexpr int kConnectMs = 2000;
+// Made as they are needed. `publish` reads a tower, ids and single rows all at once.
+constexpr unsigned kMostConnections = 64;
 
 // Never shut down: a store may be in use until the process ends.
 void StartSdk() {
@@ -123,6 +125,7 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
   // No proxy can reach this machine's loopback, and no_proxy often forgets it.
   config.allowSystemProxy = !HostPort{Aws::Http::URI(location.endpoint).GetHost()}.IsLoopback();
   config.connectTimeoutMs = kConnectMs;
+  config.maxConnections = kMostConnections;
   config.lowSpeedLimit = 0;                                                       // see s3_transport.h
   config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(0);  // see S3Retries
   // Readers verify each file's SHA-256, and not every S3 server accepts the SDK's trailing checksums.

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "base/mix.h"
+#include "base/side_by_side.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "commands/publish/quality/affinity.h"
@@ -105,6 +106,11 @@ class Appraiser::Side {
     plan.held_out.insert(of_holdout_.views.begin(), of_holdout_.views.end());
   }
 
+  // Before any Add.
+  void BeginWith(std::unique_ptr<Ids> all_ids, const Items& read) {
+    excerpter_.Add(read);
+    ids_ = std::move(all_ids);
+  }
   // Thread-safe.
   void Add(std::span<const int64_t> all_ids, const Items& read) {
     excerpter_.Add(read);
@@ -158,28 +164,50 @@ void Appraiser::ReadServing(const StoreLayout& catalog, uint64_t position, const
   const pb::Manifest& serving = baseline_.manifest;
   if (!serving.has_index()) return;
 
-  const auto stored_shards = [&](SomeRows visit) {
-    if (serving.notable_ids().empty())
-      return ForEachStoredShard(catalog, serving.index(), progress,
-                                [&](const Items& all) { visit(all.ids, all); });
+  // A few rows can be kept until the tower is there, so they need not wait for it.
+  const bool by_rows = !serving.notable_ids().empty();
+  auto all_ids = std::make_unique<Ids>();
+  std::vector<int64_t> few_ids;
+  std::vector<float> few_rows;
+  const auto read_few_rows = [&] {
     const absl::flat_hash_set<int64_t> notable(serving.notable_ids().begin(), serving.notable_ids().end());
     const auto wanted = [&](int64_t id) { return all_.plan.Wants(id) || notable.contains(id); };
-    return ForSomeStoredRows(catalog, serving.index(), wanted, progress, visit);
-  };
-  read_ = [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, LoadStoredTower(catalog, serving));
-    Side stored(*tower, *this);
-    const auto visit = [&](std::span<const int64_t> all_ids, const Items& read) {
-      stored.Add(all_ids, read);
+    absl::Mutex mutex;
+    const auto keep = [&](std::span<const int64_t> ids, const Items& read) {
+      all_ids->Add(ids);
+      const absl::MutexLock lock(mutex);
+      few_ids.insert(few_ids.end(), read.ids.begin(), read.ids.end());
+      std::ranges::copy(read.rows.float32(), std::back_inserter(few_rows));
     };
-    RETURN_IF_ERROR(stored_shards(visit));
+    return ForSomeStoredRows(catalog, serving.index(), wanted, progress, keep);
+  };
+  absl::StatusOr<std::unique_ptr<Tower>> tower;
+  std::optional<Side> stored;
+  absl::Status has_rows;
+  SideBySide({[&] {
+                tower = LoadStoredTower(catalog, serving);
+                if (tower.ok()) stored.emplace(**tower, *this);
+              },
+              [&] {
+                if (by_rows) has_rows = read_few_rows();
+              }});
+  read_ = [&]() -> absl::Status {
+    RETURN_IF_ERROR(tower.status());
+    RETURN_IF_ERROR(has_rows);
+    const auto visit = [&](std::span<const int64_t> ids, const Items& read) { stored->Add(ids, read); };
+    if (by_rows) {
+      stored->BeginWith(std::move(all_ids), {.dim = serving.index().dim(), .rows = few_rows, .ids = few_ids});
+    } else {
+      RETURN_IF_ERROR(ForEachStoredShard(catalog, serving.index(), progress,
+                                         [&](const Items& all) { visit(all.ids, all); }));
+    }
     ASSIGN_OR_RETURN(const std::vector<int64_t> added,
-                     VisitAddedRows(catalog, baseline_, position, stored.ids(), visit));
-    Appraisals::OfOne one = stored.Finish();
+                     VisitAddedRows(catalog, baseline_, position, stored->ids(), visit));
+    Appraisals::OfOne one = stored->Finish();
     // Another job embedded these, so they say nothing of which rows training has moved.
     for (const int64_t id : added) one.sample.catalog.rows.erase(id);
     all_.serving = std::move(one);
-    serving_ids_ = std::move(stored).TakeIds();
+    serving_ids_ = std::move(*stored).TakeIds();
     return absl::OkStatus();
   }();
 }

@@ -88,14 +88,14 @@ class FetchPlanner::Tree {
 
   void Grow() {
     std::vector<Need*> roots;
-    absl::c_copy_if(needs_, std::back_inserter(roots), [](const Need* need) { return need->order.has_value(); });
+    absl::c_copy_if(needs_, std::back_inserter(roots),
+                    [](const Need* need) { return need->order.has_value(); });
     for (Need* root : roots) Open(*root);
     for (Need* need : needs_) {
       // The nearest to a root, and of its own zone if there is one.
       const auto usable = [&](const Source* one) { return Fits(*need, *one); };
-      auto found = absl::c_find_if(open_, [&](const Source* one) {
-        return one->zone == need->node->member().zone() && usable(one);
-      });
+      auto found = absl::c_find_if(
+          open_, [&](const Source* one) { return one->zone == need->node->member().zone() && usable(one); });
       if (found == open_.end()) found = absl::c_find_if(open_, usable);
       if (found != open_.end()) Attach(*need, **found);
     }
@@ -113,7 +113,8 @@ class FetchPlanner::Tree {
   void Open(const Need& need) {
     Source& source = sources_.Of(*need.node);
     open_.push_back(&source);
-    for (auto [next, end] = earlier_.equal_range(source.address); next != end; ++next) Attach(*next->second, source);
+    for (auto [next, end] = earlier_.equal_range(source.address); next != end; ++next)
+      Attach(*next->second, source);
   }
 
   Sources& sources_;
@@ -197,8 +198,10 @@ bool HasToLoad(const pb::GenerationStatus& held) {
          held.problem().empty();
 }
 
+// A small shard is done by the time that an order arrives.
 bool Occupies(const pb::GenerationStatus& held) {
-  return held.has_shard() && (held.state() == pb::GenerationStatus::FETCHING || HasToLoad(held));
+  return held.has_shard() && held.bytes_total() >= kMostOrderedBytes &&
+         (held.state() == pb::GenerationStatus::FETCHING || HasToLoad(held));
 }
 
 bool PassesFilesOn(const pb::NodeStatus& node) {
@@ -251,7 +254,8 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
         if (held == nullptr || (StateOnDisk(*held) != pb::GenerationStatus::WAITING &&
                                 StateOnDisk(*held) != pb::GenerationStatus::FETCHING))
           continue;
-        needs.push_back({node, held, sources, ready, confined_.contains(node->member().name()), occupied.contains(node)});
+        needs.push_back(
+            {node, held, sources, ready, confined_.contains(node->member().name()), occupied.contains(node)});
       }
     }
   }
@@ -260,14 +264,15 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const Records& records, co
     if (need.sources.empty()) need.unread = ++unread[need.node];
   }
   // Serving comes before a rollout, then whoever has nobody ready, or no spare. The tower is the largest
-  // file, so the gateways start first. A turn would lie unused on a node that is occupied, so that goes behind
-  // one that can begin at once. A node that has had its turn goes behind one that has not.
-  // Then comes the set with the most left to read, so that all sets copy while the store is read.
+  // file, so the gateways start first. A turn would lie unused on a node that is occupied, so that goes
+  // behind one that can begin at once. A node that has had its turn goes behind one that has not. Then comes
+  // the set with the most left to read, so that all sets copy while the store is read.
   const auto rank = [&](const Need& need) {
     const auto reader = readers_.find(need.name());
-    return std::tuple(
-        !records.IsFloor(need.id()), std::min(need.ready, kCopiesForACutover), !IsGateway(*need.node), need.occupied,
-        reader == readers_.end() ? Instant::min() : reader->second.progressed, SIZE_MAX - need.unread);
+    return std::tuple(!records.IsFloor(need.id()), std::min(need.ready, kCopiesForACutover),
+                      !IsGateway(*need.node), need.occupied,
+                      reader == readers_.end() ? Instant::min() : reader->second.progressed,
+                      SIZE_MAX - need.unread);
   };
   std::ranges::stable_sort(needs, {}, rank);
   return needs;
@@ -389,7 +394,9 @@ void FetchPlanner::Update(const Records& records, const LiveNodes& nodes, Instan
       if (const Source* source = open(need) ? need.LeastBusySource() : nullptr) give(need, source->address);
     }
     if (records.Serves(id) || NoGatewayHasItAndOneFailed(nodes, id)) continue;
-    const auto give_if_open = [&](Need& need, std::string_view peer) { return open(need) && give(need, peer); };
+    const auto give_if_open = [&](Need& need, std::string_view peer) {
+      return open(need) && give(need, peer);
+    };
     Tree tree(sources, give_if_open);
     for (Need& need : needs) {
       if (need.id() != id || !PassesFilesOn(*need.node)) continue;

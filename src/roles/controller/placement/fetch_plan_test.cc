@@ -190,6 +190,62 @@ TEST_F(FetchPlan, OnePeerServesOnlyAFewCopiesAtOnce) {
   EXPECT_EQ(Orders(), "gc<ga gd<ga ge<gb gf<gb");
 }
 
+TEST_F(FetchPlan, ATurnGoesToAReplicaThatCanBeginAtOnce) {
+  for (const char* name : {"0a", "0b", "0c"})
+    nodes[name].mutable_member()->mutable_assignment()->mutable_layouts(0)->add_shards(1);
+  SetAll(2, State::READY);
+  for (const char* name : {"0a", "0b", "0c"}) Set(name, 2, State::WAITING, 0);
+  Set("0a", 2, State::LOADING, 1).set_bytes_total(1 << 30);
+  EXPECT_EQ(Orders(), "0b<store");
+}
+
+// Only seven gateways lack the generation.
+class GatewayTree : public FetchPlan {
+ protected:
+  GatewayTree() {
+    SetAll(2, State::READY);
+    for (const char* name : {"ga", "gb", "gc", "gd", "ge", "gf", "gg"}) Join(name);
+  }
+  void Join(const std::string& name, const char* version = "0.8.0") {
+    AddGateway(name).mutable_member()->mutable_release()->set_version(version);
+    Set(name, 2, State::WAITING);
+  }
+};
+
+TEST_F(GatewayTree, AllCopyWhileTheFirstReadsTheStore) {
+  EXPECT_EQ(Orders(), "ga<store gb<ga gc<ga gd<gb ge<gb gf<gc gg<gc");
+  EXPECT_EQ(plans["gg"].orders(0).bytes_per_second(), 160'000'000);
+  Join("g0");
+  EXPECT_EQ(Orders(), "g0<gd ga<store gb<ga gc<ga gd<gb ge<gb gf<gc gg<gc") << "nobody waits for a latecomer";
+}
+
+TEST_F(GatewayTree, NoneIsLeftWaitingForALostOrStalledOne) {
+  Orders();
+  nodes.erase("gb");
+  EXPECT_EQ(Orders(), "ga<store gc<ga gd<ga ge<gf gf<gc gg<gc");
+  now += FetchPlanner::kStallTime;
+  EXPECT_EQ(Orders(), "ga<ge gc<store gd<gf ge<gf gf<gc gg<gc");
+}
+
+TEST_F(GatewayTree, OneOfItsOwnZoneComesFirst) {
+  for (const char* name : {"gc", "gd"}) nodes[name].mutable_member()->set_zone("far");
+  EXPECT_EQ(Orders(), "ga<store gb<ga gc<ga gd<gc ge<gb gf<gb gg<ge");
+}
+
+TEST_F(GatewayTree, AnEarlierReleaseHasNoPartInIt) {
+  Join("gb", "0.7.0");
+  EXPECT_EQ(Orders(), "ga<store gc<ga gd<ga ge<gc gf<gc gg<gd");
+  Join("ga", "0.7.0");
+  EXPECT_EQ(Orders(), "ga<store");
+}
+
+TEST_F(GatewayTree, AFileThatMayBeDamagedIsNotPassedOnAgain) {
+  Set("ga", 2, State::PENDING).set_problem("it does not match its checksum");
+  EXPECT_EQ(Orders(), "gb<store");
+  Set("gb", 2, State::FETCHED);
+  EXPECT_EQ(Orders(), "gc<gb gd<gb ge<gb gf<gc gg<gc");
+}
+
 TEST_F(FetchPlan, ANewLeaderKeepsTheOrdersThatItFinds) {
   Orders();
   Set("0a", 2, State::FETCHED);

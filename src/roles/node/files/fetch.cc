@@ -238,8 +238,8 @@ bool Fetch::AwaitTurn(bool from_store, size_t bytes, const std::stop_token& stop
   // A copy from a peer needs no turn, so it goes on whatever has become of the order.
   if (!order || order->peer_address().empty() != from_store) return !from_store;
   if (order->bytes_per_second() == 0) return true;
-  const auto cost = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(static_cast<double>(bytes) / static_cast<double>(order->bytes_per_second())));
+  const auto cost = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+      static_cast<double>(bytes) / static_cast<double>(order->bytes_per_second())));
   sources_.metered += cost;
   const Instant now = BootClock::now();
   turn_ = std::max(turn_, now - kLargestBurst) + cost;

@@ -32,7 +32,7 @@ class Fetch {
     const DiskCache& cache;
     TlsContext peer_tls;
     mutable std::map<uint64_t, RecentManifest> manifests;  // by generation
-    mutable Duration metered{};                            // what all fetched bytes take at their orders' rates
+    mutable Duration metered{};  // what all fetched bytes take at their orders' rates
   };
 
   // `shard` is none on a gateway. `sources` must outlive the fetch.

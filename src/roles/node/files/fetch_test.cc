@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "base/json.h"
 #include "base/status.h"
 #include "roles/node/scratch_test.h"
@@ -54,6 +56,8 @@ class FetchTest : public ScratchTest {
 
   Path StoredShard() const { return Path("store") / StoreLayout::FileKey(Sha256Of(shard_)); }
   Path PartialShard() const { return Path("own/files") / (Sha256Of(shard_) + ".part"); }
+  Path PeersShard() const { return Path("peer/files") / Sha256Of(shard_); }
+  size_t FromPeers() const { return static_cast<size_t>(node_->metrics.bytes_from_peers.Value()); }
   std::string Peer() const { return absl::StrCat("127.0.0.1:", peer_->port()); }
   std::string Flipped() const { return "x" + shard_.substr(1); }
   size_t FromStore() const { return static_cast<size_t>(node_->metrics.bytes_from_store.Value()); }
@@ -81,6 +85,17 @@ class FetchTest : public ScratchTest {
       RETURN_IF_ERROR(fetch_->Continue(order, {}));
     }
     return absl::OkStatus();
+  }
+
+  // The peer is a gateway that has so much of the file. Call before any fetch.
+  void LetThePeerBeFetching(const std::string& part) {
+    std::filesystem::remove(scratch_ / PeersShard());
+    Put(PeersShard().concat(".part"), part);
+    peer_status_.add_generations()->set_state(pb::GenerationStatus::FETCHING);
+  }
+  void LetThePeerFinish() {
+    Put("whole", shard_);
+    std::filesystem::rename(scratch_ / "whole", scratch_ / PeersShard());
   }
 
   bool Arrived() { return fetch_->complete() && ReadFile(fetch_->Finish()->shard_file).value() == shard_; }
@@ -154,6 +169,55 @@ TEST_F(FetchTest, ACopyFromAPeerReadsNothingFromTheStore) {
   EXPECT_TRUE(Arrived());
   EXPECT_EQ(FromStore(), 0);
   EXPECT_EQ(node_->metrics.bytes_from_peers.Value(), manifest_.size() + shard_.size() - 1000);
+}
+
+TEST_F(FetchTest, AGatewayPassesOnAllButTheEndOfAFileThatItHasNotVerified) {
+  LetThePeerBeFetching(shard_);
+  const pb::FetchOrder order = Order(Peer());
+  ASSERT_EQ(Begin(), absl::OkStatus());
+  for (int step = 0; step < 2; ++step) ASSERT_EQ(fetch_->Continue(order, {}), absl::OkStatus());
+  EXPECT_THAT(fetch_->failed_peers(), testing::IsEmpty());
+  EXPECT_FALSE(fetch_->complete());
+  EXPECT_GE(FromPeers(), manifest_.size() + shard_.size() - (1 << 20));
+
+  LetThePeerFinish();
+  ASSERT_EQ(Follow(order), absl::OkStatus());
+  EXPECT_TRUE(Arrived());
+  EXPECT_EQ(FromPeers(), manifest_.size() + shard_.size());
+}
+
+TEST_F(FetchTest, BlamesNoPeerForDamageThatItOnlyPassedOn) {
+  LetThePeerBeFetching(Flipped());
+  const std::jthread peer([&](const std::stop_token& stop) {
+    while (FromPeers() <= manifest_.size() && !stop.stop_requested()) std::this_thread::yield();
+    LetThePeerFinish();
+  });
+  ASSERT_EQ(Follow(Order(Peer())), absl::OkStatus());
+  EXPECT_TRUE(Arrived());
+  EXPECT_EQ(complaints_, 0);
+}
+
+TEST_F(FetchTest, WaitsForNoPeerThatIsNotGettingTheFile) {
+  LetThePeerBeFetching(shard_);
+  peer_status_.mutable_generations(0)->set_state(pb::GenerationStatus::READY);
+  ASSERT_EQ(Follow(Order(Peer())), absl::OkStatus());
+  EXPECT_THAT(fetch_->failed_peers(), ElementsAre(Peer()));
+}
+
+TEST_F(FetchTest, AReaderOfTheStoreWaitsForNoPeersManifest) {
+  LetThePeerBeFetching("");
+  std::filesystem::remove(scratch_ / "peer/files" / key_.manifest);
+  pb::FetchOrder order = Order();
+  order.set_manifest_peer(Peer());
+  ASSERT_EQ(Begin(), absl::OkStatus());
+  for (int step = 0; step < 2; ++step) ASSERT_EQ(fetch_->Continue(order, {}), absl::OkStatus());
+  EXPECT_TRUE(fetch_->has_manifest());
+}
+
+// The keeper's rests go by this.
+TEST_F(FetchTest, CountsWhatItsBytesTakeAtItsRate) {
+  ASSERT_EQ(Follow(Order(Peer(), 100 * (manifest_.size() + shard_.size()))), absl::OkStatus());
+  EXPECT_NEAR(std::chrono::duration<double>(sources_->metered).count(), 0.01, 1e-4);
 }
 
 TEST_F(FetchTest, StopsWhenItsOrderIsWithdrawnAndResumesLater) {

@@ -170,7 +170,8 @@ absl::Status CopyFromPeer(const std::string& address, const TlsContext& tls, pb:
   std::deque<std::shared_ptr<CopyReader>> calls;
   const auto ask_ahead = [&](size_t count) {
     for (; calls.size() < count; request.set_offset(request.offset() + kBytesPerCall))
-      peer->Begin(kCopyFileMethod, /*timeout_ms=*/0, calls.emplace_back(std::make_shared<CopyReader>(request)));
+      peer->Begin(kCopyFileMethod, /*timeout_ms=*/0,
+                  calls.emplace_back(std::make_shared<CopyReader>(request)));
   };
   while (true) {
     ask_ahead(1);

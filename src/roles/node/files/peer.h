@@ -24,8 +24,8 @@ absl::StatusOr<std::unique_ptr<net::Listener>> ServePeers(const std::string& lis
                                                           const std::function<void()>& suspect,
                                                           rpc::Methods methods = {});
 
-// A gateway passes a file on while it is still getting it, but for the end, which waits for the checksum. This
-// is called before each such piece, and also when there is no new one yet. An error ends the copy.
+// A gateway passes a file on while it is still getting it, but for the end, which waits for the checksum.
+// This is called before each such piece, and also when there is no new one yet. An error ends the copy.
 using OnArriving = absl::FunctionRef<absl::Status(bool has_more)>;
 
 // Streams a file to its end. Fails if the peer is dead or slow, or with a callback's error.

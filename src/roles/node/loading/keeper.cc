@@ -206,8 +206,8 @@ std::optional<Duration> Keeper::Load(Line& line, uint64_t id, const std::stop_to
   std::vector<LocalCopy*> due = line.NextCopies(id, /*resident=*/false);
   if (due.empty()) return std::nullopt;
   const Instant now = BootClock::now();
-  const bool busy = !node_.gateway() &&
-      !line.heard.Urgent(id) && !line.heard.staged_is_rollback && node_.answers_a_second >= kPacedFrom;
+  const bool busy = !node_.gateway() && !line.heard.Urgent(id) && !line.heard.staged_is_rollback &&
+                    node_.answers_a_second >= kPacedFrom;
   if (busy && now < rest_until_) {
     due = line.NextCopies(id, /*resident=*/false, /*resting=*/true);
     if (due.empty()) return std::min(rest_until_ - now, kWaitingPoll);
