@@ -121,6 +121,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [large-publish](large-publish.md) | What made a publish of 40M items slow? |
 | [memory-ledger](memory-ledger.md) | How does a node account for its memory? |
 | [rollout-cost](rollout-cost.md) | What do a build, a publish and a load cost? |
+| [rollout-waits](rollout-waits.md) | What did a rollout on the fleet wait for? |
 | [takedowns-from-a-service](takedowns-from-a-service.md) | How do many calls share a takedown's fence? |
 | [publishing-an-export](publishing-an-export.md) | Where does the index go when `publish` builds it? |
 | [keeping-generations](keeping-generations.md) | How is a generation kept, or forgotten, on purpose? |

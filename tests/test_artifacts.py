@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -67,6 +68,32 @@ def test_each_byte_leaves_the_store_about_once_and_a_rollback_needs_none(start_s
     cluster.wait_until_ready()
     assert (fetched_bytes(nodes, "store"), fetched_bytes(nodes, "peer")) == (read, copied)
     assert_right_answers(cluster, exports[0])
+
+
+def test_gateways_pass_a_file_on_as_it_arrives_and_outlive_its_reader(start_cluster, tmp_path):
+    export = reference_export(tmp_path, 100_000, requests=100)
+    cluster = start_cluster(1, 1, "--gateways", 3)
+    for controller in cluster.nodes("controller"):
+        cluster.relaunch(controller, {"--store-rate": 1})
+    gateways = cluster.nodes("gateway")
+    rollout = cluster.start_publish(export)
+
+    def all_have_a_part():
+        with suppress(FileNotFoundError):
+            parts = [node.data_dir.glob("files/*.part") for node in gateways]
+            return all(any(part.stat().st_size > 2 << 20 for part in own) for own in parts)
+
+    wait_until(all_have_a_part, "all gateways to be in the middle of one file")
+    reader, *others = sorted(gateways, key=lambda node: -fetched_bytes([node], "store"))
+    cluster.kill(reader)
+    wait_until(lambda: fetched_bytes(others, "store") > 0, "another to go on reading")
+    for controller in cluster.nodes("controller"):
+        cluster.relaunch(controller, {"--store-rate": 1000})
+    cluster.restart(reader)
+    rollout.generation()
+    cluster.wait_until_ready()
+    assert all(map(disk_is_sound, gateways))
+    assert_right_answers(cluster, export)
 
 
 def test_a_generation_that_does_not_fit_is_held_with_its_sizes(start_cluster, exports):

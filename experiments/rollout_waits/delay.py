@@ -1,4 +1,4 @@
-"""delay.py MILLISECONDS PORT...: passes 127.0.0.2's ports on to 127.0.0.1, each way so much later after SIGUSR1."""
+"""delay.py MILLISECONDS PORT...: passes 127.0.0.2's ports on to 127.0.0.1. SIGUSR1 begins the delay."""
 
 import asyncio
 import signal
@@ -10,9 +10,14 @@ delay_s = 0.0
 
 async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     loop = asyncio.get_running_loop()
+
+    def send(data: bytes) -> None:
+        if not writer.is_closing():
+            writer.write(data)
+
     try:
         while data := await reader.read(1 << 20):
-            loop.call_later(delay_s, lambda data=data: writer.is_closing() or writer.write(data))
+            loop.call_later(delay_s, send, data)
     except OSError:
         pass
     loop.call_later(delay_s, writer.close)

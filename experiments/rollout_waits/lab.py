@@ -1,6 +1,6 @@
 """Times a rollout of many processes that pose as machines, with a delay to peers and to SeaweedFS.
 
-    unshare --net python experiments/rollout_waits/lab.py GENPIN DIRECTORY EXPORT1 INDEX1 EXPORT2 INDEX2 [flags]
+    unshare --net python lab.py GENPIN DIRECTORY EXPORT1 INDEX1 EXPORT2 INDEX2 [flags]
 
 With --dry-runs it only times those programs' checks of the second export. See journal/rollout-waits.md.
 """
@@ -49,7 +49,14 @@ def node(role: str, name: str, *more: object) -> None:
 
 def publish(program: Path, export: Path, index: Path, *more: str) -> None:
     """Prints each line with its time."""
-    files = ["--tower", export / "tower.onnx", "--index", index, "--histories", export / "histories.jsonl"]
+    files: list[str | Path] = [
+        "--tower",
+        export / "tower.onnx",
+        "--index",
+        index,
+        "--histories",
+        export / "histories.jsonl",
+    ]
     began = time.monotonic()
     command = subprocess.Popen(
         [program, "publish", *CLUSTER, *files, *more], stderr=subprocess.PIPE, text=True, env=ENVIRONMENT
