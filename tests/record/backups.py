@@ -26,7 +26,8 @@ from world import World
 _FIRST = 120  # seconds; a shorter record has no backup
 _RESTORED, _QUESTIONS = 2, 600
 _MODELS, _ABOVE = ["default", "wide"], 1000
-_UNASKED = "routing_key", "routing_id", "min_generation", "min_position", "cluster_id", "return_currency"
+_UNASKED = ["routing_key", "routing_id", "return_currency"]
+_UNASKED += ["generation", "min_generation", "min_position", "cluster_id"]
 
 
 class Backups:

@@ -14,6 +14,7 @@ from wire import Message, Row
 
 _UNCONFIRMED_FIELDS = "return_currency", "routing_key", "cluster_id"
 _FRESH = 5  # seconds in which an addition is served
+_STEPS = ["gather", "plan", "join", "hedge", "network", "replica", "missing_shards", "later_rounds", "merge"]
 
 
 def queries_of(
@@ -72,6 +73,10 @@ def _check_demands(request: Message, response: Message, shards: int) -> Findings
         yield "demands", "under min_generation or min_position"
     if request.min_position and request.cluster_id == wire.OTHER_CLUSTER:
         yield "demands", "another cluster's min_position was taken as met"
+    if request.generation not in (0, response.generation):
+        yield "demands", f"generation {response.generation} answered a request for {request.generation}"
+    if request.generation and request.cluster_id == wire.OTHER_CLUSTER:
+        yield "demands", "another cluster's generation was taken for this one's"
     if not response.cluster_id or request.cluster_id not in ("", wire.OTHER_CLUSTER, response.cluster_id):
         yield "names", f"the cluster's id has become {response.cluster_id!r}"
     if missing and request.require_complete:
@@ -85,6 +90,25 @@ def _check_demands(request: Message, response: Message, shards: int) -> Findings
         yield "echoes", "another tag, or a user vector that is not as asked"
     if request.HasField("explain_item_id") != response.HasField("explanation"):
         yield "explanations", "it is not as asked"
+
+
+def _check_timing(row: Row, request: Message, response: Message) -> Findings:
+    timing = response.timing
+    if response.HasField("timing") != request.return_timing:
+        yield "timing", "it is not as asked"
+    elif request.return_timing:
+        names, total = [step.name for step in timing.steps], timing.total_micros
+        if not names or names != [name for name in _STEPS if name in names]:
+            yield "timing", f"the steps are {names}"
+        if abs(total - sum(step.micros for step in timing.steps)) > len(names):
+            yield "timing", "the steps do not add up to the total"
+        if total > 1e6 * (row.received - row.sent):
+            yield "timing", f"{total} µs, though the client waited {1e6 * (row.received - row.sent):.0f}"
+        if not timing.in_replica_micros <= timing.slowest_replica_micros <= total:
+            yield "timing", "the slowest replica's times do not lie within each other and the total"
+        searched = timing.rounds and timing.slowest_replica.startswith("r")
+        if timing.gateway != row.gateway or (response.item_ids and not searched):
+            yield "timing", f"{timing.gateway!r} asked {timing.slowest_replica!r} in {timing.rounds} rounds"
 
 
 def _check_values(history: History, row: Row, request: Message, response: Message) -> Findings:
@@ -150,6 +174,7 @@ def check_answer(
     generation = history.generation(response.generation)
     yield from _check_origin(history, row, request, response)
     yield from _check_demands(request, response, generation.export["shards"])
+    yield from _check_timing(row, request, response)
     yield from _check_values(history, row, request, response)
     yield from _check_service(history, trouble, row, response)
     if response.position > history.position_before(row.received):
@@ -188,6 +213,7 @@ def check_restored(history: History, row: Row, tally: Counter[str]) -> Findings:
         yield "positions", f"{response.position} is under {history.position_by(row.sent)}"
     # The copy uses later positions again, the first of them for its recovery.
     response.position = min(response.position, int(history.position_by(row.sent)))
+    yield from _check_values(history, row, request, response)
     listing = Listing(history, row, request, response, queries, queries @ generation.vectors.T)
     yield from listing.findings(numbers, Counter())
 

@@ -22,7 +22,7 @@ class Draw(NamedTuple):
     key: bytes
     min_generation: int
     ordinary: bool  # no generation would have refused it
-    typical: bool  # its gateway was shedding nothing, which would thin a dearer arm out more
+    typical: bool  # it named no generation, and its gateway shed nothing; either thins one arm out more
     model: str
     generation: int
     version: int = -1  # of the takedown list, if it was asked for

@@ -203,6 +203,12 @@ def check_commands(history: History, trouble: Trouble, draws: list[Draw]) -> Tim
                 change["ended"],
                 f"takedown_version {after} after a change, and {before} before it",
             )
+        if after < change.get("version", 0):
+            yield (
+                "currency",
+                change["ended"],
+                f"takedown_version {after} after TakeDown's {change['version']}",
+            )
     for repair in of["repair"]:
         if repair["verb"] == "items" and not repair["code"] and "needs no repair" not in repair["text"]:
             yield LEAD, repair["began"], f"`items repair` of a whole log said {repair['text']}"

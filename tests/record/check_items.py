@@ -145,6 +145,9 @@ class Listing:
         groups = self._history.takedown_group[rows]
         if self._down[groups].any():
             yield "takedowns", f"items of the groups {set(groups[self._down[groups]].tolist())}"
+        version = self._response.currency.takedown_version
+        if version and np.isin(groups, self._history.listed(version, self._row.received)).any():
+            yield "takedowns", f"items that version {version} of the list has"
         lasts = self._row.sent + self._response.currency.current_ms / 1000
         if lasts > self._row.received and self._history.taken_down(lasts, lasts, lasts)[0][groups].any():
             yield "currency", "a takedown of its items was acknowledged within its current_ms"
@@ -312,6 +315,9 @@ class Listing:
         tally["lacking any exact item"] += bool(len(lacking))
         if self._count < 200:
             tally.update({"items of short lists": len(wanted), "items that short lists lack": len(lacking)})
+        elif len(lacking):
+            whose = "a feed's lists" if self._row.kind == "feed" else "other lists"
+            tally[f"of {whose} with a recall from {100 * (len(wanted) - len(lacking)) // len(wanted)}%"] += 1
         if len(lacking) > (0.05 * len(wanted) if self._count >= 200 else 10):
             yield "recall", what
         elif len(lacking) and "--exact" in generation.export["flags"]:

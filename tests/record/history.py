@@ -63,6 +63,7 @@ class History:
         self._load = functools.lru_cache(8)(self._load_export)
         self._values = functools.lru_cache(32)(world.values_after)
         self.canary_seen = functools.cache(self._canary_seen)
+        self.staged_until = functools.cache(self._staged_until)
         self.seen = functools.cache(lambda number: in_bloom(world.seen[number], world.ids))
 
     def joins_retreat(self, roll: Event) -> bool:
@@ -161,6 +162,11 @@ class History:
             up.append(most % 2 == 0 and least == most)
         return np.array([*down, False]), np.array([*up, True])
 
+    def listed(self, version: int, received: float) -> list[int]:
+        """The groups that this version of the takedown list has, by what `TakeDown` has replied."""
+        last = (steps.changes[: steps.bounds(received, received)[1]][-1:] for steps in self.takedowns)
+        return [e["group"] for one in last for e in one if e.get("version", math.inf) <= version]
+
     def values(self, fenced: float, received: float, position: int) -> list[Columns]:
         """An answer may go by any of these, item by item."""
         bounds = [steps.bounds(fenced, received, position) for steps in self.changes]
@@ -168,6 +174,13 @@ class History:
             self._values(tuple(min(least + step, most) for least, most in bounds))
             for step in range(1 + max(most - least for least, most in bounds))
         ]
+
+    def _staged_until(self, number: int) -> float:
+        """When `status` last showed that it answered nobody yet, before etcd was next set back."""
+        began = self.rolls[max(earlier for earlier in self.rolls if earlier <= number)]["began"]
+        lost = min((e["began"] for e in self.events["etcd lost"] if e["ended"] > began), default=math.inf)
+        shown = (s for s in self.events["status"] if s["staged"] == number and not s["canary"])
+        return float(max((s["began"] for s in shown if s["ended"] < lost), default=-math.inf))
 
     def _canary_seen(self, number: int, state: str) -> tuple[float, float]:
         """From when to when `status` showed the canary in that state, until etcd was set back."""

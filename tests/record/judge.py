@@ -13,6 +13,7 @@ from pathlib import Path
 import events
 import numpy as np
 import plant_answers
+import plant_features
 import plant_records
 import wire
 from check_answers import check_answer, check_restored, parse, queries_of
@@ -30,6 +31,7 @@ from world import World
 _SCORED_AT_ONCE = 48
 _UNBROKEN = LEAD, DELAY
 _FULL = 90  # percent of the cores
+_NEW_FIELDS = {"sources", "boosts", "return_attributes", "generation", "return_timing", "either"}
 _FIELDS = {
     "filter",
     "cap",
@@ -39,11 +41,11 @@ _FIELDS = {
     "query_vectors",
     "min_per_vector",
     "min_position",
-    "sources",
     "routing_id",
-    "boosts",
-    "return_attributes",
+    *_NEW_FIELDS,
 }
+_OF_A_FEED = {"all", "partial", "by a canary", "EXPORT_DIR", "in parts by value", *_NEW_FIELDS}
+_PLANTS = plant_answers.PLANTS + plant_features.PLANTS
 _record: tuple[History, Trouble]  # which the workers inherit
 
 
@@ -74,9 +76,13 @@ def _traits(history: History, row: Row, request: Message, response: Message) -> 
     )
     traits += ["either"] * any(condition.either for condition in request.filter)
     traits += [one.name for one, _ in request.ListFields() if one.name in _FIELDS]
+    traits += ["with a field of 0.8.0"] * (not _NEW_FIELDS.isdisjoint(traits))
     traits += ["partial"] * response.partial + ["several vectors"] * bool(response.vector_index)
     canary = number in history.canaries and row.received < history.canary_seen(number, "open")[1]
-    return traits + ["by a route"] * (request.model in history.routes) + ["by a canary"] * canary
+    traits += ["by a route"] * (request.model in history.routes) + ["by a canary"] * canary
+    if row.kind == "feed" and "--mean-recall=0.9" not in traits:
+        traits += [f"a feed's, {trait}" for trait in traits if trait in _OF_A_FEED]
+    return traits
 
 
 def _is_shed(row: Row) -> bool:
@@ -102,7 +108,7 @@ def _judge_file(path: Path) -> Verdict:
             continue
         tally.update(_traits(history, row, request, response))
         ordinary = request.features["slot"].ints[0] < SLOTS
-        typical = (row.gateway, int(row.sent)) not in shedding
+        typical = (row.gateway, int(row.sent)) not in shedding and not request.generation
         asked = request.model, request.routing_key, request.min_generation, ordinary, typical
         verdict.draws.append(
             Draw(
@@ -126,7 +132,10 @@ def _judge_file(path: Path) -> Verdict:
             for row, request, response, queries in part:
                 exact, scores = scores[: len(queries)], scores[len(queries) :]
                 note(row, request, dict(check_answer(history, trouble, row, request, response, tally, exact)))
-    verdict.add_plants(plant_answers.plant_in_answers(history, trouble, rows))
+    plain = [row for row in rows[::40] if plant_answers.is_plain(history, row)][:10]
+    feed = [row for row in rows[::40] if plant_features.is_a_feeds(history, row)][:3]
+    for victims, plants in (plain, _PLANTS), (feed, plant_features.IN_A_FEED):
+        verdict.add_plants(plant_answers.plant_in_answers(history, trouble, victims, plants))
     return verdict
 
 
@@ -153,6 +162,9 @@ def _count_events(history: History, tables: dict[str, Counter[str]]) -> None:
         "backup",
     ):
         tables["Commands"][kind] += len(of[kind])
+    tables["Commands"]["TakeDown"] += sum("version" in e for e in of["takedown"])
+    retreats = {s["canary"]["generation"]: s["canary"]["retreat_reason"] for s in of["status"] if s["canary"]}
+    tables["Commands"].update(f"retreat: {_without_numbers(why)}" for why in retreats.values() if why)
     tables["Commands"]["added items"] += sum(len(e["rows"]) for e in of["add"] if "position" in e)
     for outcome in "ignored", "unchecked":
         tables["Commands"][f"{outcome} items"] += sum(len(e.get(outcome, [])) for e in of["add"])
@@ -214,8 +226,8 @@ def main() -> int:
     for title in "Refusals", "Faults", "Commands", "Keys", "Answers":
         counts = tables[title].most_common(24 if title == "Refusals" else None)
         print(f"{title}: " + "; ".join(f"{count:,} {what}" for what, count in counts))
-    plants = [f"{promise}: {name}" for promise, name, _ in plant_answers.PLANTS] + plant_records.NAMES
-    plants += [plant_answers.OLDER_BACKUP]
+    plants = [f"{promise}: {name}" for promise, name, _ in _PLANTS + plant_features.IN_A_FEED]
+    plants += [*plant_records.NAMES, plant_answers.OLDER_BACKUP]
     unplanted = [name for name in plants if name not in tables["Caught"] + tables["MISSED"]]
     print(f"Planted errors: {tables['Caught'].total():,} of {len(tables['Caught'])} kinds caught")
     print(

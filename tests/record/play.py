@@ -20,7 +20,7 @@ from machine import watch_machine
 from rollouts import PATIENCE
 from takedowns import Takedowns
 from tasks import spawn, until
-from world import World
+from world import BY_COMMAND, BY_SERVICE, World
 from writers import Writers
 
 from upgrade import upgrade
@@ -123,7 +123,8 @@ def main(folder: Path, options: argparse.Namespace) -> None:
     ]
     jobs = [spawn(writers.upload, options.seconds) for _ in range(2)]
     jobs += [spawn(writers.change, group) for group in range(len(world.change_groups))]
-    jobs += [spawn(takedowns.churn, group) for group in range(len(world.takedown_groups))]
+    jobs += [spawn(takedowns.churn, group) for group in BY_COMMAND]
+    jobs += [spawn(takedowns.moderate, list(BY_SERVICE[first::3])) for first in range(3)]
     jobs += [spawn(experiments.work), *(spawn(operator.work) for operator in operators)]
     jobs += [spawn(takedowns.leases), spawn(takedowns.replacements), *(spawn(one.tidy) for one in operators)]
     backups = Backups(lab, world)

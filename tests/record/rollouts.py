@@ -1,13 +1,17 @@
 """The operator of one model: publishes, rollbacks, canaries and holds."""
 
+import contextlib
 import itertools
 import json
 import random
+import re
 import shutil
 import signal
 import subprocess
 import threading
 import time
+from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import exports
@@ -64,8 +68,23 @@ class Operator:
                     named = ["--from-run", *serving] if serving and self._rng.random() < 0.5 else []
                     self._writers.fill_gap(entry["training_run"], *named)
 
-    def _export(self, name: str, run_name: str) -> list[object]:
-        """Builds an index as of a recent position of the item log, or of none. Returns `publish`'s flags."""
+    def _build(self, program: Path, flags: list[object], items: int) -> Event:
+        """Returns the facts of the index. Its traits are what the build has done, whatever it was asked."""
+        rng, dealing = self._rng, self._rng.choice(["random", "runs"])
+        for flag, names in _PARTS.items():
+            if program == self._lab.program and rng.random() < (0.7 if items > exports.FOR_PARTS else 0.35):
+                flags = [*flags, flag, rng.choice(names)]
+        command = [program, "index", "build", "--dealing", dealing, *map(str, flags)]
+        said = subprocess.run(command, check=True, capture_output=True, text=True).stderr
+        parts = re.search(r"The items lie in \d+ parts by (\w+)", said)
+        traits = ["in parts by value"] * bool(parts) + ["with the newest apart"] * ("lie apart" in said)
+        return {"dealing": dealing, "parted_by": parts[1] if parts else "", "traits": traits}
+
+    def _export(self, name: str, run_name: str) -> tuple[list[object], Callable[[Path], None]]:
+        """Exports as of a recent position of the item log, or of none, and mostly builds the index too.
+
+        Returns `publish`'s arguments, and what notes the export once it is given the index.
+        """
         lab, rng, run, folder = self._lab, self._rng, self._writers.run(run_name), self._lab.disk(name)
         program = lab.program_of(OPERATOR)
         self._snapshots.append(self._writers.snapshot())
@@ -76,9 +95,9 @@ class Operator:
         uploads = np.arange(self._world.catalog, snapshot.uploaded)
         rows = np.concatenate([exports.core_rows(run), uploads[~droppable(uploads)]])
         rows = np.random.default_rng(run.number).permutation(rows)
-        shards, dealing = rng.choice([1, 2, 3, 8, 8, 8, 8, 13, 32, 64]), rng.choice(["random", "runs"])
+        shards = f"--shards={rng.choice([1, 2, 3, 8, 8, 8, 8, 13, 32, 64])}"
         build = exports.write_items(folder, run, rows, self._world.values_after(snapshot.versions))
-        build += ["--shards", shards, "--dealing", dealing, "--out", folder / "index"]
+        build += [shards, "--out", folder / "index"]
         self._log_name = (
             lab.admin("items", "position", limit=5).stdout.strip().partition("@")[2] or self._log_name
         )
@@ -86,49 +105,46 @@ class Operator:
         early = position == snapshot.position and 0 < snapshot.wall < lab.began + _AS_OF
         if early and program == lab.program and rng.random() < 0.3:
             build += [f"--as-of={int(snapshot.wall)}"]
+            (folder / "as_of.txt").write_text(f"{int(snapshot.wall)}\n")
             position, traits = 0, [*traits, "--as-of"]
         elif position:
             build += ["--position", f"{position}@{self._log_name}".removesuffix("@")]
-        for flag, names in _PARTS.items():
-            if program == lab.program and rng.random() < 0.35:
-                build += [flag, rng.choice(names)]
-                traits += [flag]
+            (folder / "position.txt").write_text(f"{build[-1]}\n")
         traits += ["built by the earlier release"] * (program != lab.program)
-        traits += ["large enough for a newest part"] * (len(rows) >= 260_000)
-        subprocess.run([program, "index", "build", *map(str, build)], check=True, capture_output=True)
-        np.savez(
-            lab.folder / f"record/{name}.npz", rows=rows, shards=np.load(folder / "index/item_shards.npy")
-        )
         if not lab.disk(f"{run_name}.npy").exists():  # Clients make their own query vectors of these.
             np.save(lab.disk(f"{run_name}.npy"), run.vectors[:TOWER_ROWS])
+        files = [*exports.write_tower(folder, run), "--index", folder / "index"]
+        if not lab.disk("histories.jsonl").exists():
+            shutil.copy(folder / "histories.jsonl", lab.disk("histories.jsonl"))
+        if program == lab.program and rng.random() < 0.3:
+            files = [folder, *rng.choice([[], [shards]])]
+            facts: Event = {"dealing": "cheaper", "parted_by": "", "traits": ["EXPORT_DIR"]}
+        else:
+            facts = self._build(program, build, len(rows))
         # Single answers are not judged for omissions under --mean-recall, so the busiest model never has it.
         cheap = ["--mean-recall=0.9"] * (self.model != "default")
         flags = rng.choice([[]] * 7 + [["--exact"], ["--batch-users"], cheap])
-        facts = {
-            "run": run_name,
-            "position": position,
-            "snapshot": min(position, snapshot.position),
-            "traits": traits,
-            "shards": shards,
-            "dealing": dealing,
-            "flags": flags,
-        }
-        lab.journal.note("export", name=name, model=self.model, **facts)
-        lab.journal.say(
-            f"  {self.model}: {name}", *facts.values(), len(rows), run.dim, run.shape, run.interests, run.uses
-        )
-        tower = exports.write_tower(folder, run)
-        if not lab.disk("histories.jsonl").exists():
-            shutil.copy(folder / "histories.jsonl", lab.disk("histories.jsonl"))
-        return [*tower, "--index", folder / "index", *flags]
+        facts["traits"] += traits
+        facts |= {"run": run_name, "position": position, "snapshot": min(position, snapshot.position)}
 
-    def _roll(self, verb: str, flags: list[object], facts: Event, **mishap: Any) -> Event:
+        def note(index: Path) -> None:
+            count = len(json.loads((index / "index.json").read_text())["shards"])
+            np.savez(lab.folder / f"record/{name}.npz", rows=rows, shards=np.load(index / "item_shards.npy"))
+            lab.journal.note("export", name=name, model=self.model, shards=count, flags=flags, **facts)
+            shape = len(rows), run.dim, run.shape, run.interests, run.uses
+            lab.journal.say(f"  {self.model}: {name}", *facts.values(), count, flags, *shape)
+
+        return [*files, *flags], note
+
+    def _roll(
+        self, verb: str, flags: list[object], facts: Event, scratch: Path | None = None, **mishap: Any
+    ) -> Event:
         words = [str(flag) for flag in flags if str(flag).startswith("--")]
         if not any(word.startswith("--timeout") for word in words):
             flags = [*flags, f"--timeout={PATIENCE}"]
         facts = facts | {"flags": words, "signalled": bool(mishap), "generation": 0, "outcome": "silent"}
         with self._lab.journal.span("roll", verb=verb, model=self.model, **facts) as event:
-            done = self._lab.admin(verb, *flags, "--model", self.model, "--json", **mishap)
+            done = self._lab.admin(verb, *flags, "--model", self.model, "--json", scratch=scratch, **mishap)
             told = json.loads(done.stdout or "{}")
             event |= {
                 "generation": int(told.get("generation") or 0),
@@ -147,10 +163,23 @@ class Operator:
         name, run = f"export-{number}", run.format(number)
         if run.startswith("lagging"):
             self._lagging[run] = name
-        event = self._roll(
-            "publish", [*self._export(name, run), *flags], {"export": name, "run": run}, **mishap
-        )
-        shutil.rmtree(self._lab.disk(name))
+        (arguments, note), folder, ended = self._export(name, run), self._lab.disk(name), threading.Event()
+        (scratch := folder / "scratch").mkdir()
+
+        def find_index() -> None:
+            """One that `publish` builds is only there while it checks and stores it."""
+            while True:
+                with contextlib.suppress(FileNotFoundError):
+                    for index in [*folder.glob("index"), *scratch.glob("*/index")]:
+                        return note(index)
+                if ended.wait(0.02):
+                    return
+
+        finder = spawn(find_index)
+        event = self._roll("publish", [*arguments, *flags], {"export": name, "run": run}, scratch, **mishap)
+        ended.set()
+        finder.join()
+        shutil.rmtree(folder)
         return event
 
     def tidy(self) -> None:

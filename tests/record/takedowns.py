@@ -1,12 +1,15 @@
-"""Takes groups of items down and restores them, each group in a thread of its own."""
+"""Takes groups of items down and restores them, by commands and through the service Items."""
 
 import random
 import signal
 import threading
 import time
 
-from lab import Lab
-from world import World
+import grpc
+import wire
+from events import Event
+from lab import CONTROLLERS, ITEMS_PORT, Lab
+from world import BY_COMMAND, World
 
 
 class Takedowns:
@@ -14,24 +17,63 @@ class Takedowns:
         self._lab, self._world = lab, world
         self._down: set[int] = set()
         self._turns = [threading.Lock() for _ in world.takedown_groups]
+        options = [("grpc.max_reconnect_backoff_ms", 500)]
+        self._channels = [
+            grpc.insecure_channel(f"{lab.ip[name]}:{ITEMS_PORT}", options) for name in CONTROLLERS
+        ]
 
     def _ids(self, group: int) -> list[int]:
         return list(self._world.ids[self._world.takedown_groups[group]].tolist())
 
-    def churn(self, group: int) -> None:
-        lab, rng = self._lab, random.Random(f"{self._world.seed} takedowns {group}")
-        file = lab.disk(f"takedown-{group}")
+    def _toggle(self, group: int, rng: random.Random) -> None:
+        lab, file = self._lab, self._lab.disk(f"takedown-{group}")
         file.write_text("".join(f"{item}\n" for item in self._ids(group)))
-        while not lab.ending.wait(rng.uniform(1, 25)):
+        with self._turns[group]:
+            verb = "remove" if group in self._down else "add"
+            with lab.journal.span("takedown", group=group, verb=verb):
+                if rng.random() < 0.1:
+                    how = rng.choice([signal.SIGKILL, signal.SIGSTOP])
+                    lab.admin("takedown", verb, "--file", file, limit=rng.uniform(0.05, 1), then=how)
+                while lab.admin("takedown", verb, "--file", file).returncode:
+                    time.sleep(1)
+            self._down ^= {group}
+
+    def churn(self, group: int) -> None:
+        rng = random.Random(f"{self._world.seed} takedowns {group}")
+        while not self._lab.ending.wait(rng.uniform(1, 25)):
+            self._toggle(group, rng)
+
+    def _call(self, group: int, rng: random.Random) -> Event:
+        """Repeats the call, on any controller, until it succeeds."""
+        request, given_up = wire.TakeDown(item_ids=self._ids(group)).SerializeToString(), False
+        while True:
+            call = rng.choice(self._channels).unary_unary("/genpin.v1.Items/TakeDown")
+            try:
+                reply = wire.TakenDown.FromString(call(request, timeout=rng.choice([60] * 9 + [1])))
+                return {"version": reply.takedown_version, "given_up": given_up}
+            except grpc.RpcError as error:
+                text = f"{error.code().name} {error.details()}"
+                self._lab.journal.say("  TakeDown", group, text[:200])
+                if error.code().value[0] not in (wire.UNAVAILABLE, wire.DEADLINE):
+                    self._lab.journal.broken("takedowns", f"a sound TakeDown got {text}")
+                given_up |= "failed to connect" not in text
+                time.sleep(1)
+
+    def moderate(self, groups: list[int]) -> None:
+        """A call that was given up may take effect at any later time, so its group is never restored."""
+        lab, rng = self._lab, random.Random(f"{self._world.seed} moderator {groups}")
+        while groups and not lab.ending.wait(rng.uniform(1, 15)):
+            if lab.earlier:
+                continue
+            group = rng.choice(groups)
             with self._turns[group]:
-                verb = "remove" if group in self._down else "add"
-                with lab.journal.span("takedown", group=group, verb=verb):
-                    if rng.random() < 0.1:
-                        how = rng.choice([signal.SIGKILL, signal.SIGSTOP])
-                        lab.admin("takedown", verb, "--file", file, limit=rng.uniform(0.05, 1), then=how)
-                    while lab.admin("takedown", verb, "--file", file).returncode:
-                        time.sleep(1)
-                self._down ^= {group}
+                with lab.journal.span("takedown", group=group, verb="TakeDown") as event:
+                    event |= self._call(group, rng)
+                self._down.add(group)
+            if event["given_up"]:
+                groups.remove(group)
+            elif not lab.ending.wait(rng.uniform(1, 15)):
+                self._toggle(group, rng)
 
     def replacements(self) -> None:
         """Gives the whole list to `takedown replace`, with one group changed."""
@@ -39,7 +81,7 @@ class Takedowns:
         while not lab.ending.wait(rng.uniform(30, 70)):
             for turn in self._turns:
                 turn.acquire()
-            group, file = rng.randrange(len(self._turns)), lab.disk("takedown-all")
+            group, file = rng.choice(BY_COMMAND), lab.disk("takedown-all")
             after = self._down ^ {group}
             if after:
                 file.write_text("".join(f"{item}\n" for one in after for item in self._ids(one)))

@@ -19,6 +19,7 @@ Requests, Responses = _TYPES["genpin.v1.RequestBatch"], _TYPES["genpin.v1.Respon
 Refusal, LogState = _TYPES["genpin.v1.Refusal"], _TYPES["genpin.v1.ItemLogState"]
 Explanation = _TYPES["genpin.v1.Explanation"]
 AddItems, SetAttributes = _TYPES["genpin.v1.AddItemsRequest"], _TYPES["genpin.v1.SetAttributesRequest"]
+TakeDown, TakenDown = _TYPES["genpin.v1.TakeDownRequest"], _TYPES["genpin.v1.TakeDownResponse"]
 
 OTHER_CLUSTER = "0123456789abcdef"
 INVALID, DEADLINE, NOT_FOUND, EXHAUSTED, PRECONDITION, UNAVAILABLE = 3, 4, 5, 8, 9, 14
