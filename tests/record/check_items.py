@@ -192,6 +192,8 @@ class Listing:
             rivals = self._best > self._best[places].min()
         rivals[places] = False
         others = np.flatnonzero(rivals)
+        for judge in reversed(self._conditions):  # Only for speed: `_owed` would drop these too.
+            others = others[judge(self._values[0], generation.rows.take(others))]
         field = np.concatenate([places, others[self._owed(others)]])
 
         def favoured(scores: Array) -> Array:
@@ -208,9 +210,10 @@ class Listing:
                 scores, before + self._count, np.where(certain, values[0], MISSING), request.cap.most
             )
             return np.asarray(field[listed[listed >= before][: self._count] - before])
-        reserving = np.flatnonzero((self._sizes + len(request.boosts)) * request.min_per_vector)
-        reserved = favoured(self._exact[reserving][:, field])
-        return np.asarray(field[reserved_list(scores, self._count, reserved, request.min_per_vector)])
+        each = request.min_per_vector
+        reserved = favoured(self._exact[np.flatnonzero(self._sizes * each)][:, field])
+        boosts = self._exact[np.flatnonzero((self._sizes == 0) * len(request.boosts) * each)][:, field]
+        return np.asarray(field[reserved_list(scores, self._count, reserved, each, boosts, len(places))])
 
     def _reasons(self, place: int) -> Iterator[tuple[int, object, object]]:
         """Those of an explanation in the order of the manual, and whether each may and must apply."""
