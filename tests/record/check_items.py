@@ -8,7 +8,7 @@ import numpy as np
 from attributes import MISSING, Columns
 from hashes import Array
 from history import History
-from reference import capped_list, reserved_list
+from reference import UNDERFLOW, capped_list, reserved_list
 from wire import Explanation, Message, Row
 
 Findings = Iterator[tuple[str, str]]  # the promise or the kind of lead, and what is wrong
@@ -74,7 +74,7 @@ class Listing:
         sums = each.sum(axis=0)
         self._steady, self._leeway = (
             (sums == sums[0]).all(axis=0),
-            1e-5 * np.abs(each).sum(axis=0).max(axis=0),
+            1e-5 * np.abs(each).sum(axis=0).max(axis=0) + UNDERFLOW,
         )
         if len(places) == len(self._response.scores):
             errors = np.abs(products[places] + sums[:, places] - self._response.scores[:])
@@ -198,7 +198,7 @@ class Listing:
 
         def favoured(scores: Array) -> Array:
             own = (scores := scores.astype(float))[..., : len(places)]
-            own += 1e-5 * np.abs(own) + 1e-6 * self._sizes.max() * generation.lengths[places] + 1e-300
+            own += 1e-5 * np.abs(own) + 1e-6 * self._sizes.max() * generation.lengths[places] + UNDERFLOW
             return scores
 
         scores = favoured(self._best[field])
