@@ -167,13 +167,19 @@ def _attributes_file_ignored(v: Victim) -> bool:
     )
 
 
-def _changed_items_stay_in_their_part(v: Victim) -> bool:
-    """A filter that lists every value finds only the items that still have their first."""
-    if not (name := v.generation.export["parted_by"]):
+def _changed_item_stays_in_its_part(v: Victim) -> bool:
+    """A filter for its new value and its batch finds all but that item."""
+    name, rows = v.generation.export["parted_by"], v.generation.rows
+    if name not in attributes.SCALARS:
         return False
-    stayed = (v.values[0][name] == v.history.world.first_values[name])[v.generation.rows]
-    unknown = {"none_of_ints": [-5]} if name == "age" else {"none_of": ["unknown"]}
-    return v.search(v.up & stayed) and v.ask(filter=[{"attribute": name, "allow_missing": True, **unknown}])
+    codes, batches = np.array([state[name][rows] for state in v.values]), v.values[0]["batch"][rows]
+    moved = (codes == codes[0]).all(axis=0) & (codes[0] != v.history.world.first_values[name][rows])
+    for place in np.flatnonzero(moved & (codes[0] != attributes.MISSING) & _owed(v))[:1]:
+        v.search(v.up & (batches == batches[place]) & (codes[0] == codes[0, place]) & ~moved)
+        value = {"any_of_ints" if name == "age" else "any_of": attributes.values(name, codes[:1, place])}
+        batch = {"attribute": "batch", "any_of_ints": [batches[place]]}
+        return not v.request.like_item_ids and v.ask(filter=[batch, {"attribute": name, **value}])
+    return False
 
 
 _FRESH = {"attribute": "uploaded", "origin": attributes.SCALARS["uploaded"][-1], "half_life": 10**6}
@@ -204,7 +210,7 @@ PLANTS: list[Plant] = [
     ("takedowns", "a version without its items", _version_without_its_items),
     ("own-items", "an export's position.txt is ignored", _position_file_ignored),
     ("recall", "an export's attributes.parquet is ignored", _attributes_file_ignored),
-    ("recall", "changed items are lost in their part", _changed_items_stay_in_their_part),
+    ("length", "a changed item is lost in its part", _changed_item_stays_in_its_part),
 ]
 
 
