@@ -118,9 +118,10 @@ def main(folder: Path, options: argparse.Namespace) -> None:
         str(folder),
         str(options.rate / count),
     ]
-    recorders = [
-        subprocess.Popen([*command, str(n), *(lab.ip[name] for name in GATEWAYS)]) for n in range(count)
-    ]
+    # With no call open, gRPC else looks at a new connection only every 5 s, and gives it up before that.
+    environment = os.environ | {"GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS": "50"}
+    hosts = [lab.ip[name] for name in GATEWAYS]
+    recorders = [subprocess.Popen([*command, str(n), *hosts], env=environment) for n in range(count)]
     jobs = [spawn(writers.upload, options.seconds) for _ in range(2)]
     jobs += [spawn(writers.change, group) for group in range(len(world.change_groups))]
     jobs += [spawn(takedowns.churn, group) for group in BY_COMMAND]
