@@ -88,7 +88,7 @@ def _boost_after_the_search(v: Victim) -> bool:
     sums = (v.queries @ v.generation.vectors.T).max(axis=0) + amounts
     bar = np.sort(sums[v.places])[50] + 1e-3 * np.abs(sums[v.places]).max()
     better = np.setdiff1d(np.flatnonzero((sums > bar) & _owed(v) & _unchanging(v)), v.places)
-    return len(better) > 20 and _boosted(v, boost, amounts[v.places])
+    return len(better) > 20 + len(v.request.like_item_ids) and _boosted(v, boost, amounts[v.places])
 
 
 def _misboosted(asked: dict[str, Any], given: dict[str, Any], old: bool = False) -> Callable[[Victim], bool]:
