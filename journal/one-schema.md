@@ -55,7 +55,7 @@ Writes go on in doubt, since a moderator cannot wait. They are logged under the 
 
 ## Separating in a generation that already serves
 
-**Invariant.** Once `schema declare` has returned, no response of any generation gives an attribute a value that was logged under a spelling which is separate from it. Each item has what it would have had without those writes.
+**Invariant.** Once `schema declare` has returned, no response of any generation gives an attribute a value that was logged only under a spelling which is separate from it. Each item has what it would have had without those writes.
 
 At first an old generation went on taking its twin's values, and the command told the operator to publish. That was a known wrong answer (B2552).
 
@@ -72,6 +72,9 @@ A catalog item's first value is gone from memory, so it comes from the shard's f
 Reading from the start also serves a correction from `--separate` back to `--same`.
 
 The command only tells the leader to look. The leader reads the schema after the head, so two commands cannot leave the older word in the log. A new leader looks too, which mends a command that died half way, and a restored log.
+
+**What it cannot undo.** A second reader upgraded a real 0.7.0, and found values that stayed. While generations of both spellings were kept, that release logged each write under both, the serving one first whichever was given.
+The log of a write to the one and of a write to the other is then the same. To drop those values would undo confirmed writes, so they stay, and the command lists their ids. At first it said that every response went by the declaration.
 
 **Cost.** The added items of that generation are in memory twice for a moment. The leader keeps that room for a rollout anyway. If a rollout has it, the replica stops following the log until there is room, and `status` says so.
 Replicas of 0.7.0 would ignore the field, so the command is refused during an upgrade if a kept generation needs it. A generation that has both twins, or that 0.8 published, needs nothing and reads nothing again.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "rollout/conversion/attributes.h"
 #include "rollout/items/attribute_fence.h"
@@ -17,6 +18,7 @@ namespace {
 
 // Long enough for a standby to take the lead.
 constexpr std::chrono::seconds kPatience{30};
+constexpr size_t kIdsShown = 20;
 
 absl::StatusOr<std::vector<KeptGeneration>> ReadKept(Operator& cluster) {
   RETURN_IF_ERROR(cluster.ReadConfig().status());
@@ -50,6 +52,31 @@ absl::StatusOr<bool> ConcernsOldGeneration(Operator& cluster, const std::vector<
     const Schema& own = generation.index.attributes();
     return generation.lost || !std::ranges::equal(own, Separated(own, said), TakesTheSame);
   });
+}
+
+// For the declared attribute, and for each separate one that a generation has.
+absl::Status NoteSharedValues(Operator& cluster, const std::vector<KeptGeneration>& kept,
+                              const ClusterSchema& schema, const pb::Attribute& declared,
+                              std::vector<std::string>& notes) {
+  const ItemLog log(cluster.catalog());
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, log.ReadHead(cluster.etcd()));
+  for (const pb::Attribute& attribute : schema.Known()) {
+    const auto has_it = [&](const KeptGeneration& generation) {
+      return FindAttribute(generation.index.attributes(), attribute.name()).has_value();
+    };
+    if (attribute.name() != declared.name() &&
+        !(IsNotFor(declared, attribute) && std::ranges::any_of(kept, has_it)))
+      continue;
+    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, FindSharedValues(log, head, attribute));
+    if (ids.empty()) continue;
+    notes.push_back(absl::StrFormat(
+        "Warning: an earlier release logged \"%s\" of %d items under another spelling too, and not which was "
+        "meant. Those values stay until you set them again, or publish a later export. The ids are %s%s.",
+        attribute.name(), ids.size(),
+        absl::StrJoin(std::span(ids).first(std::min(ids.size(), kIdsShown)), ", "),
+        ids.size() > kIdsShown ? ", ..." : ""));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status BindGenerations(Operator& cluster) {
@@ -88,13 +115,16 @@ absl::StatusOr<std::vector<std::string>> DeclareAttribute(Operator& cluster, con
   RETURN_IF_ERROR(ChangeSchema(cluster.catalog(), settle).status());
 
   std::vector<std::string> notes = {absl::StrFormat("The cluster has %s.", DeclarationOf(declared))};
-  if (!concerns) return notes;
-  if (const absl::Status bound = BindGenerations(cluster); !bound.ok()) {
+  if (const absl::Status bound = concerns ? BindGenerations(cluster) : absl::OkStatus(); !bound.ok()) {
     return absl::UnavailableError(
         absl::StrCat("it is declared, but some answers may still go by the old values, so declare it again: ",
                      bound.message()));
   }
-  notes.emplace_back("Every response goes by that, also from the generations of earlier releases.");
+  if (declared.not_for().empty()) return notes;
+  notes.emplace_back("No response gives it a value that was logged only under a separate spelling.");
+  if (const absl::Status read = NoteSharedValues(cluster, kept, tried, declared, notes); !read.ok())
+    notes.push_back(
+        absl::StrCat("Warning: cannot look for values under both spellings: ", read.message(), "."));
   return notes;
 }
 

@@ -13,7 +13,7 @@ namespace genpin {
 absl::StatusOr<ClusterSchema> ReadWholeSchema(Operator& cluster);
 
 // Returns sentences for the operator. Unless `allow_unreadable`, it refuses a type that cannot hold what the
-// item log has. Once it returns, no response goes by the values of a separate spelling.
+// item log has. Once it returns, no response goes by a value that only a separate spelling got.
 absl::StatusOr<std::vector<std::string>> DeclareAttribute(Operator& cluster, const Settlement& settlement,
                                                           bool allow_unreadable);
 

@@ -80,6 +80,30 @@ void AddDoubts(const std::vector<Schema>& writes, ClusterSchema& schema) {
   }
 }
 
+// The ids for which the attribute gets such a value from a write with those columns, and no later change.
+absl::StatusOr<std::vector<int64_t>> FindFaultyValues(
+    const ItemLog& log, const pb::ItemLogHead& head, const pb::Attribute& attribute,
+    absl::FunctionRef<bool(const Schema&, std::span<const Value>)> is_faulty) {
+  const Schema schema = SchemaOfOne(attribute);
+  absl::btree_set<int64_t> ids;
+  for (const bool changes : {false, true}) {
+    const auto note = [&](const pb::ItemBatch& batch, const Attributes& columns) {
+      const std::optional<Column> column = ColumnFor(columns, schema, 0);
+      for (int row = 0; column && row < batch.ids_size(); ++row) {
+        if (is_faulty(columns.schema, (*column)[row])) {
+          ids.insert(batch.ids(row));
+        } else if (changes) {  // A repeated addition mends nothing.
+          ids.erase(batch.ids(row));
+        }
+      }
+    };
+    for (const pb::ItemStream& stream : head.entry().streams()) {
+      if (stream.training_run().empty() == changes) RETURN_IF_ERROR(VisitBatches(log, stream, 0, note));
+    }
+  }
+  return std::vector(ids.begin(), ids.end());
+}
+
 }  // namespace
 
 absl::Status ConvertAttributes(const Conversion& conversion) {
@@ -125,24 +149,20 @@ absl::StatusOr<ClusterSchema> DoubtByLog(const ItemLog& log, const pb::ItemLogHe
 
 absl::StatusOr<std::vector<int64_t>> FindUnheldValues(const ItemLog& log, const pb::ItemLogHead& head,
                                                       const pb::Attribute& attribute) {
+  return FindFaultyValues(log, head, attribute,
+                          [](const Schema&, std::span<const Value> values) { return IsUnreadable(values); });
+}
+
+absl::StatusOr<std::vector<int64_t>> FindSharedValues(const ItemLog& log, const pb::ItemLogHead& head,
+                                                      const pb::Attribute& attribute) {
   const Schema schema = SchemaOfOne(attribute);
-  absl::btree_set<int64_t> ids;
-  for (const bool changes : {false, true}) {
-    const auto note = [&](const pb::ItemBatch& batch, const Attributes& columns) {
-      const std::optional<Column> column = ColumnFor(columns, schema, 0);
-      for (int row = 0; column && row < batch.ids_size(); ++row) {
-        if (IsUnreadable((*column)[row])) {
-          ids.insert(batch.ids(row));
-        } else if (changes) {  // A repeated addition mends nothing.
-          ids.erase(batch.ids(row));
-        }
-      }
-    };
-    for (const pb::ItemStream& stream : head.entry().streams()) {
-      if (stream.training_run().empty() == changes) RETURN_IF_ERROR(VisitBatches(log, stream, 0, note));
-    }
-  }
-  return std::vector(ids.begin(), ids.end());
+  return FindFaultyValues(log, head, attribute, [&](const Schema& write, std::span<const Value>) {
+    const pb::Attribute& own = write[static_cast<int>(FindColumn(write, schema, 0).value_or(0))];
+    return std::ranges::any_of(write, [&](const pb::Attribute& other) {
+      return IsNotFor(attribute, other) && !IsNotFor(other, own) && !IsNotFor(own, other) &&
+             !IsNotFor(other, other);
+    });
+  });
 }
 
 }  // namespace genpin

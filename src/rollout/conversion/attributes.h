@@ -22,5 +22,9 @@ absl::StatusOr<ClusterSchema> DoubtByLog(const ItemLog& log, const pb::ItemLogHe
 // The ids, ascending, to which the log gives a value that `attribute` cannot hold. It reads all of the log.
 absl::StatusOr<std::vector<int64_t>> FindUnheldValues(const ItemLog& log, const pb::ItemLogHead& head,
                                                       const pb::Attribute& attribute);
+// Those whose last value 0.7.0 has also logged under a name that the attribute is `not_for`. It copied a
+// write to each kept generation's spelling, and did not note which was given.
+absl::StatusOr<std::vector<int64_t>> FindSharedValues(const ItemLog& log, const pb::ItemLogHead& head,
+                                                      const pb::Attribute& attribute);
 
 }  // namespace genpin

@@ -98,6 +98,25 @@ TEST(OldAttributes, ValuesThatATypeCannotHoldAreFoundAndOnlyAChangeMendsOne) {
   EXPECT_THAT(unheld("views=string"), ElementsAre(1, 2, 3, 9));
 }
 
+TEST(OldAttributes, ValuesThatWereCopiedToASeparateSpellingAreFoundUntilTheyAreSetAgain) {
+  TestLog log;
+  pb::Attribute own = Declared("top_score=int64");
+  own.add_not_for("topScore");
+  const auto write_both = [&](int64_t id, const pb::Attribute& first) {
+    pb::ItemChange change;
+    pb::ItemBatch& batch = *change.add_batches();
+    batch.add_ids(id);
+    for (const char* text : {"top_score=int64", "topScore=int64"}) SetColumns(OneValue(text, 4), 0, batch);
+    *batch.mutable_columns(0)->mutable_attribute() = first;
+    CHECK_OK(ItemClient(log.etcd, log.log.catalog(), log).Append(change, Instant::max()));
+  };
+  for (const int64_t id : {1, 2, 3}) write_both(id, Declared("top_score=int64"));
+  write_both(4, own);  // They were served side by side.
+  log.Write("", 2, 1, "top_score", 5);
+  log.Write("", 3, 3, "topScore", 5);
+  EXPECT_THAT(FindSharedValues(log.log, log.Head(), own).value(), ElementsAre(1, 3));
+}
+
 TEST(OldAttributes, AnExportGetsJustTheValuesThatTheOperatorCallsItsOwn) {
   const std::array<std::string, 3> names = {"age_rating", "ageRating", "AGE RATING"};
   int doubts = 0;
