@@ -62,6 +62,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [filter-interface](filter-interface.md) | How do attributes and filters reach the search, and how do they fail closed? |
 | [frame-sections](frame-sections.md) | How do frames grow without another version? |
 | [interfaces](interfaces.md) | What do JSON and unary calls cost a gateway? |
+| [feature-costs](feature-costs.md) | Which interface is slow for which feature? |
 | [uploads](uploads.md) | How much memory may a body hold while it arrives? |
 | [slow-gateways](slow-gateways.md) | How do clients avoid a slow gateway? |
 | [circular-scan](circular-scan.md) | Which copy gets a frame, when is it scanned, and when is it hedged? |

@@ -117,6 +117,7 @@ def test_each_interface_filters_alike(cluster, attributed, traffic, tmp_path):
         assert '"filter"' in load.record.read_text()
 
     for fields, message in [
+        ({"filter": [{"either": []}]}, "a condition needs an attribute, or else an either with a branch"),
         ({"filter": [{"attribute": "regoins", "any_of": ["DE"]}]}, 'no attribute "regoins"'),
         ({"filter": [{"attribute": "regions", "any_of": []}]}, "tests nothing"),
         ({"filter": [{"attribute": "creator", "none_of": ["7"]}]}, "is an int64"),

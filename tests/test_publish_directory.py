@@ -67,6 +67,17 @@ def test_bad_arguments_are_refused(secured, export):
     assert "requires" in secured.run("publish", "--index", export, "--shards", 3, check=False).stderr
 
 
+def test_a_schema_applies_to_the_exports_own_attributes(secured, export):
+    """B3433"""
+    ids = np.load(export / "item_ids.npy")
+    table = pa.table({"item_id": ids, "label": ["[live]"] * len(ids)})
+    parquet.write_table(table, export / "attributes.parquet")
+    assert "--schema label=text" in publish(secured, export, "--dry-run")["error"]
+    assert publish(secured, export, "--dry-run", "--schema", "label=text")["outcome"] == "checked"
+    (export / "attributes.parquet").unlink()
+    assert "has no attributes.parquet" in publish(secured, export, "--schema", "label=text")["error"]
+
+
 def test_items_may_be_the_parts_of_a_table(secured, export):
     ids, vectors = np.load(export / "item_ids.npy"), np.load(export / "item_vectors.npy")
     tags = np.load(export / "item_vectors.tags.npy")

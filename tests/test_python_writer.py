@@ -26,12 +26,17 @@ class Controller:
             [],
             lambda context: None,
         )
+        self.taken_down, self.on_take_down = [], lambda request, context: None
         methods = {
             "AddItems": grpc.unary_unary_rpc_method_handler(self.add, pb.AddItemsRequest.FromString),
             "GetState": grpc.unary_unary_rpc_method_handler(self.state),
+            "SetAttributes": grpc.unary_unary_rpc_method_handler(
+                self.add, pb.SetAttributesRequest.FromString
+            ),
+            "TakeDown": grpc.unary_unary_rpc_method_handler(self.take_down, pb.TakeDownRequest.FromString),
         }
         handler = grpc.method_handlers_generic_handler("genpin.v1.Items", methods)
-        self.server = grpc.server(ThreadPoolExecutor(2), [handler])
+        self.server = grpc.server(ThreadPoolExecutor(4), [handler])
         self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
 
@@ -42,6 +47,11 @@ class Controller:
         self.on_add(context)
         self.added.append(request)
         return self.state()
+
+    def take_down(self, request, context):
+        self.on_take_down(request, context)
+        self.taken_down.extend(request.item_ids)
+        return b""
 
 
 @pytest.fixture
@@ -260,3 +270,60 @@ def test_cells_are_sent_as_parquet_would_have_them(column, sent):
 def test_attributes_that_could_reach_the_wrong_item_or_value_are_refused(attributes):
     with pytest.raises(ValueError, match="the attribute"):
         encode_attributes(attributes, np.arange(2))
+
+
+def test_the_messages_of_a_long_takedown_share_their_wait(controllers, writer):
+    """B3432"""
+    own, together, ids = controllers[0], threading.Barrier(3, timeout=20), np.arange(1_200_000)
+    own.on_take_down = lambda *_: together.wait()
+    writer.take_down(ids)
+    assert np.array_equal(np.sort(own.taken_down), ids)
+
+
+def test_a_takedown_that_is_refused_in_part_says_so(controllers, writer):
+    """B3432"""
+
+    def refuse_the_last(request, context):
+        if -1 in request.item_ids:
+            context.abort(grpc.StatusCode.FAILED_PRECONDITION, "nothing was changed: the list is full")
+
+    own = controllers[0]
+    own.on_take_down = refuse_the_last
+    with pytest.raises(Refused, match="the list is full") as refusal:
+        writer.take_down([*range(600_000), -1])
+    assert refusal.value.code == grpc.StatusCode.FAILED_PRECONDITION
+    assert refusal.value.message.startswith(f"{len(own.taken_down)} of the 600001 ids were taken down")
+    with pytest.raises(Refused, match=r"^FAILED_PRECONDITION: nothing was changed"):
+        writer.take_down([-1])
+
+
+def test_a_set_of_ids_is_taken_down(controllers, writer):
+    writer.take_down({12, 34})
+    assert sorted(controllers[0].taken_down) == [12, 34]
+
+
+def long_texts(count):
+    """Each takes a message of its own."""
+    return {"text": [f"{number:2500000}" for number in range(count)]}
+
+
+def test_the_messages_of_a_long_change_share_their_wait(controllers, writer):
+    """B3435"""
+    own, together = controllers[0], threading.Barrier(3, timeout=20)
+    own.on_add = lambda _: together.wait()
+    assert writer.set_attributes([7, 8, 9], long_texts(3)).position == 3
+    sent = {each.item_ids[0]: int(each.attributes[0].values[0].strings[0]) for each in own.added}
+    assert sent == {7: 0, 8: 1, 9: 2}
+
+
+def test_a_long_change_that_repeats_an_id_keeps_its_order(controllers, writer):
+    writer.set_attributes([7] * 12, long_texts(12))
+    assert [int(each.attributes[0].values[0].strings[0]) for each in controllers[0].added] == list(range(12))
+
+
+def test_a_long_change_ends_soon_after_a_refusal(controllers, writer):
+    calls = []
+    controllers[0].on_add = lambda it: calls.append(1) or it.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "full")
+    with pytest.raises(Refused, match="full"):
+        writer.set_attributes(range(12), long_texts(12))
+    assert len(calls) <= 4

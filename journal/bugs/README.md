@@ -888,3 +888,8 @@ In these a faulty input looks exactly like a sound one. [An entry](../limits-wit
 | [B3150](B3150-a-mean-of-too-few-requests.md) | A test of `--mean-recall` judged too few requests |
 | [B3280](B3280-planning-counted-as-queueing.md) | Admission counted planning as queueing |
 | [B3340](B3340-json-limit-omits-sources.md) | JSON refused the largest request with sources |
+| [B3430](B3430-an-escape-slowed-a-json-body.md) | One escape made a JSON body several times as costly |
+| [B3432](B3432-a-long-takedown-waited-for-each-message.md) | A long takedown from Python waited for each message, and could say that nothing was changed |
+| [B3433](B3433-publish-refused-its-own-remedy.md) | `publish` refused the `--schema` that it had asked for |
+| [B3434](B3434-an-empty-either-was-an-unknown-attribute.md) | An empty `either` was refused as an unknown attribute |
+| [B3435](B3435-a-long-change-waited-for-each-message.md) | A long change from Python waited for each message |

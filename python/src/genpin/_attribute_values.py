@@ -1,6 +1,7 @@
 """Attributes as the service Items takes them. Cells mean what they do in Parquet."""
 
 import json
+import math
 import re
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -43,6 +44,11 @@ def _member(member: Any, exact_below: int) -> Any:
 
 
 def _encode_cell(cell: Any, exact_below: int) -> pb.AttributeValue:
+    # Most cells need none of what follows, which takes several times as long.
+    if type(cell) is int and abs(cell) < 2**63:
+        return pb.AttributeValue(ints=[cell])
+    if type(cell) is float and math.isfinite(cell) and not cell.is_integer():
+        return pb.AttributeValue(floats=[cell])
     if isinstance(cell, bytes | bytearray | Mapping):
         raise TypeError
     if is_list := isinstance(cell, Iterable) and not isinstance(cell, str) and getattr(cell, "ndim", 1) > 0:

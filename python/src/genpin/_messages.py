@@ -10,12 +10,12 @@ import grpc
 from genpin._boosts import Boost, encode_boosts
 from genpin._filters import Cap, Condition, Either, all_of, encode_bloom, encode_cap, encode_filter
 from genpin._packed_ids import packed_ids, request_of
+from genpin._returned_attributes import AttributeValue, decode_column
 from genpin._seen import SeenFilter
 from genpin._values import as_list, floats, in_order, int64s, lasting, plain_value
 from genpin.v1 import candidates_pb2 as pb
 
 Feature = int | float | str | Collection[int] | Collection[float] | Collection[str]
-AttributeValue = int | float | str | list[int] | list[str] | None
 
 
 @dataclass(frozen=True)
@@ -325,11 +325,6 @@ def _decode_timing(it: pb.Timing) -> Timing:
     )
 
 
-def _decode_value(value: pb.CandidatesResponse.AttributeValue) -> AttributeValue:
-    members: Any = value.strings or value.ints or value.floats
-    return list(members) if value.list else members[0] if members else None
-
-
 def _rows(values: list[float], count: int) -> list[list[float]]:
     dim = len(values) // count
     return [values[first : first + dim] for first in range(0, len(values), dim)]
@@ -351,7 +346,7 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         response.model or "default",
         response.cluster_id,
         response.source_index[:],
-        {column.name: list(map(_decode_value, column.values)) for column in response.attributes},
+        {column.name: decode_column(column) for column in response.attributes},
         _decode_timing(response.timing) if response.HasField("timing") else None,
     )
 

@@ -5,7 +5,8 @@ import json
 import threading
 import time
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence, Set
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -33,6 +34,9 @@ from genpin.v1 import items_pb2 as pb
 PATIENCE, FENCE_PATIENCE = 10.0, 30.0
 LONGEST_PAUSE = 1.0
 GAP_BATCH = 4096
+# Messages that share their wait for a fence. The first hold the longest takedown list that a cluster may have.
+# The others are few, since replicas must read them all within one fence's patience.
+MOST_AT_ONCE, CHANGES_AT_ONCE = 11, 4
 
 # From a training run and ids to their rows by that run's item tower, and their attributes.
 Embed = Callable[[str, np.ndarray], Rows | tuple[Rows, Attributes | None]]
@@ -78,6 +82,14 @@ def _pieces(request_for: Callable[[slice], Any], first: int, end: int) -> Iterat
     else:
         yield from _pieces(request_for, first, (first + end) // 2)
         yield from _pieces(request_for, (first + end) // 2, end)
+
+
+def _together(send: Callable[[Any], Any], messages: list[Any]) -> list[Any]:
+    """Returns or raises only once none is under way, so that none can undo the caller's next write."""
+    if len(messages) < 2:
+        return list(map(send, messages))
+    with ThreadPoolExecutor(MOST_AT_ONCE) as pool:
+        return list(pool.map(send, messages))
 
 
 def _columns(cells: dict[str, list[pb.AttributeValue]], rows: slice) -> list[pb.AttributeColumn]:
@@ -208,18 +220,18 @@ class Writer:
         def request_for(rows: slice) -> pb.SetAttributesRequest:
             return pb.SetAttributesRequest(item_ids=ids[rows].tolist(), attributes=_columns(cells, rows))
 
-        return self._write("SetAttributes", request_for, len(ids), 8, FENCE_PATIENCE)
+        at_once = CHANGES_AT_ONCE if len(np.unique(ids)) == len(ids) else 1  # An id's last value must win.
+        return self._write("SetAttributes", request_for, len(ids), 8, FENCE_PATIENCE, at_once)
 
-    def take_down(self, item_ids: ArrayLike) -> None:
+    def take_down(self, item_ids: ArrayLike | Set[int]) -> None:
         """As `genpin takedown add`. Returns once no response can hold the items, after about 7 s."""
-
-        def send(request: bytes, channel: Any, seconds: float) -> None:
-            channel.unary_unary("/genpin.v1.Items/TakeDown", bytes, bytes)(request, timeout=seconds)
-
-        ids, step = as_ids(item_ids), MESSAGE_BYTES // 8 - 1
-        for first in range(0, len(ids), step):
-            request = pb.TakeDownRequest(item_ids=ids[first : first + step].tolist())
-            self._retry(partial(send, request.SerializeToString()), FENCE_PATIENCE)
+        ids, step = as_ids(list(item_ids) if isinstance(item_ids, Set) else item_ids), MESSAGE_BYTES // 8 - 1
+        pieces = [ids[first : first + step] for first in range(0, len(ids), step)]
+        refusals = _together(self._take_down_piece, pieces)
+        if refusal := next(filter(None, refusals), None):
+            done = sum(len(piece) for piece, failed in zip(pieces, refusals, strict=True) if not failed)
+            start = f"{done} of the {len(ids)} ids were taken down, and for the rest: " if done else ""
+            raise Refused(refusal.code, start + refusal.message, refusal.reason)
 
     def missing(self, training_run: str, from_run: str = "") -> np.ndarray:
         """The ids that this run lacks, of those that were added to another, or else to the serving one."""
@@ -247,6 +259,18 @@ class Writer:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _take_down_piece(self, ids: np.ndarray) -> Refused | None:
+        request = pb.TakeDownRequest(item_ids=ids.tolist()).SerializeToString()
+
+        def send(channel: Any, seconds: float) -> None:
+            channel.unary_unary("/genpin.v1.Items/TakeDown", bytes, bytes)(request, timeout=seconds)
+
+        try:
+            self._retry(send, FENCE_PATIENCE)
+        except Refused as refusal:
+            return refusal
+        return None
 
     def _gap(self, run: str, other: str) -> np.ndarray:
         """There is none if either run has been aborted or forgotten meanwhile."""
@@ -313,14 +337,26 @@ class Writer:
         return state
 
     def _write(
-        self, method: str, request_for: Callable[[slice], Any], rows: int, row_bytes: int, patience: float
+        self,
+        method: str,
+        request_for: Callable[[slice], Any],
+        rows: int,
+        row_bytes: int,
+        patience: float,
+        at_once: int = 1,
     ) -> LogState:
         """`row_bytes` are those without attributes, for which a message leaves as much room again."""
+
+        def send(request: Any) -> Any:
+            return self._retry(partial(self._attempt, method, request), patience)
+
         state, step = None, max(1, MESSAGE_BYTES // (2 * row_bytes))
         ignored, unchecked, notes = list[int](), list[int](), list[str]()
-        for first in range(0, rows, step):
-            for request in _pieces(request_for, first, min(first + step, rows)):
-                reply = self._retry(partial(self._attempt, method, request), patience)
+        requests = itertools.chain.from_iterable(
+            _pieces(request_for, first, min(first + step, rows)) for first in range(0, rows, step)
+        )
+        while some := list(itertools.islice(requests, at_once)):
+            for reply in sorted(_together(send, some), key=lambda reply: reply.position):
                 state = _decode(reply)
                 notes += reply.warnings
                 ignored += state.ignored

@@ -69,7 +69,7 @@ CLI::Option* AddExportFlags(CLI::App& command, ExportArguments& arguments) {
       .add_option("--attributes", arguments.index.attributes,
                   "As in `index build`; by default the export's attributes.parquet, if it has one")
       ->needs(directory);
-  arguments.index.read_schema = AddSchemaFlag(command);
+  arguments.index.read_schema = AddSchemaFlag(command, "export");
   command
       .add_option_function<std::string>(
           "--as-of", [&arguments](const std::string& text) { arguments.index.as_of = text; },
@@ -97,6 +97,10 @@ absl::Status FindExportFiles(ExportArguments& arguments, PublishOptions& options
     options.holdout = file;
   if (const Path file = directory / "attributes.parquet"; index.attributes.empty() && Exists(file))
     index.attributes = file;
+  if (index.attributes.empty()) {
+    ASSIGN_OR_RETURN(const Schema declared, index.read_schema());
+    if (!declared.empty()) return Lacks(directory, "attributes.parquet", "give --attributes, or no --schema");
+  }
   ASSIGN_OR_RETURN(index.files, FindItems(directory));
 
   const Path run_file = directory / "training_run.txt";

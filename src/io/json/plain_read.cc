@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 #include <limits>
+#include <optional>
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
@@ -38,11 +39,12 @@ class Filler {
   static constexpr size_t max_string_size = SIZE_MAX;
   static constexpr size_t max_key_size = SIZE_MAX;
 
-  explicit Filler(Message& root) : root_(root) {}
+  Filler(Message& root, UnknownFields unknown) : root_(root), unknown_(unknown) {}
 
   bool done() const { return done_; }
 
   bool on_object_begin(Error&) {
+    if (Skips(1)) return true;
     if (at_.message == nullptr) return Enter(root_);
     const Field* field = at_.field;
     if (field->is_map()) return !std::exchange(at_.inside, true);
@@ -52,13 +54,15 @@ class Filler {
   }
 
   bool on_object_end(size_t, Error&) {
+    if (Skips(-1)) return true;
     if (at_.is_entry) Leave();
     if (!std::exchange(at_.inside, false)) Leave();
     return true;
   }
 
   bool on_key(Text text, size_t, Error&) {
-    const std::string_view key = text;
+    const std::string_view key = Whole(text);
+    if (skipped_depth_) return true;
     if (at_.is_entry) Leave();
     if (at_.inside) return BeginEntry(key);
     const Descriptor& type = *at_.message->GetDescriptor();
@@ -68,21 +72,27 @@ class Filler {
       const uint64_t bit = uint64_t{1} << i;
       return (std::exchange(at_.seen, at_.seen | bit) & bit) == 0;
     }
-    return false;
+    skipped_depth_ = 0;
+    // Protobuf takes a key in brackets for an extension.
+    return unknown_ == UnknownFields::kIgnore && type.field_count() <= 64 && !key.starts_with('[');
   }
 
   bool on_array_begin(Error&) {
+    if (Skips(1)) return true;
     return at_.field != nullptr && at_.field->is_repeated() && !at_.field->is_map() &&
            !std::exchange(at_.inside, true);
   }
   bool on_array_end(size_t size, Error&) {
+    if (Skips(-1)) return true;
     return std::exchange(at_.inside, false) && (size > 0 || !IsAnyOf(*at_.field));
   }
 
-  bool on_string(Text text, size_t, Error&) {
+  bool on_string(Text end, size_t, Error&) {
+    const std::string_view text = Whole(end);
+    if (Skips(0)) return true;
     if (Expected() == Field::CPPTYPE_STRING) {
       if (at_.field->type() == Field::TYPE_BYTES) return !IsUnencodedKey(*at_.field, text) && PutBytes(text);
-      return Put<std::string>(&Reflection::SetString, &Reflection::AddString, text);
+      return Put<std::string>(&Reflection::SetString, &Reflection::AddString, std::string(text));
     }
     if (int64_t number = 0; ParseWhole(text, number))
       return (number != 0 || text == "0") && PutInteger(number);
@@ -90,21 +100,28 @@ class Filler {
     return ParseWhole(text, large) && PutInteger(large);
   }
   bool on_int64(int64_t number, Text text, Error&) {
-    return PutInteger(number) || (PutReal(text) && !IsLongBound(*at_.field, number));
+    return Skips(0) || PutInteger(number) || (PutReal(text) && !IsLongBound(*at_.field, number));
   }
-  bool on_uint64(uint64_t number, Text text, Error&) { return PutInteger(number) || PutReal(text); }
-  bool on_double(double /*imprecise*/, Text text, Error&) { return PutReal(text); }
+  bool on_uint64(uint64_t number, Text text, Error&) {
+    return Skips(0) || PutInteger(number) || PutReal(text);
+  }
+  bool on_double(double /*imprecise*/, Text text, Error&) {
+    double number = 0;
+    return Skips(0) ? ParseWhole(text, number) : PutReal(text);
+  }
   bool on_bool(bool value, Error&) {
+    if (Skips(0)) return true;
     return Expected() == Field::CPPTYPE_BOOL && Put(&Reflection::SetBool, &Reflection::AddBool, value);
   }
-  bool on_null(Error&) const {
+  bool on_null(Error&) {
+    if (Skips(0)) return true;
     return at_.field != nullptr && !at_.inside && !at_.is_entry && !IsAnyOf(*at_.field);
   }
 
   static bool on_document_begin(Error&) { return true; }
   bool on_document_end(Error&) { return done_ = true; }
-  static bool on_key_part(Text, size_t, Error&) { return false; }
-  static bool on_string_part(Text, size_t, Error&) { return false; }
+  bool on_key_part(Text text, size_t, Error&) { return AddPart(text); }
+  bool on_string_part(Text text, size_t, Error&) { return AddPart(text); }
   static bool on_number_part(Text, Error&) { return false; }
   static bool on_comment_part(Text, Error&) { return false; }
   static bool on_comment(Text, Error&) { return false; }
@@ -118,6 +135,26 @@ class Filler {
     bool inside = false;           // that field's list or map
     bool is_entry = false;         // of a map
   };
+
+  // Text with escapes comes in parts.
+  bool AddPart(std::string_view part) {
+    if (!std::exchange(has_parts_, true)) parts_.clear();
+    parts_ += part;
+    return true;
+  }
+
+  std::string_view Whole(std::string_view end) {
+    if (!std::exchange(has_parts_, false)) return end;
+    return parts_ += end;
+  }
+
+  // Whether an event that changes the nesting by so much belongs to an unknown field's value.
+  bool Skips(int nesting) {
+    if (!skipped_depth_) return false;
+    *skipped_depth_ += nesting;
+    if (*skipped_depth_ == 0) skipped_depth_.reset();
+    return true;
+  }
 
   bool Enter(Message& message) {
     outer_.push_back(std::exchange(at_, {&message, message.GetReflection()}));
@@ -193,17 +230,21 @@ class Filler {
   }
 
   Message& root_;
+  const UnknownFields unknown_;
   Place at_;
   absl::InlinedVector<Place, 4> outer_;
   absl::flat_hash_set<std::string> map_keys_;
+  std::optional<int> skipped_depth_;  // within an unknown field's value
+  std::string parts_;
+  bool has_parts_ = false;
   bool done_ = false;
 };
 // NOLINTEND(readability-identifier-naming)
 
 }  // namespace
 
-bool ReadPlainJson(std::string_view json, google::protobuf::Message& message) {
-  boost::json::basic_parser<Filler> parser(boost::json::parse_options(), message);
+bool ReadPlainJson(std::string_view json, UnknownFields unknown, google::protobuf::Message& message) {
+  boost::json::basic_parser<Filler> parser(boost::json::parse_options(), message, unknown);
   boost::system::error_code error;
   return parser.write_some(/*more=*/false, json.data(), json.size(), error) == json.size() && !error &&
          parser.handler().done();

@@ -64,7 +64,7 @@ absl::Status CheckNothingRounded(std::string_view json, const Message& message) 
 
 absl::Status ReadJson(std::string_view json, UnknownFields unknown, Message& message, Ambiguities refused) {
   message.Clear();
-  if (ReadPlainJson(json, message)) return absl::OkStatus();
+  if (ReadPlainJson(json, unknown, message)) return absl::OkStatus();
   google::protobuf::json::ParseOptions options;
   options.ignore_unknown_fields = unknown == UnknownFields::kIgnore;
   // Otherwise a null in a list, which is how JavaScript and pandas write NaN, would be read as 0.

@@ -90,6 +90,8 @@ void SetRange(long double min, long double max, pb::Attribute::Type type, Condit
 }
 
 absl::StatusOr<Condition> CheckTest(const SelectionRequest::Condition& asked, const Schema& schema) {
+  if (asked.attribute.empty())
+    return absl::InvalidArgumentError("a condition needs an attribute, or else an either with a branch");
   ASSIGN_OR_RETURN(const uint32_t number, AttributeNumber(asked.attribute, schema));
   const pb::Attribute& attribute = schema[static_cast<int>(number)];
   RETURN_IF_ERROR(CheckTests(asked, attribute));
