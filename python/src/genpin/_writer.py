@@ -34,8 +34,8 @@ from genpin.v1 import items_pb2 as pb
 PATIENCE, FENCE_PATIENCE = 10.0, 30.0
 LONGEST_PAUSE = 1.0
 GAP_BATCH = 4096
-# Messages that share their wait for a fence. The first hold the longest takedown list that a cluster may have.
-# The others are few, since replicas must read them all within one fence's patience.
+# Messages that share their wait for a fence. The first number holds the longest takedown list.
+# Changes are fewer, since replicas must read them all within one fence's patience.
 MOST_AT_ONCE, CHANGES_AT_ONCE = 11, 4
 
 # From a training run and ids to their rows by that run's item tower, and their attributes.
