@@ -8,6 +8,8 @@ import argparse
 import signal
 import tempfile
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import program
@@ -44,6 +46,16 @@ def restart(cluster: Cluster, names: list[str]) -> None:
     time.sleep(3)  # Clients reconnect.
 
 
+def send_new_fields(cluster: Cluster, *statuses: int) -> None:
+    """To the first gateway, beside plain requests that must not suffer from them."""
+    plain = {"item_ids": [1]}
+    requests = [plain, plain, plain | {"boosts": [{"weight": 1, "attribute": "quality"}]}] * 100
+    with ThreadPoolExecutor(8) as pool:
+        got = [code for code, _ in pool.map(cluster.nodes("gateway")[0].query, requests)]
+    if {*got[0::3], *got[1::3]} != {200} or not {*got[2::3]} <= {*statuses}:
+        raise SystemExit(f"200 plain requests and 100 with boosts got {dict(Counter(got))}")
+
+
 def take_a_step(cluster: Cluster) -> bool:
     """False if every node had been upgraded."""
     status = cluster.wait_for_status(
@@ -78,6 +90,7 @@ def main() -> None:
                 restart(cluster, [controller.name])
             # Out of turn, so that the earlier replicas also meet a gateway of this release.
             restart(cluster, [cluster.nodes("gateway")[0].name])
+            send_new_fields(cluster, 200, 400)
             for _ in range(2):
                 take_down(cluster, earlier, this)
                 take_a_step(cluster)
@@ -92,6 +105,7 @@ def main() -> None:
             if versions != {program.genpin("--version").stdout.strip()}:
                 raise SystemExit(f"status lists no further node, but they run {', '.join(versions)}")
             cluster.rollback(generation)
+            send_new_fields(cluster, 200)
             program.GENPIN = earlier
             program.wait_until(
                 lambda: "format version" in cluster.run("takedown list", check=False).stderr,

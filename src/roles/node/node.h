@@ -116,7 +116,8 @@ struct ReplicaEntry {
   // Another one means that the process has restarted, which may show in nothing else.
   uint64_t incarnation = 0;
   std::map<uint32_t, std::vector<uint32_t>>
-      held;  // by the count of shards: those that it is to hold, ascending
+      held;                // by the count of shards: those that it is to hold, ascending
+  bool before_08 = false;  // its release
 };
 
 // What a gateway chooses its replicas by, besides their list.

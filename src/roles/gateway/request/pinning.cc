@@ -11,6 +11,7 @@
 #include "roles/gateway/request/flight.h"
 #include "roles/gateway/request/item_look_up.h"
 #include "roles/gateway/request/model_choice.h"
+#include "roles/gateway/request/new_fields.h"
 #include "roles/gateway/request/outcomes.h"
 #include "roles/gateway/request/request_vectors.h"
 
@@ -77,6 +78,7 @@ class Pinning {
     absl::StatusOr<Pin> pin = path_.pin(tickets_[0].model == nullptr ? ModelName() : tickets_[0].model->name);
     AwaitTower(pin);
     RefuseUnservable(pin);
+    RefuseNewFields();
     AwaitPosition();
     if (tickets_.empty()) return;
     if (pin->generation->key.id < floor_) return StartSoon(path_, std::move(tickets_), floor_);
@@ -127,6 +129,14 @@ class Pinning {
       const absl::Status why = WhyNotServe(ticket, pin, now_);
       return why.ok() && MakesWay(path_, ticket, waited_, now_) ? Overload() : why;
     });
+  }
+
+  void RefuseNewFields() {
+    const auto has_one = [](const Ticket& ticket) { return !NewFieldOf(*ticket.request).empty(); };
+    if (std::ranges::none_of(tickets_, has_one)) return;
+    const std::shared_ptr<const ReplicaList> replicas = path_.node.replicas();
+    if (const ReplicaEntry* const earlier = EarlierReplica(*replicas))
+      Refuse(path_, tickets_, [&](const Ticket& ticket) { return WhyNotWith(*earlier, *ticket.request); });
   }
 
   // Tickets whose `min_position` the replicas have not reached wait, or are refused.

@@ -73,7 +73,8 @@ std::shared_ptr<const ReplicaEntry> ReplicaDirectory::EntryOf(const AddressBook:
     held[layout.shard_count()] = HeldShards(member.assignment(), layout.shard_count());
   return std::make_shared<const ReplicaEntry>(
       ReplicaEntry{member.name(), member.zone(), member.address(), std::move(ready), member.cores(),
-                   member.host(), member.draining(), known.live, member.incarnation(), std::move(held)});
+                   member.host(), member.draining(), known.live, member.incarnation(), std::move(held),
+                   member.release().record_format() <= kRecordFormatOf07});
 }
 
 std::optional<uint32_t> ReplicaDirectory::OnlyInOtherReleases(uint64_t generation) const {

@@ -35,12 +35,14 @@ struct Replica {
   std::string cluster = "ours";
   uint32_t frames = kFrameVersion;
   std::string address = "host:1";
+  uint32_t record_format = kNewestRecordFormat;
 
   operator Etcd::Entry() const {
     pb::Member member;
     member.set_cluster_id(cluster);
     member.set_name(name);
     member.mutable_release()->set_frames(frames);
+    member.mutable_release()->set_record_format(record_format);
     member.set_address(address);
     pb::Assignment::Layout& layout = *member.mutable_assignment()->add_layouts();
     layout.set_shard_count(4);
@@ -76,6 +78,12 @@ TEST_F(ReplicaDirectoryTest, OutlastsAWipedEtcd) {
   ASSERT_EQ(Entries().size(), 1);
   EXPECT_FALSE(Entries()[0].live);
   EXPECT_THAT(Entries()[0].ready, ElementsAre(Pair(5, ElementsAre(1))));
+}
+
+TEST_F(ReplicaDirectoryTest, TellsAReplicaOfAnEarlierRelease) {
+  EXPECT_FALSE(Entries().at(0).before_08);
+  Apply({Replica{.record_format = kRecordFormatOf07}});
+  EXPECT_TRUE(Entries().at(0).before_08);
 }
 
 TEST_F(ReplicaDirectoryTest, IgnoresTheOldMembersOfARestoredEtcd) {
