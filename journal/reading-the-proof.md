@@ -55,7 +55,20 @@ The judge at first forgave only ties with an answer's last item. Under a cap, ti
 
 ## Not covered
 
-- The bodies of the AVX2 and AVX-512 kernels, the strict sieve's kernel and the filters' masks were run, but not read. NEON was neither.
+- The bodies of the AVX2 and AVX-512 kernels, the strict sieve's kernel and the filters' masks were run, but not read until the third reading. NEON was neither.
 - The loss table was not drawn again. No run had 128 groups, or over 200 dimensions.
 - Counts under 200 and the filter of 3% lost no item at all, so the planting does not strain them. The mean for short counts rests on the reading.
 - All ran in one process, through `SearchBatch` and `ScanJob`. No frame crossed a network, and only the gateway's half knew of the takedowns.
+
+## A third reading: kernels, masks and shared changes
+
+Another model read these at b0088471, and asked of each whether it can drop an item that the proof counts on, or keep one that is not eligible. **It found no such case.** It ran nothing new against them.
+
+| Part | What it rests on |
+|---|---|
+| Masks (`filter/tiled`) | Lists, ranges and branches agree with `Admits`, for absent and unreadable values too, and for a column with changes in a second index. Summaries of blocks and peaks only ever include too much. A program has at most 12 clauses, and shared ones are compared whole. |
+| Rough ranges | They do show items that fail. The mask and `ScanJob::DropOutOfRange` go by the same `MayBeRough`, of the same snapshot, and that test comes before a hit is kept or a threshold rises. A dealt scan counts a Bloom filter's items before it, which only lengthens the head. |
+| Looks (`codes/code_kernels.cc`, and the dealt kernels but for a few lines of AVX2's) | A start of 0, or a class below the first level, passes every item. A query's mask and count are its own, so its shape does not depend on the crowd. The counters' logic was left to the tests against a scalar loop. |
+| The strict sieve's kernel | `along` is rounded down, `across` up, and the query's rounding is added for the longest code vector. |
+| Rows at 8 bits (`dealt/candidates.*`) | The slack has the row's error, and 0.51 of a step on each axis of the query. Float32 is allowed for by `ProductUnder`, by (d + 32) × 2^-23 of the longest row in the tile's error, and by the bias. 255 × 256 × 32,000 fits 31 bits. A scale is at least 1e-32, and a NaN passes. |
+| `shared_changes.h` | `Absorb` does not compare positions, so a reader that lags could set a value back. But one thread advances all that share a set, to one head, and `ReadChanges` discards a partial reading that ends before `through()`. A load reads into a set of its own. |

@@ -18,5 +18,5 @@ With four plain requests for each boosted one, on 16 connections, **909 of 1,200
 **Fix.** `boosts`, `either`, `return_attributes` and a filter of over 64 conditions get `FAILED_PRECONDITION`, with the name of one such replica. The other new fields need only the gateway.
 A replica that is cut off from etcd is not live, so it can still drop a frame.
 
-**Tests.** `tools/upgrade.py` sends 200 plain requests and 100 boosted ones to the gateway that it upgrades out of turn. Against 481b4d8b, 227 of those were refused as overload before, and now no plain one is.
+**Tests.** `tools/upgrade.py` sends 200 plain requests and 100 boosted ones to the gateway that it upgrades out of turn. Against 481b4d8b, 227 of the 300 were refused as overload before, and now no plain one is.
 It needs the earlier program, so CI has only `NewFields` and `TellsAReplicaOfAnEarlierRelease`.

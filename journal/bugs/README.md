@@ -893,3 +893,4 @@ In these a faulty input looks exactly like a sound one. [An entry](../limits-wit
 | [B3433](B3433-publish-refused-its-own-remedy.md) | `publish` refused the `--schema` that it had asked for |
 | [B3434](B3434-an-empty-either-was-an-unknown-attribute.md) | An empty `either` was refused as an unknown attribute |
 | [B3435](B3435-a-long-change-waited-for-each-message.md) | A long change from Python waited for each message |
+| [B3460](B3460-new-fields-sank-their-batch.md) | In an upgrade, a request with a new field had its whole batch refused |
