@@ -19,7 +19,7 @@ The manifest travels with the files, under the same order. It holds a known answ
 with the cluster (38 kB at 8 shards), and every node needs it.
 
 A peer serves only whole files. Copying from a download in progress would overlap the two hops, but would pass
-on bytes that nobody has verified. It was not built.
+on bytes that nobody has verified. It was built [later](rollout-waits.md), for gateways.
 
 ## Whose fault is a bad checksum?
 

@@ -76,3 +76,4 @@ That took 83 of the 147 s, with 370 MB/s from the store. We guessed that the sto
 
 So the guess explains little, and the change stayed out (`turns_for_idle_nodes.patch`). The model gives each reader its 125 MB/s, and has no gateways. The fleet's eight readers had 46 MB/s each, so the single stream is the likelier limit, and `--store-readers 24` the thing to try.
 The default is unchanged, since the cap is divided evenly, and 24 readers would hold the gateways' one large file to 42 MB/s.
+[A later model](rollout-waits.md#the-replicas) had slower copies, and there such turns paid.
