@@ -36,6 +36,7 @@ def record(folder: Path, seed: int, options: argparse.Namespace) -> bool:
     for part in "logs", "record", "work":
         (folder / part).mkdir(parents=True)
     script = f'mount -t tmpfs none /run && mkdir {_INSIDE} && mount --bind "$0" {_INSIDE}'
+    script += " && mount -t tmpfs none /dev/shm"  # OpenMP registers there by pid, and each seed has the same
     script += ' && ip link set lo up && "$@"; exit $?'
     sandbox = ["unshare", "-nmpf", "--kill-child", "--mount-proc", "bash", "-c", script, str(folder)]
     play = [
