@@ -71,6 +71,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [load-control](load-control.md) | When does a request start, wait, get hedged or get refused? |
 | [choosing-by-latency](choosing-by-latency.md) | How are replicas and gateways chosen? |
 | [hedge-storms](hedge-storms.md) | Why did hedges prolong a hiccup? |
+| [hedging-on-crowded-hosts](hedging-on-crowded-hosts.md) | Can any rule for hedges keep a feed in time where cores are stolen? |
 | [earlier-fault-figures](earlier-fault-figures.md) | What did faults near the peak cost at earlier commits? |
 | [fair-queue](fair-queue.md) | Who waits, and who is refused, under overload? |
 | [usual-work](usual-work.md) | What is a costly request? |
