@@ -170,13 +170,14 @@ def _attributes_file_ignored(v: Victim) -> bool:
 def _changed_item_stays_in_its_part(v: Victim) -> bool:
     """A filter for its new value and its batch finds all but that item."""
     name, rows = v.generation.export["parted_by"], v.generation.rows
-    if name not in attributes.SCALARS:
+    if not name:
         return False
     codes, batches = np.array([state[name][rows] for state in v.values]), v.values[0]["batch"][rows]
     moved = (codes == codes[0]).all(axis=0) & (codes[0] != v.history.world.first_values[name][rows])
     for place in np.flatnonzero(moved & (codes[0] != attributes.MISSING) & _owed(v))[:1]:
         v.search(v.up & (batches == batches[place]) & (codes[0] == codes[0, place]) & ~moved)
-        value = {"any_of_ints" if name == "age" else "any_of": attributes.values(name, codes[:1, place])}
+        listed = np.ravel(attributes.values(name, codes[:1, place])).tolist()
+        value = {"any_of_ints" if name == "age" else "any_of": listed}
         batch = {"attribute": "batch", "any_of_ints": [batches[place]]}
         return not v.request.like_item_ids and v.ask(filter=[batch, {"attribute": name, **value}])
     return False
