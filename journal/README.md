@@ -15,6 +15,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
 | [testing-the-guarantee](testing-the-guarantee.md) | How was the recall guarantee tested, and what broke? |
 | [reading-the-proof](reading-the-proof.md) | What did a second reader find in the proof, and what did planted catalogs show? |
+| [checking-the-upgrade](checking-the-upgrade.md) | Does a running cluster of 0.7.0 upgrade as the manual says, and do its clients still work? |
 | [tally-scan](tally-scan.md) | How would loose looks be certified afterwards? |
 | [dealt-scan](dealt-scan.md) | How is an index dealt at random, and how does a replica scan it? |
 | [loss-table](loss-table.md) | Where do the loose bars come from, and why are strict ones not in a table? |
