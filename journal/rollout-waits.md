@@ -7,7 +7,7 @@ On [the whole fleet](where-the-time-goes.md) a `publish` of 40M items took 172 s
 The figures below are from four cores of an Intel machine (Emerald Rapids) with a load average near 90, with exports of seed 8421 and no requests. `experiments/rollout_waits/lab.py` runs real processes that pose as machines, with SeaweedFS, and delays the traffic to peers and to the store.
 "Before" is b0088471.
 
-None of this has met a request. The same bytes now move in less time, and all gateways load together, so only the fleet can tell what that costs the tail.
+The same bytes now move in less time, and all gateways load together. [On the fleet](where-the-time-goes.md) that was the worst part of the run for requests.
 
 ## The gateways
 
@@ -38,6 +38,7 @@ We had [rejected this](node-cache.md), since it passes on bytes that nobody has 
 - The planner grows the tree anew in each round, from the nodes that have a whole source. So it has no cycle, and no branch hangs on a lost node. A node keeps its source if it can, or a latecomer could get half of the tree behind it.
 - A node that has caught up takes a new order at once, and goes back to its other work after a second without bytes.
 - Gateways of 0.7.0 have no part in the tree, and neither has a generation that already serves.
+- A node waits for no file of a generation that serves. At first it did, as a second reader found: a peer that had lost such a file, and was fetching a later generation, answered that it was on its way. A restarted gateway then stayed down until that fetch ended.
 
 ## The replicas
 
@@ -83,9 +84,9 @@ These are dry runs of 4.4M items against a serving generation, with a round trip
 | Before | 36.5, 35.9, 31.0 |
 | The serving rows are read beside the serving tower, not after it | 32.6, 27.6 |
 | 32 rows at once in place of 16, also from an index of few shards | 19.4, 21.0, 19.6, 17.7 |
-| The fit runs beside the checks that follow the checksums | 18.2, 16.4 |
+| The fit runs beside the checks that follow the checksums (taken out again) | 18.2, 16.4 |
 
-The fit takes 1 s here and [10 s at 40M](rollout-cost.md#publish), where we have not timed its gain. It waits as before if `publish` allows itself one thread, as it did on these crowded cores, so we forced it for the last row.
+The fit takes 1 s here and [10 s at 40M](rollout-cost.md#publish). On the fleet it had only about 4 s of checks to run beside. A second reader pointed out that it then needs its memory while both towers are still loaded, and that the costs it measures for the capacity hold are those of contended cores. So it runs after the checks again, and 105912f6 has the other way.
 A row costs SeaweedFS 0.7 ms of CPU, so 32 at once take about two of its cores. We went no further, since writes and permits use the same store.
 
 The tower's upload still comes last, because a refused export must leave nothing in the store. Its trial still comes first, because the one pass over the vectors needs its users.

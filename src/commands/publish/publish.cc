@@ -5,7 +5,6 @@
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
-#include "absl/synchronization/notification.h"
 #include "base/parallel_try.h"
 #include "base/side_by_side.h"
 #include "base/status.h"
@@ -145,57 +144,6 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
                              pair);
 }
 
-// Of steps that run beside the one that is shown, only the last to end shows.
-Progress OnlyIf(const std::atomic<bool>& is_last, const Progress& progress) {
-  return [&](std::string_view step, double done) {
-    if (is_last) progress(step, done);
-  };
-}
-
-// All between the tower's trial and the fit. Calls `on_verified` once the checksums have matched.
-absl::Status CheckFilesAndCompare(const PublishOptions& options, std::string_view cluster_id,
-                                  const StoreLayout& catalog, const Baseline& baseline,
-                                  const TowerTrial& trial, std::span<const v1::CandidatesRequest> holdout,
-                                  absl::FunctionRef<void()> on_verified, CheckedPair& pair,
-                                  const Progress& progress) {
-  pb::Manifest& manifest = pair.manifest;
-  Appraiser appraiser(*trial.tower, manifest.index().items(), baseline, trial.requests, holdout);
-  VectorSketcher sketcher;
-  std::unique_ptr<LocalIndex> index;
-  const auto check_own_files = [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(index, ReadIndexOnce(options, pair, sketcher, appraiser, progress));
-    on_verified();
-    progress("Checking the pair", 0);
-    RETURN_IF_ERROR(CheckBarePosition(catalog, baseline, *index));
-    ASSIGN_OR_RETURN(*manifest.mutable_lost_writes(),
-                     FindLostWrites(catalog, cluster_id, baseline, manifest.index(), index->shards()));
-    pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
-    return absl::OkStatus();
-  };
-  // Reading the serving generation mostly waits for the store.
-  absl::Status checked;
-  std::atomic<bool> serving_is_last = false;
-  SideBySide({[&] {
-                checked = check_own_files();
-                serving_is_last = true;
-              },
-              [&, position = manifest.index().position()] {
-                appraiser.ReadServing(catalog, position, OnlyIf(serving_is_last, progress));
-              }});
-  RETURN_IF_ERROR(checked);
-  pair.run = DescribeRun(manifest, sketcher.sketch());
-  RETURN_IF_ERROR(CheckRunName(catalog, pair.run));
-  RETURN_IF_ERROR(
-      Annotate(AddKnownAnswers(*trial.tower, trial.stand_ins, pair.run.sketch(), trial.requests, manifest),
-               absl::StrCat("tower ", options.tower.string())));
-  *pair.run.mutable_tower() = TraitsOf(*trial.tower, manifest);
-  manifest.set_pair_digest(PairDigest(pair.run));
-  manifest.set_model_digest(ModelDigest(pair.run));
-  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, baseline, trial, *index, appraiser, pair, progress));
-  progress("Checking the pair", 1);
-  return absl::OkStatus();
-}
-
 absl::Status RequireFilters(const std::vector<std::string>& names, pb::Manifest& manifest) {
   for (const std::string& name : std::set(names.begin(), names.end())) {
     if (!FindAttribute(manifest.index().attributes(), name)) {
@@ -228,37 +176,48 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, std::string
   pair.notes.insert(pair.notes.end(), trial.notes.begin(), trial.notes.end());
   progress("Trying the tower", 1);
   ASSIGN_OR_RETURN(const auto holdout, ReadHoldout(options.holdout, *trial.tower));
+  Appraiser appraiser(*trial.tower, manifest.index().items(), baseline, trial.requests, holdout);
+  VectorSketcher sketcher;
+  std::unique_ptr<LocalIndex> index;
+  const auto check_own_files = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(index, ReadIndexOnce(options, pair, sketcher, appraiser, progress));
+    progress("Checking the pair", 0);
+    RETURN_IF_ERROR(CheckBarePosition(catalog, baseline, *index));
+    ASSIGN_OR_RETURN(*manifest.mutable_lost_writes(),
+                     FindLostWrites(catalog, cluster_id, baseline, manifest.index(), index->shards()));
+    pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
+    return absl::OkStatus();
+  };
+  // Reading the serving generation mostly waits for the store. It shows only if it comes last.
+  absl::Status checked;
+  std::atomic<bool> is_last = false;
+  const Progress if_last = [&](std::string_view step, double done) {
+    if (is_last) progress(step, done);
+  };
+  SideBySide(
+      {[&] {
+         checked = check_own_files();
+         is_last = true;
+       },
+       [&, position = manifest.index().position()] { appraiser.ReadServing(catalog, position, if_last); }});
+  RETURN_IF_ERROR(checked);
+  pair.run = DescribeRun(manifest, sketcher.sketch());
+  RETURN_IF_ERROR(CheckRunName(catalog, pair.run));
+  RETURN_IF_ERROR(
+      Annotate(AddKnownAnswers(*trial.tower, trial.stand_ins, pair.run.sketch(), trial.requests, manifest),
+               absl::StrCat("tower ", options.tower.string())));
+  *pair.run.mutable_tower() = TraitsOf(*trial.tower, manifest);
+  manifest.set_pair_digest(PairDigest(pair.run));
+  manifest.set_model_digest(ModelDigest(pair.run));
+  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, baseline, trial, *index, appraiser, pair, progress));
   FitOptions fit = options.search;
   fit.vectors = trial.tower->vectors();
-
-  // The fit needs only sound files, and mostly takes one core. So it runs beside the later checks, if a
-  // second is to be had.
-  absl::Notification may_fit;
-  std::atomic<bool> is_refused = false;
-  std::atomic<bool> fit_is_last = false;
-  const auto on_verified = [&] {
-    if (UsableThreads() > 1) may_fit.Notify();
-  };
-  absl::Status checked;
-  absl::StatusOr<pb::Calibration> calibration;
-  SideBySide({[&] {
-                checked = CheckFilesAndCompare(options, cluster_id, catalog, baseline, trial, holdout,
-                                               on_verified, pair, progress);
-                is_refused = !checked.ok();
-                trial.tower.reset();  // the fit needs the memory
-                fit_is_last = checked.ok();
-                if (!may_fit.HasBeenNotified()) may_fit.Notify();
-              },
-              [&] {
-                may_fit.WaitForNotification();
-                if (!is_refused)
-                  calibration = FitSearch(options.index, trial.vectors, fit, OnlyIf(fit_is_last, progress));
-              }});
-  RETURN_IF_ERROR(checked);
-  ASSIGN_OR_RETURN(*manifest.mutable_calibration(), std::move(calibration));
   if (fit.vectors > 1)
     pair.notes.push_back(
         absl::StrFormat("It gives %d vectors for a user, and an item has its highest score.", fit.vectors));
+  trial.tower.reset();  // the fit needs the memory
+  progress("Checking the pair", 1);
+  ASSIGN_OR_RETURN(*manifest.mutable_calibration(), FitSearch(options.index, trial.vectors, fit, progress));
   if (options.search.mean_recall > 0 && manifest.calibration().settings().mean_recall() == 0)
     pair.notes.emplace_back(
         "The sample cannot show that --mean-recall is met, so every answer keeps the guarantee.");

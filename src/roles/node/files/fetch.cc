@@ -215,8 +215,11 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
 
 absl::Status Fetch::FollowArrival(const pb::FetchOrder& order, Instant progressed, bool has_more,
                                   const std::stop_token& stop) {
-  // That peer may be waiting for this node.
-  if (!order.manifest_peer().empty()) return absl::NotFoundError("it does not have it");
+  // A manifest's peer may be waiting for this node. And only peers that had all files are named for a
+  // generation that serves, so that one has lost this file.
+  const Fence fence = sources_.node.view.ReadFor(key_.id).fence;
+  if (!order.manifest_peer().empty() || key_.id == fence.floor.id || key_.id == fence.canary.id)
+    return absl::NotFoundError("it does not have it");
   passed_on_ = passed_on_ || has_more;
   if (has_more) return absl::OkStatus();
   Pause(stop, kArrivalPoll);

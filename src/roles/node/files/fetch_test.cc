@@ -19,7 +19,7 @@ using testing::HasSubstr;
 // that holds the same generation.
 class FetchTest : public ScratchTest {
  protected:
-  FetchTest() {
+  explicit FetchTest(bool staged = false) {
     for (int i = 0; shard_.size() < (9 << 20); ++i) absl::StrAppend(&shard_, i, " ");
     pb::FileRef file;
     file.set_name("shard-0.bin");
@@ -30,7 +30,7 @@ class FetchTest : public ScratchTest {
     *manifest.add_tower_files() = *manifest.mutable_index()->mutable_routing() = file;
     *manifest.mutable_index()->add_shards() = file;
     manifest_ = ToJson(manifest);
-    key_ = {1, Sha256Of(manifest_)};
+    key_ = {staged ? 2U : 1U, Sha256Of(manifest_)};
 
     Put(Path("store") / StoreLayout::ManifestKey(key_.manifest), manifest_);
     Put(StoredShard(), shard_);
@@ -47,7 +47,15 @@ class FetchTest : public ScratchTest {
     pb::ClusterConfig config;
     config.set_cluster_id("ours");
     config.set_shards(1);
-    EXPECT_TRUE(node_->view.HearStore(config, {key_}, BootClock::now(), ModelName::Default()).ok());
+    const GenerationKey floor{1, key_.manifest};
+    EXPECT_TRUE(node_->view.HearStore(config, {floor}, BootClock::now(), ModelName::Default()).ok());
+    if (staged) {
+      pb::Record record = NewRecord(config);
+      *record.mutable_floor() = RefOf(floor);
+      *record.mutable_staged() = RefOf(key_);
+      EXPECT_TRUE(
+          node_->view.HearRecord(record, BootClock::now(), /*wrote=*/false, ModelName::Default()).ok());
+    }
     pb::GenerationStatus status;
     *status.mutable_generation() = RefOf(key_);
     status.set_shard(0);
@@ -171,7 +179,22 @@ TEST_F(FetchTest, ACopyFromAPeerReadsNothingFromTheStore) {
   EXPECT_EQ(node_->metrics.bytes_from_peers.Value(), manifest_.size() + shard_.size() - 1000);
 }
 
-TEST_F(FetchTest, AGatewayPassesOnAllButTheEndOfAFileThatItHasNotVerified) {
+// The peer has lost it, and what it is fetching is of a later generation.
+TEST_F(FetchTest, WaitsForNoPeerThatLacksAFileOfTheServingGeneration) {
+  LetThePeerBeFetching("");
+  std::filesystem::remove(scratch_ / PeersShard().concat(".part"));
+  const pb::FetchOrder order = Order(Peer());
+  ASSERT_EQ(Begin(), absl::OkStatus());
+  for (int step = 0; step < 2; ++step) ASSERT_EQ(fetch_->Continue(order, {}), absl::OkStatus());
+  EXPECT_THAT(fetch_->failed_peers(), ElementsAre(Peer()));
+}
+
+class StagedFetchTest : public FetchTest {
+ protected:
+  StagedFetchTest() : FetchTest(/*staged=*/true) {}
+};
+
+TEST_F(StagedFetchTest, AGatewayPassesOnAllButTheEndOfAFileThatItHasNotVerified) {
   LetThePeerBeFetching(shard_);
   const pb::FetchOrder order = Order(Peer());
   ASSERT_EQ(Begin(), absl::OkStatus());
@@ -186,7 +209,7 @@ TEST_F(FetchTest, AGatewayPassesOnAllButTheEndOfAFileThatItHasNotVerified) {
   EXPECT_EQ(FromPeers(), manifest_.size() + shard_.size());
 }
 
-TEST_F(FetchTest, BlamesNoPeerForDamageThatItOnlyPassedOn) {
+TEST_F(StagedFetchTest, BlamesNoPeerForDamageThatItOnlyPassedOn) {
   LetThePeerBeFetching(Flipped());
   const std::jthread peer([&](const std::stop_token& stop) {
     while (FromPeers() <= manifest_.size() && !stop.stop_requested()) std::this_thread::yield();
@@ -197,14 +220,14 @@ TEST_F(FetchTest, BlamesNoPeerForDamageThatItOnlyPassedOn) {
   EXPECT_EQ(complaints_, 0);
 }
 
-TEST_F(FetchTest, WaitsForNoPeerThatIsNotGettingTheFile) {
+TEST_F(StagedFetchTest, WaitsForNoPeerThatIsNotGettingTheFile) {
   LetThePeerBeFetching(shard_);
   peer_status_.mutable_generations(0)->set_state(pb::GenerationStatus::READY);
   ASSERT_EQ(Follow(Order(Peer())), absl::OkStatus());
   EXPECT_THAT(fetch_->failed_peers(), ElementsAre(Peer()));
 }
 
-TEST_F(FetchTest, AReaderOfTheStoreWaitsForNoPeersManifest) {
+TEST_F(StagedFetchTest, AReaderOfTheStoreWaitsForNoPeersManifest) {
   LetThePeerBeFetching("");
   std::filesystem::remove(scratch_ / "peer/files" / key_.manifest);
   pb::FetchOrder order = Order();
