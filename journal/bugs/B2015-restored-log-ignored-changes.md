@@ -37,4 +37,18 @@ A hole of 0.6.0 inside one of its packs is no longer seen once a repair has kept
 - A repeat of over 8 MB takes several entries, and between them replicas showed A, though `items set` had confirmed B. We had listed that as a cost. Now they read a repeat of changes only once it is whole.
   Dropping replaced values in the leader would have needed the whole range in its memory. `ALongRepeatNeverShowsAValueThatALaterOneReplaces` failed before.
 
+**A fourth reading** found that part of a repeat could still be served. Its last entry cleared the range, so a replica that got A's segment and UNAVAILABLE for B's took that for an ordinary partial reading.
+It served A throughout the outage, and so did one that restarted. Now the last entry leaves its own position in `repeat_after`, and a partial reading counts only from there on, and never during a repeat.
+`PartOfARepeatIsNotServedThoughTheStoreWithholdsTheRest` failed before.
+
+| Option | Outcome |
+|---|---|
+| Count no partial reading | Not built. No replica could restart while the store is away and the newest entry is a change that none has. |
+| New fields for the finished range | Not built. They would spare that restart after a repeat of one entry, but only the last range would be known. |
+| **Keep the end in `repeat_after`** | Chosen. 0.7.0 reads that field only beside `repeat_through`. |
+
+So a replica cannot load while the store withholds a repeat's last segment and no peer has it. A repeat that a leader of 0.7.0 finishes leaves no end, and is read as before.
+
+The same reading found that a waiting repeat advised a new export, though the leader refuses its trim then. It now names `genpin items repair`. `ALossDuringTheRepeatStopsItUntilTheWriteIsBack` failed before.
+
 Repeats skip the admission of writes, whose refusal would stop the log. That loses nothing: a replica without the memory stops following, claims no later position, and says so in `status`.

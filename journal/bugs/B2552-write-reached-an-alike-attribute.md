@@ -25,3 +25,6 @@ A generation that an earlier release had published still answered as it did, and
 **The fourth** makes the declaration [bind those generations](../one-schema.md#separating-in-a-generation-that-already-serves) too, under the fence of `items set`.
 `test_an_old_generation_stops_taking_a_separate_spellings_writes` failed before, and `SeparationTest` draws writes and corrections. Until an operator has spoken, nothing tells a twin from a respelling.
 Nor does anything tell for which spelling a write was meant that 0.7.0 copied to both, so the command lists those items.
+
+A second reader found a gap in that. A separation that a new leader enters during a waiting repeat moves no reader's position. If only the older of a replica's two readers could read anew, the younger took over its changes,
+and later found nothing to undo. Now they share only under the same separations. `ShardsThatHaveYetToReadAnewKeepTheirOwnChanges` failed before.

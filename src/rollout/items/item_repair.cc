@@ -167,16 +167,23 @@ pb::ItemChange ChangeFor(const pb::ItemStream& stream, Survey survey, std::span<
   return change;
 }
 
+bool IsRepeating(const pb::ItemLogHead& head) {
+  return std::ranges::any_of(head.entry().streams(), &pb::ItemStream::repeat_through);
+}
+
 // DATA_LOSS unless the leader can read all that the streams had from `first` on and have not trimmed. What
 // has been given up counts as lost. `outcome` begins the advice.
 absl::Status CheckWhole(const ItemLog& log, const pb::ItemLogHead& head, uint64_t first,
                         std::string_view outcome) {
+  // While a repeat waits, the leader takes only repairs, so no export can trim the log.
+  const std::string_view other_way =
+      IsRepeating(head) ? "give it up with `genpin items repair`" : "publish a new export";
   for (const pb::ItemStream& stream : head.entry().streams()) {
     const auto lost = [&](uint64_t position) {
       return absl::DataLossError(absl::StrFormat(
           "position %d of the item log is missing or damaged under %s in the store. %s Restore it from a "
-          "backup and run this again, or publish a new export",
-          position, ItemLog::SegmentPrefix(stream.training_run()), outcome));
+          "backup and run this again, or %s",
+          position, ItemLog::SegmentPrefix(stream.training_run()), outcome, other_way));
     };
     // A pack of 0.6.0 may hide these.
     for (const uint64_t position : OpenHoles(stream)) {
@@ -233,7 +240,7 @@ absl::StatusOr<pb::ItemLogHead> RepeatFrom(Etcd& etcd, const ItemLog& log, Envir
   pb::ItemLogHead head;
   for (deadline = environment.Now() + kPatience; environment.Now() < deadline; environment.Sleep(kPause)) {
     ASSIGN_OR_RETURN(head, log.ReadHead(etcd));
-    if (std::ranges::none_of(head.entry().streams(), &pb::ItemStream::repeat_through)) {
+    if (!IsRepeating(head)) {
       RETURN_IF_ERROR(
           CheckWhole(log, head, first, "The repeat has run, and may have undone the lost writes."));
       return head;

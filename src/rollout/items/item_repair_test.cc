@@ -501,7 +501,11 @@ TEST_F(ItemRepeatRaceTest, ALossDuringTheRepeatStopsItUntilTheWriteIsBack) {
   Add({1, 4});
   const std::string key = doomed = Key(3);
   const std::string content = store.Stored(key).value();
-  EXPECT_THAT(RepeatFrom(etcd, log, *this, 2).status().message(), HasSubstr("position 3"));
+  for (int run = 0; run < 2; ++run) {
+    EXPECT_THAT(RepeatFrom(etcd, log, *this, 2).status().message(),
+                testing::AllOf(HasSubstr("position 3"), HasSubstr("`genpin items repair`"),
+                               testing::Not(HasSubstr("export"))));
+  }
   CHECK_OK(store.Create(key, content));
   Add({5, 5});
   EXPECT_EQ(NumbersIn(log, Stream(), 4).value(), Numbers({{2, 5}}));

@@ -177,9 +177,10 @@ class EntryComposer final : public LogComposer {
   size_t bytes_ = 0;
 };
 
-// The next part of the stream that is to be appended again, which it moves past. DATA_LOSS at a loss that no
-// repair has given up: the earlier values would outlast the lost ones, even once those are restored.
-absl::StatusOr<pb::ItemChange> TakeRepeat(const ItemLog& log, pb::ItemStream& stream) {
+// The next part of the stream that is to be appended again, at `position`, which it moves past. DATA_LOSS at
+// a loss that no repair has given up: the earlier values would outlast the lost ones, even once those are
+// restored.
+absl::StatusOr<pb::ItemChange> TakeRepeat(const ItemLog& log, uint64_t position, pb::ItemStream& stream) {
   ASSIGN_OR_RETURN(const std::vector<SegmentName> names, log.ListSegments(stream, stream.repeat_after()));
   pb::ItemChange change;
   change.set_format(kItemLogFormat);
@@ -203,7 +204,7 @@ absl::StatusOr<pb::ItemChange> TakeRepeat(const ItemLog& log, pb::ItemStream& st
     }
     if (name.position > reached) RETURN_IF_ERROR(log.ReadSegments(stream, {&name, 1}, take));
   }
-  stream.clear_repeat_after();
+  stream.set_repeat_after(position);
   stream.clear_repeat_through();
   return change;
 }
@@ -343,7 +344,7 @@ absl::StatusOr<uint64_t> ItemWriter::Repeat() {
   auto& streams = *head.mutable_entry()->mutable_streams();
   const auto stream = std::ranges::find_if(streams, &pb::ItemStream::repeat_through);
   if (stream == streams.end()) return 0;
-  const absl::StatusOr<pb::ItemChange> change = TakeRepeat(log_, *stream);
+  const absl::StatusOr<pb::ItemChange> change = TakeRepeat(log_, head.position() + 1, *stream);
   if (absl::IsDataLoss(change.status())) {
     repeat_loss_ = change.status();
     return 0;

@@ -122,12 +122,14 @@ void AddedShards::LetGo(absl::FunctionRef<bool(uint32_t, uint32_t)> assigned) {
 bool AddedShards::ShareChangesOf(AddedShards& older) {
   const auto state_of = [](AddedShards& one) {
     const absl::MutexLock lock(one.advancing_);
-    return std::pair(one.changes_,
-                     std::tuple(one.epoch_, one.changes_cursor_.last().ToString(), one.changes_read_.load()));
+    return std::tuple(
+        one.changes_, one.versions_->schema(),
+        std::tuple(one.epoch_, one.changes_cursor_.last().ToString(), one.changes_read_.load()));
   };
-  auto [changes, read] = state_of(older);
-  const auto [own, own_read] = state_of(*this);
-  if (own == changes || own_read != read) return own == changes;
+  auto [changes, schema, read] = state_of(older);
+  const auto [own, own_schema, own_read] = state_of(*this);
+  if (own == changes) return true;
+  if (own_read != read || !std::ranges::equal(own_schema, schema, TakesTheSame)) return false;
   {
     const absl::MutexLock lock(advancing_);
     changes->Share(*texts_, shards().size());
@@ -365,11 +367,12 @@ absl::Status AddedShards::ReadChanges(const pb::ItemLogHead& head, const Reserve
   StreamCursor reached = changes_cursor_;
   if (!read.empty()) reached.MoveTo(read.back());
   const uint64_t whole = status.ok() ? end : reached.WholeThrough(unread, end);
-  // Part of a reading counts unless it would set values back. But a pack lacks the values that later ones
-  // have replaced, so it must have come as far as the segments that are never packed.
-  if (!status.ok() &&
-      (!absl::IsUnavailable(status) || whole < std::max(changes_read_.load(), changes_->through()) ||
-       whole + 1 < RecentSegmentsOf(stream).front().position))
+  const bool past_repeats = stream.repeat_through() == 0 && whole >= stream.repeat_after();
+  // Part of a reading counts unless it would set values back, as it may in a repeat. But a pack lacks the
+  // values that later ones have replaced, so it must have come as far as the segments that are never packed.
+  if (!status.ok() && (!absl::IsUnavailable(status) || !past_repeats ||
+                       whole < std::max(changes_read_.load(), changes_->through()) ||
+                       whole + 1 < RecentSegmentsOf(stream).front().position))
     return status;
   for (const Attached& one : attached_) {
     const std::shared_ptr<const LoadedShard> shard = one.shard.lock();

@@ -78,8 +78,9 @@ class AddedShards {
   // spellings of its attributes than the last one, it reads all of the log again.
   absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns,
                        const Reserver& reserve = ReserveConfirmed);
-  // From now on the two, which are of one manifest, keep one set of the changes, if they have read the same.
-  // Returns whether they do. One thread must advance both, and each time to the same head.
+  // From now on the two, which are of one manifest, keep one set of the changes, if they have read the same
+  // under the same separations. Returns whether they do. One thread must advance both, and each time to the
+  // same head.
   bool ShareChangesOf(AddedShards& older);
   // Fills in `repeats` for the ids that belong here, unless it is advancing or has yet to read the addition.
   void FindRepeats(const pb::FindRepeatsRequest& addition, std::span<std::optional<Repeat>> repeats);

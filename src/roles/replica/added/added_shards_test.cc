@@ -556,6 +556,24 @@ TEST_F(SeparationTest, AReplicaThatCannotReadAnewClaimsNoLaterPosition) {
   for (const auto& [id, rating] : Served(replica)) EXPECT_EQ(rating, id < kCatalog ? 0 : kNone);
 }
 
+TEST_F(SeparationTest, ShardsThatHaveYetToReadAnewKeepTheirOwnChanges) {
+  Write("", Ids(0, kCatalog), 5, "Rating");
+  const Replica older = Start();
+  const Replica younger = Start();
+  // A separation that comes in the midst of a repeat takes the reading no further.
+  pb::ItemLogHead head = log.ReadHead(etcd).value();
+  Settle(/*separate=*/true);
+  Tell();
+  *head.mutable_entry()->mutable_separations() = log.ReadHead(etcd)->entry().separations();
+  CHECK_OK(older.added->Advance(head, {}));
+  const auto refuse = [](MemoryEntry&, uint64_t) { return absl::ResourceExhaustedError("no memory"); };
+  ASSERT_FALSE(younger.added->Advance(head, {}, refuse).ok());
+  EXPECT_FALSE(younger.added->ShareChangesOf(*older.added));
+  CHECK_OK(younger.added->Advance(head, {}));
+  EXPECT_THAT(Served(younger), testing::Each(testing::Pair(testing::_, 0)));
+  EXPECT_TRUE(younger.added->ShareChangesOf(*older.added));
+}
+
 TEST_F(SeparationTest, ANewLeaderNotesWhatTheLogLacksAndKeepsWhatTheSchemaHasLost) {
   Write("", {7}, 5, "Rating");
   const Replica replica = Start();
@@ -750,6 +768,45 @@ class FailingStore final : public MemoryStore {
  private:
   Store& sound_;
 };
+
+TEST_F(AddedShardsTest, PartOfARepeatIsNotServedThoughTheStoreWithholdsTheRest) {
+  Write("run", Ids(200, 20), 0);
+  const uint64_t first = Write("", Ids(200, 20), 1);
+  Write("", Ids(1000, 500'000), 1);  // an entry's worth
+  Write("", Ids(200, 20), 2);
+  FailingStore failing(store);
+  AddedShards running(std::make_shared<SegmentReader>(ItemLog{StoreLayout(failing)}, nullptr), manifest, own);
+  CHECK_OK(Advance(running));
+  const auto repeat_from = [&](uint64_t position) {
+    pb::ItemChange change;
+    change.set_repeat_from(position);
+    return ItemClient(etcd, log.catalog(), *this).Append(change, Instant::max()).value();
+  };
+  const auto join = [&] {
+    prometheus::Registry registry;
+    return ItemFollower(
+               etcd, StoreLayout(failing), {}, nullptr, [] { return Takedowns(); }, registry)
+        .Join({.manifest = manifest, .shard = own[0], .shards = own});
+  };
+  const auto expect_no_part = [&] {
+    EXPECT_TRUE(absl::IsUnavailable(Advance(running)));
+    EXPECT_EQ(Held(running), Due(Ids(200, 20), 2, own));
+    EXPECT_TRUE(absl::IsUnavailable(join().status()));
+  };
+  const uint64_t last = failing.fails_from = repeat_from(first) + 2;
+  for (int step = 0; step < 2; ++step) Sleep({});
+  ASSERT_EQ(log.ReadHead(etcd)->position(), last);
+  expect_no_part();
+  repeat_from(last);  // The next one hides where that one ended.
+  expect_no_part();
+
+  // Beyond a repeat, part of a reading counts again.
+  Sleep({});
+  failing.fails_from = Write("", Ids(200, 20), 3);
+  EXPECT_TRUE(absl::IsUnavailable(Advance(running)));
+  EXPECT_EQ(running.changes_read(), failing.fails_from - 1);
+  EXPECT_EQ(Held(*join().value()), Due(Ids(200, 20), 2, own));
+}
 
 // A replica never claims a position whose writes it lacks.
 class ClaimedPositions : public AddedShardsTest, public testing::WithParamInterface<uint32_t> {
