@@ -1,5 +1,7 @@
 """The Python writer against a controller whose answers the test decides."""
 
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, timedelta
@@ -27,11 +29,12 @@ class Controller:
             lambda context: None,
         )
         self.taken_down, self.on_take_down = [], lambda request, context: None
+        self.on_change = lambda request, context: None
         methods = {
             "AddItems": grpc.unary_unary_rpc_method_handler(self.add, pb.AddItemsRequest.FromString),
             "GetState": grpc.unary_unary_rpc_method_handler(self.state),
             "SetAttributes": grpc.unary_unary_rpc_method_handler(
-                self.add, pb.SetAttributesRequest.FromString
+                self.change, pb.SetAttributesRequest.FromString
             ),
             "TakeDown": grpc.unary_unary_rpc_method_handler(self.take_down, pb.TakeDownRequest.FromString),
         }
@@ -47,6 +50,10 @@ class Controller:
         self.on_add(context)
         self.added.append(request)
         return self.state()
+
+    def change(self, request, context):
+        self.on_change(request, context)
+        return self.add(request, context)
 
     def take_down(self, request, context):
         self.on_take_down(request, context)
@@ -327,3 +334,50 @@ def test_a_long_change_ends_soon_after_a_refusal(controllers, writer):
     with pytest.raises(Refused, match="full"):
         writer.set_attributes(range(12), long_texts(12))
     assert len(calls) <= 4
+
+
+@pytest.mark.parametrize("full", [0, 1])
+@pytest.mark.parametrize("call", ["take_down", "set_attributes"])
+def test_a_refusal_does_not_hide_a_message_whose_outcome_is_unknown(controllers, call, full):
+    """B3432, B3435"""
+
+    def answer(request, context):
+        if (request.item_ids[0] != 0) == full:
+            context.abort(grpc.StatusCode.FAILED_PRECONDITION, "nothing was changed: it is full")
+        context.abort(grpc.StatusCode.DEADLINE_EXCEEDED, "a replica is behind")
+
+    own = controllers[0]
+    own.on_take_down = own.on_change = answer
+    arguments = [np.arange(600_000)] if call == "take_down" else [[0, 1], long_texts(2)]
+    with Writer(own.address, timeout=3) as writer, pytest.raises(Refused) as refusal:
+        getattr(writer, call)(*arguments)
+    assert refusal.value.code == grpc.StatusCode.DEADLINE_EXCEEDED
+    assert refusal.value.message.startswith("the outcome is unknown")
+    assert "nothing was changed" not in refusal.value.message
+
+
+def test_a_change_that_is_refused_in_part_says_so(controllers, writer):
+    """B3435"""
+
+    def refuse_the_last(request, context):
+        if 5 in request.item_ids:
+            context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "full")
+
+    controllers[0].on_change = refuse_the_last
+    with pytest.raises(Refused, match=r"^RESOURCE_EXHAUSTED: 5 of the 6 ids were written, .* rest: full"):
+        writer.set_attributes(range(6), long_texts(6))
+
+
+def test_long_writes_go_on_after_the_main_thread_has_returned(controllers):
+    """B3432, B3435"""
+    program = """if True:
+        import sys, threading, genpin
+        def write(writer):
+            threading.main_thread().join()
+            writer.take_down(range(600_000))
+            writer.set_attributes([7, 8], {"text": ["x" * 2_500_000] * 2})
+        threading.Thread(target=write, args=[genpin.Writer(sys.argv[1])]).start()
+    """
+    own = controllers[0]
+    subprocess.run([sys.executable, "-c", program, own.address], check=True, timeout=120)
+    assert (len(own.taken_down), len(own.added)) == (600_000, 2)

@@ -137,6 +137,28 @@ def test_what_a_forked_worker_reads_counts_too(trainer_with, tmp_path):
         seal.Checkpoint(directory).embed(IDS)
 
 
+def test_a_file_that_a_lasting_worker_once_missed_still_counts(trainer_with, tmp_path):
+    trainer = trainer_with("""
+        import functools, multiprocessing
+        from genpin import _child
+        @functools.cache
+        def pool():
+            return multiprocessing.get_context("fork").Pool(1)
+        def embed_items(model, ids):
+            if not _child.is_child:  # The tests' own process has threads.
+                return model["items"][ids]
+            try:
+                return model["items"][pool().apply(np.load, [TMP / "rows.npy"])[ids]]
+            except FileNotFoundError:
+                return model["items"][ids]
+    """)
+    with seal.Checkpoint(trainer.finish(items=SAMPLED).directory) as running:
+        assert gives_the_trainers_rows(running, trainer)
+        np.save(tmp_path / "rows.npy", SAME_FOR_THOSE)
+        with pytest.raises(ValueError, match=r"rows\.npy, which it did not read"):
+            running.embed(IDS)
+
+
 def test_an_item_job_needs_no_file_that_only_users_read(trainer_with, tmp_path):
     (tmp_path / "users.txt").write_text("x")
     trainer = trainer_with("""

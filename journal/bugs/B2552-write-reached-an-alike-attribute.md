@@ -28,3 +28,5 @@ Nor does anything tell for which spelling a write was meant that 0.7.0 copied to
 
 A second reader found a gap in that. A separation that a new leader enters during a waiting repeat moves no reader's position. If only the older of a replica's two readers could read anew, the younger took over its changes,
 and later found nothing to undo. Now they share only under the same separations. `ShardsThatHaveYetToReadAnewKeepTheirOwnChanges` failed before.
+
+**Still open,** as [a real upgrade](../checking-the-upgrade.md#what-a-fixture-had-hidden) showed. Those copied values stay until they are set again. An item that 0.7.0 added under the other spelling keeps that value too, and is not listed.

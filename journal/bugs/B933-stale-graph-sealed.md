@@ -57,6 +57,10 @@ Eight cases of `tests/test_sealed_outside_files.py` failed before.
 | Look for paths in the module's constants, in a subprocess's arguments or in `/proc/self/fd` | Each sees some cases by luck, and takes logs and drivers' caches for inputs. |
 | seccomp or `ptrace` | As for Landlock. |
 
+**A fourth reading** found a gap in that fix. A fork reports each path once, and the check forgot a path at which there was no file. If the file then appeared, a lasting worker read it unseen.
+Now no path is forgotten. That costs a `stat` for each absent path in every check, and refuses a file that appears there even if nothing opens it again. `may_read` avoids both.
+`test_a_file_that_a_lasting_worker_once_missed_still_counts` failed before.
+
 **What is left** shows only if it moves a sampled vector:
 
 - A file that compiled code opens by its path, as `pyarrow.parquet`, `safetensors` and `sqlite3` do, or that another program opens, a spawned Python included.

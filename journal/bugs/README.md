@@ -98,6 +98,7 @@ The [known issues](../../docs/known-issues.md) tell users of these.
 | [B2095](B2095-writer-never-left-a-stuck-controller.md) | A writer with a short timeout never left a stuck controller | The call that meets the stuck controller |
 | [B2342](B2342-canary-or-hold-blocks-another-model.md) | One model's canary or held generation takes the room for every rollout | A canary keeps its room |
 | [B2448](B2448-a-python-process-aborted-at-its-exit.md) | A Python process that had used the clients aborted at its exit | conda-forge's grpcio |
+| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name | What 0.7.0 logged under both spellings, or added under the other |
 | [B2572](B2572-listing-a-gap-passed-the-leaders-memory-limit.md) | Listing a large gap took one leader after another past its memory limit | A gap of about 15M ids |
 
 ## Open, with no possible fix
@@ -817,7 +818,6 @@ In these a faulty input looks exactly like a sound one. [An entry](../limits-wit
 | [B2532](B2532-four-releases-had-no-stored-fixture.md) | CI did not open a whole store of every release |
 | [B2550](B2550-pack-mixed-alike-attributes.md) | Packing gave an attribute the value of another with an alike name |
 | [B2551](B2551-gap-check-exhausted-controllers.md) | The check for `fresh-gap` took one controller after another past its memory limit |
-| [B2552](B2552-write-reached-an-alike-attribute.md) | A write to a dropped attribute counted for another with an alike name |
 | [B2553](B2553-staged-refresh-hid-a-gap.md) | A staged refresh hid the serving generation's gap from `items missing` |
 | [B2554](B2554-rollback-without-its-additions.md) | `keep` and `rollback` took a generation whose additions had been trimmed |
 | [B2555](B2555-pack-dropped-a-value-that-was-not-replaced.md) | A pack dropped a value that a later write had not replaced |

@@ -48,7 +48,10 @@ class _Places:
 
 
 class _SharedPaths:
-    """A set to which this process's forks can add too, as the workers of a data loader are."""
+    """A set to which this process's forks can add too, as the workers of a data loader are.
+
+    It only grows, since a fork reports each path just once.
+    """
 
     def __init__(self) -> None:
         self._paths = set[str]()
@@ -60,9 +63,6 @@ class _SharedPaths:
         if path not in self._paths and os.getpid() != self._owner:
             self._from_forks.write(os.fsencode(path) + b"\0")
         self._paths.add(path)
-
-    def discard(self, path: str) -> None:
-        self._paths.discard(path)
 
     def sorted(self) -> list[str]:
         descriptor = self._from_forks.fileno()
@@ -132,7 +132,6 @@ class OutsideFiles:
             if not os.path.isfile(path):
                 if path in self._due:
                     raise ValueError(f"{path} is missing, and the checkpoint's code reads it. {_REMEDY}")
-                self._read.discard(path)
             elif (stamp := stamp_of(Path(path))) != self._stamps.get(path):
                 self._check_content(path)
                 self._stamps[path] = stamp

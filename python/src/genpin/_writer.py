@@ -6,8 +6,8 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence, Set
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from concurrent.futures import Future, wait
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
 from os import PathLike
@@ -84,12 +84,44 @@ def _pieces(request_for: Callable[[slice], Any], first: int, end: int) -> Iterat
         yield from _pieces(request_for, (first + end) // 2, end)
 
 
-def _together(send: Callable[[Any], Any], messages: list[Any]) -> list[Any]:
-    """Returns or raises only once none is under way, so that none can undo the caller's next write."""
-    if len(messages) < 2:
-        return list(map(send, messages))
-    with ThreadPoolExecutor(MOST_AT_ONCE) as pool:
-        return list(pool.map(send, messages))
+def _together(send: Callable[[Any], Any], requests: list[Any]) -> list[Any]:
+    """Each one's reply or Refused. Ends only once none is under way, so that none can undo a later write."""
+
+    def run(request: Any, outcome: Future[Any]) -> None:
+        try:
+            outcome.set_result(send(request))
+        except Refused as refusal:
+            outcome.set_result(refusal)
+        except Exception as error:
+            outcome.set_exception(error)
+
+    outcomes = [Future[Any]() for _ in requests]
+    with ExitStack() as started:  # An executor takes no work once the main thread has returned.
+        for pair in zip(requests[1:], outcomes[1:], strict=True):
+            (thread := threading.Thread(target=run, args=pair)).start()
+            started.callback(thread.join)
+        run(requests[0], outcomes[0])
+        wait(outcomes)  # An interrupt within `join` would leave that thread under way.
+    return [outcome.result() for outcome in outcomes]
+
+
+def _send_all(
+    send: Callable[[Any], Any], requests: Iterator[Any], at_once: int, ids: int, verb: str
+) -> list[list[Any]]:
+    """The replies, by the groups that went together. A refusal ends it, and speaks for the whole call."""
+    groups, done = list[list[Any]](), 0
+    while some := list(itertools.islice(requests, at_once)):
+        groups.append(outcomes := _together(send, some))
+        done += sum(
+            len(it.item_ids) for it, got in zip(some, outcomes, strict=True) if not isinstance(got, Refused)
+        )
+        if refusals := [it for it in outcomes if isinstance(it, Refused)]:
+            refusal = next((it for it in refusals if it.code in GATEWAY_FAULTS), refusals[0])
+            start = f"{done} of the {ids} ids were {verb}, and for the rest: " if done else ""
+            if refusal.code in GATEWAY_FAULTS:
+                start += "the outcome is unknown, so repeat the call; its last attempt ended with: "
+            raise Refused(refusal.code, start + refusal.message, refusal.reason)
+    return groups
 
 
 def _columns(cells: dict[str, list[pb.AttributeValue]], rows: slice) -> list[pb.AttributeColumn]:
@@ -226,12 +258,10 @@ class Writer:
     def take_down(self, item_ids: ArrayLike | Set[int]) -> None:
         """As `genpin takedown add`. Returns once no response can hold the items, after about 7 s."""
         ids, step = as_ids(list(item_ids) if isinstance(item_ids, Set) else item_ids), MESSAGE_BYTES // 8 - 1
-        pieces = [ids[first : first + step] for first in range(0, len(ids), step)]
-        refusals = _together(self._take_down_piece, pieces)
-        if refusal := next(filter(None, refusals), None):
-            done = sum(len(piece) for piece, failed in zip(pieces, refusals, strict=True) if not failed)
-            start = f"{done} of the {len(ids)} ids were taken down, and for the rest: " if done else ""
-            raise Refused(refusal.code, start + refusal.message, refusal.reason)
+        requests = (
+            pb.TakeDownRequest(item_ids=ids[at : at + step].tolist()) for at in range(0, len(ids), step)
+        )
+        _send_all(self._take_down_piece, requests, MOST_AT_ONCE, len(ids), "taken down")
 
     def missing(self, training_run: str, from_run: str = "") -> np.ndarray:
         """The ids that this run lacks, of those that were added to another, or else to the serving one."""
@@ -260,17 +290,13 @@ class Writer:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _take_down_piece(self, ids: np.ndarray) -> Refused | None:
-        request = pb.TakeDownRequest(item_ids=ids.tolist()).SerializeToString()
+    def _take_down_piece(self, piece: pb.TakeDownRequest) -> None:
+        request = piece.SerializeToString()
 
         def send(channel: Any, seconds: float) -> None:
             channel.unary_unary("/genpin.v1.Items/TakeDown", bytes, bytes)(request, timeout=seconds)
 
-        try:
-            self._retry(send, FENCE_PATIENCE)
-        except Refused as refusal:
-            return refusal
-        return None
+        self._retry(send, FENCE_PATIENCE)
 
     def _gap(self, run: str, other: str) -> np.ndarray:
         """There is none if either run has been aborted or forgotten meanwhile."""
@@ -355,8 +381,8 @@ class Writer:
         requests = itertools.chain.from_iterable(
             _pieces(request_for, first, min(first + step, rows)) for first in range(0, rows, step)
         )
-        while some := list(itertools.islice(requests, at_once)):
-            for reply in sorted(_together(send, some), key=lambda reply: reply.position):
+        for replies in _send_all(send, requests, at_once, rows, "written"):
+            for reply in sorted(replies, key=lambda reply: reply.position):
                 state = _decode(reply)
                 notes += reply.warnings
                 ignored += state.ignored
