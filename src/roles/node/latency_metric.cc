@@ -48,16 +48,25 @@ void LatencyMetric::Add(const LatencyTally& tally) {
   histogram_.ObserveMultiple(tally.counts_, tally.total_seconds_);
 }
 
-LoadReport LatencyMetric::Recent() {
+LoadReport LatencyMetric::Recent(Instant now) {
+  const Instant last = reported_at();
+  return Until(now - last < std::chrono::seconds(1) ? last : now);
+}
+
+Instant LatencyMetric::reported_at() {
   const absl::MutexLock lock(mutex_);
-  const Instant now = BootClock::now();
-  if (now - reported_at_ < std::chrono::seconds(1)) return report_;
+  return reported_at_;
+}
+
+LoadReport LatencyMetric::Until(Instant end) {
+  const absl::MutexLock lock(mutex_);
+  if (end <= reported_at_) return report_;
   const auto buckets = histogram_.Collect().histogram.bucket;
   std::vector<uint64_t> recent(buckets.size());
   for (size_t i = 0; i < buckets.size(); ++i) {
     recent[i] = buckets[i].cumulative_count - std::exchange(reported_counts_[i], buckets[i].cumulative_count);
   }
-  const Seconds elapsed = now - std::exchange(reported_at_, now);
+  const Seconds elapsed = end - std::exchange(reported_at_, end);
   report_ = {.requests_per_second = static_cast<double>(recent.back()) / elapsed.count(),
              .p99_ms = 1000 * P99Seconds(recent)};
   return report_;

@@ -36,7 +36,11 @@ class LatencyMetric {
   void Add(const LatencyTally& tally);
 
   // Covers the time between two calls, of at least a second.
-  LoadReport Recent();
+  LoadReport Recent(Instant now = BootClock::now());
+  // Where the last report ended. A metric of a part of these requests reports `Until` then, so that the two
+  // rates are of the same time.
+  Instant reported_at();
+  LoadReport Until(Instant end);
 
  private:
   prometheus::Histogram& histogram_;

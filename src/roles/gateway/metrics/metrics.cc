@@ -87,12 +87,12 @@ void GatewayMetrics::Show(const Admission& admission) {
   costly.Show(admission.costly(), admission.in_ports());
 }
 
-LoadReport GatewayMetrics::Report() {
-  LoadReport report = latency.Recent();
-  report.live_recall = live_recall.Current(BootClock::now());
+LoadReport GatewayMetrics::Report(Instant now) {
+  LoadReport report = latency.Recent(now);
+  report.live_recall = live_recall.Current(now);
   report.answers_under_floor = static_cast<uint64_t>(answers_under_floor.Value());
-  report.models = models.Report();
-  rates_.Report(partial.Value(), BootClock::now(), report);
+  report.models = models.Report(latency.reported_at());
+  rates_.Report(partial.Value(), now, report);
   return report;
 }
 

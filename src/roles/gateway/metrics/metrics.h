@@ -58,7 +58,7 @@ class GatewayMetrics {
   void CountSetbacks(std::span<const uint32_t, kSetbackNames.size()> queries);
   void NoteReplicas(Duration latency, double late, double silent);
   void Show(const Admission& admission);
-  LoadReport Report();
+  LoadReport Report(Instant now = BootClock::now());
 
   const prometheus::Counter& partial;  // the ports count answers, as they send them
   prometheus::Counter& refused;

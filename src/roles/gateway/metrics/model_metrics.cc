@@ -20,9 +20,9 @@ ModelTally& ModelMetrics::OfAnother(const ModelName& model) {
   return others_.try_emplace(model, registry_, model).first->second;
 }
 
-std::map<ModelName, ModelLoad> ModelMetrics::Report() {
-  const auto load_of = [](ModelTally& one) {
-    return ModelLoad{one.latency.Recent().requests_per_second, one.attribute_use.Recent(BootClock::now()),
+std::map<ModelName, ModelLoad> ModelMetrics::Report(Instant until) {
+  const auto load_of = [&](ModelTally& one) {
+    return ModelLoad{one.latency.Until(until).requests_per_second, one.attribute_use.Recent(BootClock::now()),
                      one.canary.Report()};
   };
   std::map<ModelName, ModelLoad> loads = {{ModelName(), load_of(first_)}};

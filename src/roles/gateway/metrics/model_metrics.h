@@ -30,7 +30,7 @@ class ModelMetrics {
   ModelTally& Of(const ModelName& model) { return model.is_default() ? first_ : OfAnother(model); }
   // Whether a request has ever been for another model than `default`.
   bool several() const { return several_.load(std::memory_order_relaxed); }
-  std::map<ModelName, ModelLoad> Report();
+  std::map<ModelName, ModelLoad> Report(Instant until);
 
  private:
   ModelTally& OfAnother(const ModelName& model);
