@@ -52,3 +52,6 @@ So a replica cannot load while the store withholds a repeat's last segment and n
 The same reading found that a waiting repeat advised a new export, though the leader refuses its trim then. It now names `genpin items repair`. `ALossDuringTheRepeatStopsItUntilTheWriteIsBack` failed before.
 
 Repeats skip the admission of writes, whose refusal would stop the log. That loses nothing: a replica without the memory stops following, claims no later position, and says so in `status`.
+
+**Two repeats at once.** A leader that planned its own repeat while an operator's was unfinished replaced that one's range. The operator's earlier writes were then left out, and what had already been appended fell inside the new range, where an old value could come last.
+Now the two join: the range keeps its end, and begins at the earlier start. `TheLeadersOwnRepeatJoinsOneThatIsUnfinished` failed before. It shows the writes that were left out. The old value needs a repeat of over 8 MB, and rests on reading.

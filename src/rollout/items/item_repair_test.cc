@@ -532,6 +532,16 @@ TEST_F(ItemRepeatTest, TheLeadersOwnRepeatWaitsAtALossUntilItIsRestoredOrGivenUp
   EXPECT_EQ(NumbersIn(log, Stream(), 12).value(), Numbers({{3, 7}, {9, 13}}));
 }
 
+TEST_F(ItemRepeatTest, TheLeadersOwnRepeatJoinsOneThatIsUnfinished) {
+  PassGeneration();
+  pb::ItemChange change;
+  change.set_repeat_from(1);
+  ASSERT_EQ(Append(change).value(), 13);
+  Elect();
+  Add({13, 13});
+  EXPECT_EQ(NumbersIn(log, Stream(), 12).value(), Numbers({{1, 13}}));
+}
+
 TEST_F(ItemRepeatTest, ANewLeaderEndsTheRepeatsBeforeItTakesAChange) {
   Add({1, 4});
   pb::ItemChange change;

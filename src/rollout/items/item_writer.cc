@@ -30,9 +30,13 @@ constexpr int kRecentSegments = 16;
 void RepeatAfter(uint64_t position, pb::ItemLogEntry& entry) {
   for (pb::ItemStream& stream : *entry.mutable_streams()) {
     const uint64_t after = std::max(position, stream.trimmed());
-    if (LastSegmentOf(stream).position <= after) continue;
-    stream.set_repeat_after(after);
-    stream.set_repeat_through(LastSegmentOf(stream).position);
+    if (stream.repeat_through() > 0) {
+      // All that follows an unfinished repeat's range is the part of it that has been appended.
+      stream.set_repeat_after(std::min(after, stream.repeat_after()));
+    } else if (LastSegmentOf(stream).position > after) {
+      stream.set_repeat_after(after);
+      stream.set_repeat_through(LastSegmentOf(stream).position);
+    }
   }
 }
 
