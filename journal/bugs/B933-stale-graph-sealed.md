@@ -67,3 +67,5 @@ Now no path is forgotten. That costs a `stat` for each absent path in every chec
 - A file that an installed package reads while it is imported.
 - A listing whose names are themselves the data.
 - The loss of an optional file, if the job looks for it under another path than the trainer did, or with `lstat`, or with the `exists` of Python 3.10's `pathlib`.
+
+A seal also misses an unrecorded file that a forked worker reads, if the file appears and vanishes between two checks. This was found by reading.
