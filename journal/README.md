@@ -155,6 +155,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [feed-figures](feed-figures.md) | What did the work on a feed's requests gain in a running cluster, and what lost? |
 | [forty-million-feed](forty-million-feed.md) | What limits a feed over 40M items on separate machines? |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time of the main job go at full size, beside the hardware's limit? |
+| [first-feed-fleet](first-feed-fleet.md) | Where did it go on the first fleet, which had 16 sets and slower machines? |
 | [feed-tail](feed-tail.md) | Where does a feed's time go on one machine? |
 | [feed-workload](feed-workload.md) | What does a feed send, and what does 0.7.0 make of it? |
 | [limits-without-a-fix](limits-without-a-fix.md) | Which bugs can no change to genpin fix? |

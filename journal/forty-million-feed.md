@@ -50,7 +50,7 @@ These machines were Zen 4, with 10 to 14% of their time stolen. The commit was 9
 The processor, the index and the code all changed since the first slice, so this does not tell what each gained. Twelve copies answered a quarter more for each core than three.
 Only the second generation had [the bolder bars](bolder-bars.md). They showed no gain, but by then there were 60,000 uploads, one replica fewer, and more time stolen from gateways.
 
-The quarter did not predict success, and we ran the whole for [its table](where-the-time-goes.md), which has the long run. The writes no longer troubled the store, whose machine now had eight cores and used one or two.
+The quarter did not predict success, and we ran the whole for [its table](first-feed-fleet.md), which has the long run. The writes no longer troubled the store, whose machine now had eight cores and used one or two.
 
 Two smaller things showed. Replicas that read the store through another address warned for a moment, as they joined, that it was a copy. And when 144 replicas joined at once, some loads timed out on the store and were tried again. All were ready after about a minute.
 
@@ -60,3 +60,59 @@ These have a seed that nothing was tuned on, 7667351. Their questions come first
 
 1. **Do narrower rows shorten the tail?** With 8 sets a request waits for half as many hosts and a gateway sends half as many packets, but a pass takes twice as long. One machine has neither the tunnel nor the hosts that lose their cores. The quarter answers this.
 2. **What rate does the whole fleet sustain with the release's code, and do 200,000 plain requests a second still hold,** on all of it and on half of its replicas?
+
+Every machine was Zen 5, and taken as it came. The index had lists by language unless a row says otherwise. The quarter's machines were given back before the whole fleet's were taken, to save their cost meanwhile.
+
+### The width of a row
+
+These are all trials of the quarter, at b0088471, of 10 or 15 s without writes. Their answers were not checked. The hosts stole 3 to 7% from replicas, and 5 to 11% from gateways.
+
+| Sets | Offered | Over 40 ms | p50, p99 in ms | Queries in a pass | A frame, a round: mean ms | Replicas' CPU, ms an answer | Stolen from the load: all, the worst host |
+|---|---|---|---|---|---|---|---|
+| 16 | 5,000 | 0.6% | 14, 36 | 4 | 1.4, 9 | 28 | 5%, 12% |
+| | 15,000 | 2.7% | 22, 48 | 14 | 2.7, 15 | 14.5 | 6%, 22% |
+| | 25,000 | 31% | 34, 83 | 31 | 4.6, 25 | 10.6 | 4%, 8% |
+| 8 | 15,000 | 7.4% | 20, 72 | 11 | 3.7, 13 | 17.2 | 15%, 58% |
+| | 25,000 | 20% | 30, 123 | 24 | 5.6, 20 | 12.0 | 13%, 50% |
+| 4 | 15,000 | 2.2% | 20, 46 | 9 | 5.7, 14 | 18.4 | 8%, 32% |
+| | 18,000 | 1.8% | 20, 44 | 12 | 6.3, not kept | 16.4 | 5%, 20% |
+| | 25,000 | 9.7% | 26, 62 | 19 | 7.8, 19 | 12.7 | 11%, 33% |
+| | 25,000 | 6.9% | 26, 55 | 18 | 7.6, not kept | 12.9 | 5%, 22% |
+
+None refused a request. The second and fourth trial of four sets had [another rule for hedges](hedging-on-crowded-hosts.md) on half of the gateways, which changed nothing.
+We had expected a pass to take four times as long in four sets, and so to gain nothing. It took about twice as long, and the round was shorter. So the whole fleet had four sets, although the quarter did not predict success.
+
+### The whole fleet
+
+The commit was feda25ed. [The long run](where-the-time-goes.md) has an entry of its own. Only the runs with a cutover were checked, and all passed.
+
+| Traffic | Sets | Offered | With | Over 40 ms | Refused | p50, p99 in ms | Replicas' CPU, ms an answer | Stolen: replicas, gateways, load |
+|---|---|---|---|---|---|---|---|---|
+| Feed | 4 | 40,000 | | 2.0% | None | 18, 47 | 23 | 4%, 8%, 10% |
+| | | 70,000 | | 5.4% | None | 23, 59 | 16.4 | 4%, 7%, 10% |
+| | | 100,000 | | 12% | None | 27, 67 | 12.6 | 5%, 6%, 9% |
+| | | 100,000 | 215 s, writes, a `publish` and a kill | 35% | 0.82% | 35, 117 | 12.5 | 6%, 7%, 13% |
+| | | 15,000 | | 0.96% | None | 13, 40 | 37 | 3%, 5%, 6% |
+| Plain | 4 | 200,000 | 100 s, a rollback of 88 s and a kill | 8.4% | None | 23, 64 | 6.3 | 5%, 7%, 10% |
+| | 16 | 200,000 | 60 s, a rollback of 26 s and a kill | 5.5% | None | 24, 64 | 5.7 | 5%, 6%, 5% |
+
+**Plain requests did not hold 40 ms,** where [an earlier release](forty-million.md) had a p99 of 33. That index had no lists by language and no additions, and its hosts stole less.
+
+### Half of the replicas
+
+The brief's rate on 768 cores is far off. These plain trials had 93 replicas in 16 sets of five or six, since three had been killed, and all 56 gateways.
+
+| Index | Offered | Answered | Over 40 ms, of those offered | p50, p99 in ms | A frame: mean ms |
+|---|---|---|---|---|---|
+| By language, while copies still moved | 200,000 | 84,000 | 13% | 35, 83 | 6.7 |
+| | 100,000 | All | 61% | 45, 119 | 8.5 |
+| By language | 100,000 | All | 41% | 37, 125 | 7.4 |
+| | 200,000 | 96,000 | 14% | 35, 82 | 7.1 |
+| Without `--partition-by`, through its own cutover | 50,000 | All | 1.2% | 18, 42 | 2.8 |
+| Without `--partition-by` | 100,000 | All | 5.0% | 24, 55 | 4.6 |
+| | 200,000 | 114,000 | 20% | 36, 87 | 6.7 |
+
+So lists by language cost plain requests 1.19 times at the peak, and much of their tail. Replicas were at most 79% busy in overload. Frames took twice as long on the slowest tenth of hosts as on the median one, so we think that the weakest set was full.
+An earlier release had a p99 of 35 to 40 ms at 100,000 on 96 replicas. We cannot tell how much of the difference is the machines, the three missing replicas or the code, since the two never ran on the same fleet. The whole fleet did not run plain requests without those lists.
+
+That `publish`, into an idle cluster of 16 sets, took 100 s. The rollout was 31 s of that, and it then waited for requests to try.

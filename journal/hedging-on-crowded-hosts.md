@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The fleet of 40M items](where-the-time-goes.md) sustained no rate of a feed's traffic. At 20,000 a second its replicas were half idle, and 11% of answers were late all the same. The slowest 1% waited 20 ms for a hedge.
+[The fleet of 40M items](first-feed-fleet.md) sustained no rate of a feed's traffic. At 20,000 a second its replicas were half idle, and 11% of answers were late all the same. The slowest 1% waited 20 ms for a hedge.
 So we suspected our own rules: a patience that grows with the tail, a spent budget, a slow second hedge, and the choice of a copy.
 
 **We changed none of them.** The best rule that we found cuts a tenth to a third of the late answers in rows of 16. It gains nothing in rows of four, which had a third as many late answers on the same machines.
