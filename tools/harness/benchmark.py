@@ -24,6 +24,7 @@ from harness.feed.workload import LINES, Feed
 from harness.feed.writers import Writers
 from harness.program import GENPIN, OWN_BUILD, ROOT, RolloutError
 from harness.record import between
+from harness.transformer import with_transformer
 
 WARMUP_S = 2
 OVERLOAD = 1.25  # At the peak, so many times as many requests are sent as are answered.
@@ -59,6 +60,7 @@ def add_flags(parser: argparse.ArgumentParser, feed: bool = False) -> None:
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--hosts", type=int, default=4, help="replica processes, which share all copies")
     parser.add_argument("--mean-recall", type=float, help="publish with this in place of the guarantee")
+    parser.add_argument("--transformer", action="store_true", help="a tower of 200 MFLOP a request")
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--unary", action="store_true", help="unary gRPC calls in place of streams")
     parser.add_argument(
@@ -129,6 +131,8 @@ class Benchmark:
             self.exports: list[Export] = (
                 self.feed.exports if self.feed else list(pool.map(self._export, (1, 2)))
             )
+        if flags.transformer:
+            self.exports = list(map(with_transformer, self.exports))
         # An index serves only the program that built it. Those of two are kept, which may take turns.
         maker = hashlib.sha256(GENPIN.read_bytes() + " ".join(self._build_flags).encode())
         self._indexes = self._out / "indexes" / maker.hexdigest()[:16]
@@ -152,6 +156,7 @@ class Benchmark:
             f"in {flags.hosts} processes, {flags.gateways} gateway(s), {'unary' if flags.unary else 'stream'}"
             f"{' over TLS' if flags.tls else ''}, {processor()}"
             f"{f', in parts by {flags.partition_by}' if self._build_flags else ''}"
+            f"{', with a transformer' if flags.transformer else ''}"
             f"{f', {flags.steal}% stolen' if flags.steal else ''}"
         )
 
