@@ -90,7 +90,8 @@ def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int, spe
     second = rollout.generation()
     steps = re.findall(r"^(\w.*?) +\[#+\] 100% +in ([\d.]+ s)", rollout.result().stderr, re.MULTILINE)
     took = (rollout.publication.ended_ns - rollout.publication.started_ns) / 1e9
-    say(f"  the rollout took {took:.0f} s: {', '.join(' '.join(step).lower() for step in steps)}")
+    listed = ", ".join(f"{step.lower()} {lasted}" for step, lasted in dict(steps).items())
+    say(f"  the rollout took {took:.0f} s: {listed}")
     if cutovers > 1:
         cluster.publish(benchmark.exports[0], *benchmark.publish_flags, *benchmark.rollout_timeout)
     if cutovers > 2:

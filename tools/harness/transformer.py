@@ -1,6 +1,6 @@
 """A costly tower: the reference one, nudged by two layers of self-attention over the newest 200 views.
 
-Those take 200 MFLOP a request. Their weights are random, and move the vector so little that searches stay realistic.
+Those take 200 MFLOP a request. Their random weights move the vector so little that searches stay realistic.
 """
 
 import dataclasses
