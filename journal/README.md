@@ -153,6 +153,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | Running and checking | The question |
 |---|---|
 | [feed-figures](feed-figures.md) | What did the work on a feed's requests gain in a running cluster, and what lost? |
+| [release-timings](release-timings.md) | What does 0.8.0 sustain on one machine, against 0.7.0 and the baseline, run by run? |
 | [forty-million-feed](forty-million-feed.md) | What limits a feed over 40M items on separate machines? |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time of the main job go at full size, beside the hardware's limit? |
 | [first-feed-fleet](first-feed-fleet.md) | Where did it go on the first fleet, which had 16 sets and slower machines? |

@@ -63,3 +63,7 @@ These are the percentages over 40 ms, and in brackets the requests without an an
 
 It helps after a stall, and not beside a sick replica. It also turns late answers into none, so it was not kept.
 `experiments/choice/backlog-yields.patch` has the last row, against 7f25bbb.
+
+## The second run of 92c4e8e
+
+It held only 10,800/s, and played some rows. With 4 to 12% stolen, it had 93.17% in time without a fault, 99.77% with a sick replica and 99.97% with killed towers. A killed replica had 99.82%, and a paused one 99.56%.

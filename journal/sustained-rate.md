@@ -114,3 +114,37 @@ The first part is `bench/run --hosts 4 --rate 20000 --seed 882285870 --rollout-t
 20,000/s is more than either release answers on this machine, so the table describes overload. Replicas take 85% of the CPU.
 
 On a crowded Zen 5 machine, in three alternated runs of 8 s without faults (seed 418826), p99 at 20,000/s is 38 to 64 ms against 0.3.0's 28 to 34. The peak is 20,700 to 25,500 a second against 30,400 to 31,300.
+
+## 0.6.0 against 0.5.0 and the baseline
+
+0.6.0 (54c4ea6), 0.5.0 (769a8c3) and [the baseline](baseline.md) (6fd8816) took turns at the job of `bench/run --seed 9270433`: 2M items in 64 shards with three copies, over streams.
+`experiments/request_path/table.py` runs a turn of both tables for the two releases. The processor has AVX2 only, and the checker passed every run of the job.
+
+| Program | Replica processes | Requests/s | Time stolen | Sustained | Late or refused | p50, ms | p99, ms | `publish`, s |
+|---|---|---|---|---|---|---|---|---|
+| 0.6.0 | 4 | 14,875 | 0.0% | Yes | 0.04% | 12.0 | 22 | 31 |
+| | | 16,134 | 0.1% | Yes | 0.10% | 14.0 | 27 | 37 |
+| | | 17,500 | 0.6% | No | 0.45% | 16.8 | 36 | 46 |
+| 0.5.0 | 4 | 8,700 | 0.9% | Yes | 0.21% | 11.7 | 33 | 84 |
+| | | 9,207 | 0.5% | Yes | 0.34% | 12.0 | 35 | 71 |
+| | | 9,744 | 2.6% | No | 3.3% | 14.7 | 52 | 75 |
+| 0.6.0 | 192 | 7,480 | 0.1% | No | 1.4% | 15.4 | 48 | 27 |
+| | | 8,800 | 0.6% | No | 5.7% | 17.9 | 84 | 29 |
+| Baseline | 192 | 6,750 | | No | 14% | 14.3 | 140 | 25 |
+| | | 9,000 | | No | 19% | 16.8 | 228 | 26 |
+| | | 12,000 | | No | 28% | 20.5 | 432 | 29 |
+
+So on one machine, run a few replica processes and not one for each copy. The baseline guarantees no recall, and takes about 0.6 of the CPU that 0.6.0 does in the same layout.
+
+Without faults, in windows of 4 s in the same three turns. These answers were not checked.
+
+| Four replica processes | 0.6.0 | 0.5.0 |
+|---|---|---|
+| 200/s: p99, ms | 4.6 to 5.1 | 8.2 to 8.3 |
+| 200/s: the gateway's CPU µs a request | 944 to 1,108 | 806 to 916 |
+| 12,000/s: p99, ms | 17 to 25 | 47 to 79 |
+| 12,000/s: the gateway's CPU µs a request | 185 to 191 | 258 to 281 |
+| The peak on streams, answers a second with 30,000 offered | 22,100 to 22,400 | 16,200 to 17,500 |
+| At that peak, the gateway's CPU µs an answer | 157 to 162 | 237 to 248 |
+| Unary calls as a share of that peak | 93 to 100% | |
+| JSON | 78 to 90% | |
