@@ -43,3 +43,30 @@ Under 2% was stolen in each other row.
 
 On four cores of A, 400, 500 and 529/s held, and 559 and 625 failed. Three times 529/s got 113% of it in time, with nothing stolen.
 With `--transformer` on a quiet B, 300, 240 and 192/s all failed, where the search stops. We had expected about 330/s from the CPU, and did not find why. So overload with that tower is unmeasured.
+
+## Against 0.7.0
+
+481b4d8b and ff4c4dbe took three turns each on machine C, with seed 8686096 for the feed and 3737846 for plain requests. Each program's rate rose after a success and fell after a miss. The worst recall was 0.99.
+A few fixes to repeats, seals and rollouts came after ff4c4dbe, and were not timed.
+
+| Traffic | Program | Requests/s | Stolen | Sustained | Late | Refused | p50, p99, worst 10 s, ms | CPU µs: replicas, gateway, all | `publish`, s |
+|---|---|---|---|---|---|---|---|---|---|
+| Feed | 0.7.0 | 800 | 0.1% | No | 0.57% | 0 | 11, 33, 61 | 26,045, 2,584, 29,981 | 47 |
+| | 0.8.0 | 2,760 | 2.1% | No | 0.88% | 0 | 17, 39, 48 | 6,845, 1,147, 8,367 | 37 |
+| | 0.7.0 | 640 | 0.1% | Yes | 0.16% | 0 | 9, 24, 32 | 29,334, 2,596, 33,569 | 39 |
+| | 0.8.0 | 2,464 | 3.4% | No | 0.49% | 0 | 15, 37, 43 | 7,341, 1,154, 8,917 | 36 |
+| | 0.7.0 | 800 | 0.2% | No | 0.41% | 0 | 11, 31, 51 | 25,723, 2,590, 29,654 | 41 |
+| | 0.8.0 | 2,200 | 4.0% | No | 0.37% | 0 | 13, 34, 44 | 7,771, 1,136, 9,358 | 33 |
+| Plain | 0.7.0 | 15,000 | 8.8% | No | 9.3% | 2.0% | 19, 92, 169 | 1,343, 183, 1,555 | 43 |
+| | 0.8.0 | 15,000 | 0.1% | Yes | 22 requests | 0 | 11, 19, 23 | 1,344, 163, 1,528 | 27 |
+| | 0.7.0 | 13,043 | 0.1% | Yes | 3 requests | 0 | 11, 19, 21 | 1,612, 175, 1,816 | 36 |
+| | 0.8.0 | 16,500 | 0.3% | Yes | 0 | 0 | 12, 21, 25 | 1,202, 157, 1,378 | 27 |
+| | 0.7.0 | 14,347 | 6.4% | No | 1.6% | 0 | 16, 43, 52 | 1,367, 179, 1,573 | 40 |
+| | 0.8.0 | 18,150 | 2.2% | No | 0.47% | 0 | 14, 35, 46 | 1,104, 153, 1,274 | 29 |
+
+The stolen time fell unevenly, so neither ratio is settled. It came and went in spells about as long as a pair of turns.
+
+- **The feed.** 0.8.0 sustained none of its three, and all had 2 to 4% stolen, against 0.2% at most for 0.7.0. Its worst 10 s at 2,760/s were still shorter than those of 0.7.0 at 800.
+  Machine B's 2,760 is 4.3 times the 640 of 0.7.0. The goal was three times the 1,680 that 0.7.0 answers in time without writes or faults, and it is 1.6 times.
+- **Plain requests.** 16,500 against 13,043 would be 1.27 times, but both misses of 0.7.0 had over 6% stolen, and 0.6.0 sustained 16,134 on a quiet host. So the goal of 1.2 times is not shown.
+  At 15,000/s the replicas took the same CPU, and the gateway a tenth less. `publish` was faster in every pair.
