@@ -71,6 +71,74 @@ Full cores let few rollouts end, so these records have few canaries. About 20,00
 B3140 to B3147 were tried again by commands alone, and all held. For B3142, each of the 14 objects of a store's item log, schema and takedown list was deleted or cut in turn. Each backup that then succeeded and was restored had everything.
 Eleven of 0.7.0's own tests ran its Python package against this release. Nine passed, and the others expected an earlier message and a clean-up without the six hours.
 
+## The record of the finished 0.8.0
+
+A third model that had written none of the server reviewed the checks of boosts and returned attributes, and added what the record lacked:
+`generation`, `return_timing`, `TakeDown` through the service, `publish EXPORT_DIR`, and sources, `either` and boosts inside a feed's requests. 26 more kinds of error are planted, for 119 in all.
+
+- **`--partition-by` had done nothing in most records.** An index under about 130,000 items has no parts, but the tally counted the flag. It now counts what the build says that it did.
+- A returned value of the wrong type, a scalar with two members, or a list without its mark could pass. Now none does.
+- The index that `publish` builds has a random seed and is deleted. The recorder reads its `item_shards.npy` while it is there, since partial answers cannot be judged without.
+- A `TakeDown` that was given up may take effect at any later time, so its items are never restored. All others are, again and again.
+
+All seeds ran on eight cores of a crowded Intel machine, which were mostly full. "Feed" counts a feed's answers that were judged for recall, so none under `--mean-recall`.
+"New" counts answers with sources, `either`, boosts, `return_attributes`, `generation` or `return_timing`.
+
+| Commit | Seed | Catalog | Answers | Feed | New | Refusals | The judge reported |
+|---|---|---|---|---|---|---|---|
+| b0088471 | 9101 | 60,000 | 144,300 | Not counted | Not counted | 21,737 | Six answers for `additions`, two of them also for `recall` |
+| b0088471 | 4101, twice | 10,000 | 38,312 | 5,929 | 11,901 | 5,920 | Seven refusals, in the first run |
+| b0088471 | 9102, 9103 | 250,000 | 265,483 | 182,486 | 76,334 | 41,427 | Three answers for `scores`, one of them also for `recall` |
+| c420f050 | 9104 | | None | | | | It did not start |
+| c420f050 | 9105, upgraded from 0.7.0 | 20,000 | 49,103 | 24,322 | 6,069 | 6,308 | Nothing |
+| 28d63352 | 9109 | 60,000 | 217,626 | 174,323 | 62,121 | 33,828 | Nothing |
+| c420f050, ff4c4dbe | 4101, twice | 10,000 | 38,338 | 5,936 | 11,811 | 3,469 | Nothing |
+| ff4c4dbe | 9201 | 60,000 | 413,346 | 327,755 | 118,721 | 111,150 | Nothing |
+| ff4c4dbe | 9204 | 300,000 | 189,740 | 140,882 | 54,052 | 47,028 | Nothing |
+| add481c3 | 9300 | 30,000 | 453,663 | 364,573 | 130,163 | 252,868 | Nothing |
+| add481c3 | 9309 | 200,000 | 50,819 | 41,046 | 14,400 | 9,473 | Nothing |
+
+Every report was an error of the checker or the recorder, and the server was not changed for any:
+
+- **9101.** The five that were traced had `min_per_vector`, a boost, and an unused interest of zeros. That vector's best items are those with the highest boost, of which thousands tie. The checker broke the tie its own way, and now takes any choice.
+  The answers keep the contract, but it is a poor deal: a boost of 0.002 gave 50 of 200 places to items that match no interest. Without a boost, such a vector takes none.
+- **9102.** A new user's vector was zero, and a boost had decayed to 1e-48, which a float32 score cannot hold. The checker now allows 2^-148.
+- **4101.** A `generation` under `min_generation` is `INVALID_ARGUMENT`, which the checker did not expect.
+- **9104.** Two seeds started at once with the same process id, and OpenMP registers by that in `/dev/shm`. Each seed now has its own.
+
+The traced cases were judged again and pass. The sixth of 9101 was of the same generation and scene, and its record is gone.
+
+Seeds 9201 and 9204 were to be the last. Four more fixes came, so 9300 and 9309 were played on the release's code. No planted error was missed in any seed.
+
+| Answers | ff4c4dbe | add481c3 |
+|---|---|---|
+| All | 603,086 | 504,482 |
+| A feed's | 468,637 | 405,619 |
+| A feed's, partial | 10,820 | 7,740 |
+| Sources | 43,926 | 35,999 |
+| `either` | 36,726 | 30,795 |
+| Boosts | 48,137 | 40,375 |
+| `return_attributes` | 20,230 | 17,304 |
+| `generation` | 18,774 | 16,148 |
+| `return_timing` | 30,303 | 25,094 |
+| By a canary | 24,145 | 18,017 |
+| Of a published directory | 326,435 | 241,458 |
+| Of an index with parts by value | 47,599 | None |
+| Lists of 200 or more that lacked an item, each with at least 99% | 60 | 41 |
+| Calls of `TakeDown` | 136 | 66 |
+
+Seed 9309 was meant to have parts, but none of its answers came from such an index. Seed 9300 asked for 1,250 requests a second, and shed 128,497 as overloaded on its full cores.
+Another 65,599 met a lease that the recorder had let run out.
+
+`LEAD`s that no fault explained:
+
+- After all gateways had been away at once, the recorder's gRPC failed to connect for up to 8 s while JSON was answered. So it had missed the first seconds after returns with old disks. gRPC polls an idle channel every 5 s, and with 50 ms these leads were gone.
+- A gateway that starts with an empty disk loads its generations one after another. On full cores it refused the last model's requests for up to 18 s.
+- 778 requests of 9201 and 9300 were shed as overloaded with the cores 86% to 97% busy. They were not traced.
+- Single answers were partial although `status` showed a copy, just as a replica was killed or had loaded a shard anew. Each said truly what it lacked. They were not traced further.
+
+The record's feed has the filters, cap and counts of [the feed workload](../docs/feed-workload.md), but short histories, a smaller catalog and fewer changes. An item whose value is being changed is owed to no answer.
+
 ## Wrong guesses, and what is left
 
 - B1625 and B1626 broke no check. They were leads, refusals with no cause, and showed only once a failed replica no longer excused every refusal.
