@@ -70,3 +70,22 @@ The stolen time fell unevenly, so neither ratio is settled. It came and went in 
   Machine B's 2,760 is 4.3 times the 640 of 0.7.0. The goal was three times the 1,680 that 0.7.0 answers in time without writes or faults, and it is 1.6 times.
 - **Plain requests.** 16,500 against 13,043 would be 1.27 times, but both misses of 0.7.0 had over 6% stolen, and 0.6.0 sustained 16,134 on a quiet host. So the goal of 1.2 times is not shown.
   At 15,000/s the replicas took the same CPU, and the gateway a tenth less. `publish` was faster in every pair.
+
+## Against the baseline
+
+[The baseline](baseline.md), 6fd8816, and 424da81c took three turns each on machine D, each with its own `bench/run --seed 9760608 --rate 15000 --seconds 30 --sample 2000`.
+The baseline has a process for each of the 192 copies, and 0.8.0 has four. These runs are shorter than a sustained rate needs, and the checker passed 1,906 to 2,004 answers of each.
+Under 0.1% was stolen, but for 1.4% in the last run of 0.8.0.
+
+| | Baseline | 0.8.0 |
+|---|---|---|
+| 99% within 40 ms in every 10 s | No, no, no | Yes, yes, yes |
+| Late | 30%, 25%, 27% | 0, 0.07%, 0.03% |
+| Refused | 3.6%, 4.1%, 3.4% | 0, 0, 0 |
+| Median, ms | 26, 25, 25 | 12, 12, 13 |
+| p99, ms | 414, 365, 410 | 22, 20, 24 |
+| CPU µs for each request sent | 960, 923, 926 | 1,577, 1,561, 1,488 |
+| Worst recall | 0.975, 0.98, 0.98 | 0.995, 0.995, 0.995 |
+| Seconds for the rollout | 27, 24, 24 | 33, 28, 28 |
+
+So 0.8.0 holds a rate that the baseline does not, with an eighteenth of its p99. It takes 1.7 times the CPU at this rate, and its rollout 4 to 6 s longer. The baseline guarantees no recall.
