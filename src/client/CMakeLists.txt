@@ -1,7 +1,7 @@
 genpin_library(client genpin_api genpin_grpc absl::btree)
 target_include_directories(genpin_client PUBLIC $<INSTALL_INTERFACE:include>)
 set_target_properties(genpin_client PROPERTIES EXPORT_NAME client)
-target_link_libraries(client_test PRIVATE genpin_gateway_api genpin_grpc_stubs)
+target_link_libraries(client_test PRIVATE genpin_gateway_api genpin_grpc_stubs genpin_local_cluster)
 
 # cmake --install build --component client --prefix DIR
 install(FILES client.h DESTINATION include/genpin COMPONENT client)

@@ -7,6 +7,7 @@
 #include "absl/synchronization/notification.h"
 #include "client/dispatcher.h"
 #include "client/grpc_link.h"
+#include "commands/local_cluster/ports.h"
 #include "genpin/v1/candidates.grpc.pb.h"
 #include "io/tls/certificates.h"
 #include "roles/gateway/api/test_gateway.h"
@@ -169,13 +170,15 @@ TEST_P(ClientTest, LosesNoMoreToAGatewayThatStaysSilentAndReturnsToIt) {
 }
 
 TEST_P(ClientTest, NamesAGatewayThatIsDownAndReturnsToIt) {
-  const auto client = Connect({first.grpc});
+  Ports ports;  // The kernel could give a port of its own choice to another socket meanwhile.
+  TestGateway gateway({}, absl::StrCat("127.0.0.1:", ports.Take().value()));
+  const auto client = Connect({gateway.grpc});
   ASSERT_TRUE(client->Get({}).ok());
-  first.Stop();
+  gateway.Stop();
   const absl::Status down = client->Get({}).status();
   EXPECT_EQ(down.code(), StatusCode::kUnavailable);
-  EXPECT_THAT(down.message(), testing::HasSubstr(first.grpc));
-  const TestGateway again({}, first.grpc);
+  EXPECT_THAT(down.message(), testing::HasSubstr(gateway.grpc));
+  const TestGateway again({}, gateway.grpc);
   EXPECT_TRUE(client->Get({}).ok());
 }
 
